@@ -14,8 +14,19 @@ The doubt stays if there is no such reading. With neither a root nor a fleet, `r
 **Cost.** Up to three more searches of the archive, for such sensors only.
 
 **Found by a tester of the fix.** It also cleared a depot that was cut off, and had never heard of the move. A gateway fell back to that for one warm reading, and the history was not `incomplete`.
-The old depot must now be archived past the move too, which costs one more search for each such depot and move. The test is `so_does_one_that_is_not_archived_past_the_move`.
+The old depot must now be archived past the move too, which costs one more search for each such depot and move.
 
-**Still open.** The same tester's report was 100% on record, before these fixes and after. The doubt ends at the sensor's first reading of the period at its new depot, though a gateway can fall back later.
-By reading, a depot is also cleared if it was archived past the move and cut off before it heard of that. No fix has been tried. The test is
-`known_issue_a_depot_that_never_heard_of_a_move_is_not_doubted_once_the_sensor_has_read_at_the_next`.
+**The same tester's report was still 100% on record.** The doubt ended at the sensor's first reading of the period at its new depot, though a gateway can fall back later. A depot that is not archived past the move is now in doubt
+for all later times, until it is archived or retired. The archive keeps retirements for that, as `retired/DEPOT/TIME`. With no archive, the roots mark a history in the same way until that depot has the new fleet.
+The tests are `a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retired` and `a_depot_that_never_heard_of_a_move_is_doubted_though_the_sensor_has_read_at_the_next`.
+
+That has a cost. A sensor that is moved away from a dead depot has a gap in its report until that is retired. After any move, its record is doubted until the old depot's next piece is stored.
+
+## What is left
+
+The archive knows when the roots moved a sensor, and not when its depot heard. So once a depot is retired, or is accounted for past the move, the doubt ends at the sensor's next reading elsewhere.
+That is too soon if a gateway fell back to it later, and it was then retired, lost its disk, or stopped halfway through its backlog.
+
+For a depot that never comes back with its disk, nothing can tell whether it took such readings. To doubt its whole outage would leave a gap for good in the record of every sensor that was moved from a dead depot.
+For one that stops halfway, each piece would have to say which fleet it was logged under. Fleets are numbered afresh after a restore and pieces have a released format, so that was not built.
+The test is `known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is_archived_past_that`.

@@ -1,34 +1,24 @@
-# The archive does not know when a restore took a sensor back
+# The archive did not know when a restore took a sensor back
 
-All of these are open. A tester found them in the fix for [stays at a depot that is away](stay-at-a-depot-that-is-away.md).
+**How it showed.** Testers found six ways around the fix for [stays at a depot that is away](stay-at-a-depot-that-is-away.md). In five, a depot was cut off and logged a warm reading, and the report was 100% on record:
 
-**A stay that is left out.** A sensor was moved, and its old depot took one more reading before it heard. The new depot was cut off and logged a warm reading, and a restore then undid the move.
-The report was 100% on record. An undone stay ends at the sensor's next reading elsewhere, which here was that straggler.
+- A restore took the sensor back to that depot, and the report had neither a root nor a fleet.
+- A restore took it back, and it was then retired.
+- Roots that were founded anew took it back, and it was then moved.
+- An older backup took it back, a newer one took it on, and it was then moved.
+- A restore undid its move to that depot, and the old one had taken a reading before it heard of the move.
 
-**A doubt that is false.** A sensor was moved, and its old depot was retired. The roots were restored from before that, and given the same fleet at once. `record` then said that the old depot's log
-might be missing for all the time between the two applies, and a history of it was `incomplete`. Every reading was there. This came with that fix, which stays, since what it replaced hid readings.
+In the sixth, restored roots were given the same fleet at once. A retired depot was then in doubt for all the time between the two applies, though every reading was there.
 
-**Cause.** Restored roots do not know which moves they have undone, so the archive has no time for the way back. A reader has to guess it from the arrivals and the readings.
+**Cause.** Restored roots do not know which moves they have undone, so the archive had no arrival for the way back. A reader guessed it from the other arrivals and from the readings, and each guess had a case against it.
 
-**Weighed, and not built.**
+**Fix.** The archive is told, and the guesses are gone. After a restore or a founding, the roots ask a hub whether the archive has any moves. If so they send the depot of every sensor, and the hub stores an arrival for each that
+the archive has elsewhere. They send the fleet that their first hub was told of, since no depot can have heard of an earlier one. A sensor that they add later is treated in the same way. A last stay no longer ends at a reading elsewhere.
+For the time before a restore, a history goes by the archive alone, since the roots have forgotten how far depots were archived.
 
-| Instead | Why not |
-|---|---|
-| End an undone stay at the last reading elsewhere | Every later loss or outage of that depot would be a gap in the sensor's record, as it was before |
-| End it after the longest wait between readings elsewhere | Only the blocks at the ends of a stay are read, and a merge hides the waits in the others. A slow sensor's usual wait can also be the longest |
-| Drop the doubt wherever the other depot has readings | A merged block spans the time that the sensor was away, so a true stay would be hidden |
+**Tests.** With real nodes: `so_is_a_stay_between_a_restore_and_the_sensors_retirement`, `so_is_a_stay_between_founding_the_roots_anew_and_a_move`, `so_is_a_stay_between_two_restores` and
+`a_move_that_is_applied_again_before_restored_roots_have_a_hub_leaves_a_history_whole`. Of the reader: `the_archive_alone_shows_that_a_restore_has_taken_a_sensor_back` and
+`a_stay_that_a_restore_has_undone_is_a_doubt_until_it_is_archived_though_the_old_depot_heard_of_it_late`.
 
-Storing the time of each restore in the archive should settle both. That needs a new kind of object, and has not been tried.
-
-**Tests.** `known_issue_a_stay_that_a_restore_has_undone_is_left_out_if_the_old_depot_heard_of_the_move_late` and `known_issue_a_move_that_is_applied_again_after_a_restore_puts_the_old_depot_in_doubt`.
-
-**Stays that no departure names.** Another tester found three more. In each, a sensor was taken back to a depot, which was cut off and logged a warm reading. A report with the fleet was 100% on record until that depot was back.
-The roots store a departure only for a move, only after a restore, and only for the depot that they know of. No fix has been tried.
-
-| What happened | What might mend it | Test |
-|---|---|---|
-| A restore took it back, and it was then retired | Store a departure at a retirement too | `known_issue_a_stay_between_a_restore_and_a_sensors_retirement_is_left_out_while_it_is_not_archived` |
-| Roots that were founded anew took it back, and it was then moved | Treat such a founding as a restore | `known_issue_a_stay_between_founding_roots_anew_and_a_move_is_left_out_while_it_is_not_archived` |
-| An older backup was restored, then a newer, and it was then moved | Store the time of each restore | `known_issue_a_stay_between_two_restores_is_left_out_while_it_is_not_archived` |
-
-The tests give a reader the arrivals that the roots store in each case, so a fix in the roots must change those too.
+**Cost.** One question at each founding or restore. If the archive has moves, every sensor's name goes down to one hub. A hub lists all moves before it stores any. There is a field in the roots' state, and both messages have changed.
+As with any move, the archive never learns of one whose roots are lost before it can be reached.

@@ -83,13 +83,17 @@ impl Selection {
         for (came, at, left) in recorded_stays(arrivals) {
             let Some((depot, coverage)) = self.coverage_of(sensor).find(|it| segment(it.0) == *at) else { continue };
             let left = match left {
-                // A restore may have undone the move, and then only later readings elsewhere show that it has left.
-                None => self
-                    .elsewhere_from(sensor, depot, came.max(last_of(depot).unwrap_or(came)))
-                    .unwrap_or(coverage.known_to()),
+                None if came > end => continue,
+                // Readings elsewhere do not end it, since a depot that the sensor has left may have gone on taking some.
+                None => {
+                    reach = Some(reach.unwrap_or(i64::MAX).min(coverage.known_to().max(came)));
+                    coverage.known_to()
+                }
+                Some(left) if self.unaware.contains(&(at.to_owned(), came, left)) => end,
                 Some(left) if left <= start => continue,
                 Some(left) if Ranges::of(left, left.saturating_add(1)).without(&coverage.kept).is_empty() => left,
-                // It may not have heard of the move, and have gone on taking readings until they turn up elsewhere.
+                // It may not have heard of the move, and nothing more is to come from it. To doubt it for ever would spoil the
+                // record of every sensor that was moved from a dead depot.
                 Some(left) => self.elsewhere_from(sensor, depot, left).unwrap_or(end),
             };
             let stay = Ranges::of(start.max(came), end.min(left));
@@ -99,17 +103,9 @@ impl Selection {
     }
 }
 
-/// When a sensor came to each depot, and when it was put at another. A restore may have taken it back to one, and nothing says when.
-/// That shows as a departure, which is an arrival one millisecond before the next, or as two arrivals in a row at one depot.
-pub(crate) fn recorded_stays(arrivals: &[(i64, String)]) -> Vec<(i64, &str, Option<i64>)> {
-    let is_departure = |place: usize| arrivals.get(place + 1).is_some_and(|next| next.0 - 1 == arrivals[place].0);
-    let mut stays = Vec::new();
-    for (place, (came, at)) in arrivals.iter().enumerate() {
-        let since = arrivals[..place].last().filter(|_| is_departure(place)).map_or(*came, |earlier| earlier.0);
-        stays.push((since, at.as_str(), arrivals[place..].iter().find(|next| next.1 != *at).map(|next| next.0)));
-        let again = arrivals.get(place + 1).filter(|next| next.1 == *at && !is_departure(place + 1));
-        let before = arrivals[..place].iter().rfind(|earlier| earlier.1 != *at);
-        stays.extend(again.zip(before).map(|(again, before)| (*came, before.1.as_str(), Some(again.0))));
-    }
-    stays
+/// When a sensor came to each depot, and when it was next put at another.
+pub(crate) fn recorded_stays(arrivals: &[(i64, String)]) -> impl Iterator<Item = (i64, &str, Option<i64>)> {
+    // Roots that are founded anew give their first depot the time 0 too.
+    let left = |came: i64, at: &str| arrivals.iter().find(|next| next.0 > came && next.1 != at).map(|next| next.0);
+    arrivals.iter().map(move |(came, at)| (*came, at.as_str(), left(*came, at)))
 }

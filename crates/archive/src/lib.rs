@@ -6,6 +6,7 @@
 //! days/DEPOT/…           a day of one depot                       never changed or deleted
 //! sensors/SENSOR/DEPOT   says where to look for a sensor
 //! moves/SENSOR/DEPOT/T   says when the fleet put it there, if it has been at several
+//! retired/DEPOT/T        says when a depot left the fleet
 //! id/ID                  says which archive this is
 //! aside/…                objects with a forged part               kept for the operator
 //! ```
@@ -31,7 +32,7 @@ mod store;
 mod verify;
 mod write;
 
-pub use tiertrack_series::{Arrival, Encoder, Piece, Point, Ranges, Upload};
+pub use tiertrack_series::{Arrival, Encoder, Moves, Piece, Point, Ranges, Upload};
 
 pub use self::compact::Compactor;
 pub use self::doubts::Doubts;

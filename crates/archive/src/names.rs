@@ -4,7 +4,6 @@ use std::fmt::Write;
 use std::ops::RangeInclusive;
 
 use object_store::path::Path;
-use tiertrack_series::Arrival;
 
 use crate::object::{Digest, digest};
 
@@ -13,6 +12,7 @@ pub(crate) const HOURS: &str = "hours";
 pub(crate) const DAYS: &str = "days";
 pub(crate) const SENSORS: &str = "sensors";
 pub(crate) const MOVES: &str = "moves";
+pub(crate) const RETIRED: &str = "retired";
 pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 
@@ -57,9 +57,14 @@ pub(crate) fn marker(sensor: &str, depot: &str) -> Path {
     folder(SENSORS, sensor).join(segment(depot))
 }
 
-/// The object that says when the fleet put a sensor at a depot.
-pub(crate) fn arrival(Arrival { sensor, depot, time }: &Arrival) -> Path {
-    folder(MOVES, sensor).join(segment(depot)).join(format!("{time:013}"))
+/// The object that says when the fleet put a sensor at a depot. Both are given by their segments.
+pub(crate) fn arrival(sensor: &str, depot: &str, time: i64) -> Path {
+    Path::from_iter([MOVES, sensor, depot, &format!("{time:013}")])
+}
+
+/// The object that says when a depot, given by its segment, left the fleet.
+pub(crate) fn retirement(depot: &str, time: i64) -> Path {
+    Path::from_iter([RETIRED, depot, &format!("{time:013}")])
 }
 
 /// Its time, and the segment of its depot.

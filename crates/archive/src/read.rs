@@ -13,11 +13,13 @@ use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use tiertrack_series::Point;
+use tiertrack_series::{Point, Ranges};
 
 use crate::doubts::recorded_stays;
 use crate::merge::Union;
-use crate::names::{DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, folder, name_of, owner, parse_arrival, segment};
+use crate::names::{
+    DAYS, HOURS, INCOMING, MOVES, Name, RETIRED, SENSORS, folder, name_of, owner, parse_arrival, segment,
+};
 use crate::object::{Block, Coverage};
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Result, compute};
@@ -47,6 +49,9 @@ pub struct Selection {
     pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
     /// By name, the segments of depots that have archived nothing of the period, and that a sensor had left for certain before it.
     pub(crate) former_depots: BTreeMap<String, BTreeSet<String>>,
+    /// Stays, as a depot's segment, when a sensor came and when it left. The depot is still in the fleet and is not archived past
+    /// the end, so it may not have heard of that, and may yet bring later readings.
+    pub(crate) unaware: BTreeSet<(String, i64, i64)>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     /// For each sensor that has been at several depots.
     own_times: BTreeMap<String, OwnTimes>,
@@ -91,6 +96,7 @@ impl Archive {
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
         let mut selection = self.select_period(wanted, period, homes).await?;
+        selection.find_unaware_depots().await?;
         selection.find_former_depots().await;
         Ok(selection)
     }
@@ -112,6 +118,7 @@ impl Archive {
             homes,
             arrivals,
             former_depots: BTreeMap::new(),
+            unaware: BTreeSet::new(),
             sources,
             own_times,
             coverage,
@@ -169,12 +176,14 @@ impl Archive {
         Ok(selection)
     }
 
-    /// Whether it is certain that the archive has what a depot logged at this time.
-    async fn has_kept(&self, depot: String, time: i64) -> bool {
-        let Ok(found) = self.select_period(Wanted::Depot(depot), time..time + 1, BTreeMap::new()).await else {
-            return false;
+    /// What is certain to be accounted for of what a depot logged at this time.
+    async fn coverage_at(&self, depot: String, time: i64) -> Coverage {
+        let found = self.select_period(Wanted::Depot(depot), time..time + 1, BTreeMap::new()).await;
+        let Some(Coverage { kept, lost }) = found.ok().and_then(|it| it.coverage.into_values().next()) else {
+            return Coverage::default();
         };
-        found.coverage().any(|it| it.1.kept.iter().any(|(after, to)| after < time && time <= to))
+        let moment = Ranges::of(time - 1, time);
+        Coverage { kept: kept.within(&moment), lost: lost.within(&moment) }
     }
 
     /// The sensors that have ever been at a depot, leaving out those that are new in the last hour.
@@ -229,6 +238,30 @@ impl Selection {
         self
     }
 
+    async fn find_unaware_depots(&mut self) -> Result<()> {
+        let stays = self.arrivals.values().flat_map(|arrivals| recorded_stays(arrivals));
+        let ended = stays.filter_map(|(came, at, left)| Some((at, came, left.filter(|&it| it < self.period.end)?)));
+        let (depots, mut behind) =
+            (BTreeMap::from_iter(self.coverage().map(|it| (segment(it.0), it))), BTreeMap::new());
+        for (at, came, left) in ended {
+            let depot = depots.get(at).filter(|(_, coverage)| coverage.known_to() <= left);
+            behind.extend(depot.map(|(depot, _)| ((at.to_owned(), came, left), (*depot).to_owned())));
+        }
+        if behind.is_empty() {
+            return Ok(());
+        }
+        let retired = self.archive.list(RETIRED).await?;
+        let time = |meta: &ObjectMeta| meta.location.filename()?.parse::<i64>().ok();
+        for ((at, came, left), depot) in behind {
+            let is_retired = retired.iter().any(|it| owner(&it.location) == at && time(it) >= Some(came));
+            // Only the objects that touch the period have been opened.
+            if !is_retired && self.archive.coverage_at(depot, left + 1).await.all().is_empty() {
+                self.unaware.insert((at, came, left));
+            }
+        }
+        Ok(())
+    }
+
     /// A depot that has been retired accounts for no later period. It may not have heard that a sensor left it, so it is in doubt
     /// until it is archived past the move and the sensor has read at its next depot. This looks for both before the period. If it
     /// fails, the doubt stays.
@@ -241,7 +274,7 @@ impl Selection {
             for (depot, left) in depots {
                 let key = (segment(&depot), left);
                 if !is_past.contains_key(&key) {
-                    is_past.insert(key.clone(), self.archive.has_kept(depot, left + 1).await);
+                    is_past.insert(key.clone(), !self.archive.coverage_at(depot, left + 1).await.kept.is_empty());
                 }
                 former.extend(is_past[&key].then_some(key.0));
             }
@@ -273,7 +306,7 @@ impl Selection {
     fn depots_left(&self, sensor: &str) -> Option<((i64, String), BTreeMap<String, i64>)> {
         let (arrivals, Range { start, end }) = (self.arrivals.get(&segment(sensor))?, self.period.clone());
         let last = arrivals.iter().rfind(|it| it.0 < end).filter(|it| it.0 < start)?;
-        let (stays, with_readings) = (recorded_stays(arrivals), self.depots_of(sensor));
+        let (stays, with_readings) = (Vec::from_iter(recorded_stays(arrivals)), self.depots_of(sensor));
         let left_at = |depot: &str| {
             let own = stays.iter().filter(|stay| stay.1 == segment(depot) && stay.0 < end);
             own.map(|stay| stay.2.unwrap_or(i64::MAX)).max().filter(|&left| left < start)

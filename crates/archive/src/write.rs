@@ -1,12 +1,12 @@
 //! Storing what a hub's depots have sent. It all goes in one object, since a store charges for each write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tiertrack_series::{Arrival, Decoder, MOST_STRETCHES, Point, Ranges, Upload};
+use tiertrack_series::{Decoder, MOST_STRETCHES, Moves, Point, Ranges, Upload};
 
-use crate::names::{INCOMING, arrival, folder};
+use crate::names::{INCOMING, MOVES, RETIRED, arrival, folder, owner, parse_arrival, retirement, segment};
 use crate::object::{Builder, Coverage};
 use crate::store::REQUESTS;
 use crate::{Archive, Result, compute};
@@ -45,12 +45,37 @@ impl Archive {
         Ok(stored)
     }
 
-    /// Likewise.
-    pub async fn store_moves(&self, arrivals: &[Arrival]) -> Result<()> {
+    /// Likewise. Returns whether it had any moves before.
+    pub async fn store_moves(&self, Moves { arrivals, homes, retirements, start }: &Moves) -> Result<bool> {
         self.check_folder()?;
-        let paths = Vec::from_iter(arrivals.iter().map(arrival));
-        let writes = stream::iter(&paths).map(|path| self.put(path, Bytes::new()));
-        writes.buffer_unordered(REQUESTS / 4).try_collect().await
+        let listed = self.list(MOVES).await?.into_iter().chain(self.list(RETIRED).await?);
+        let stored = BTreeSet::from_iter(listed.map(|meta| meta.location));
+        let mut paths = stored.clone();
+        paths.extend(arrivals.iter().map(|it| arrival(&segment(&it.sensor), &segment(&it.depot), it.time)));
+        paths.extend(retirements.iter().map(|(depot, time)| retirement(&segment(depot), *time)));
+        let mut known = BTreeMap::<String, BTreeSet<(i64, String)>>::new();
+        for (path, arrival) in paths.iter().filter_map(|path| Some((path, parse_arrival(path)?))) {
+            known.entry(owner(path).into()).or_default().insert(arrival);
+        }
+        if let Some((time, depots)) = start {
+            // A depot that these roots do not know is in their fleet no more than one that they have retired.
+            let depots = BTreeSet::from_iter(depots.iter().map(|depot| segment(depot)));
+            paths.extend(
+                known.values().flatten().filter(|it| !depots.contains(&it.1)).map(|it| retirement(&it.1, *time)),
+            );
+        }
+        for (time, depot, sensors) in homes {
+            let depot = segment(depot);
+            for sensor in sensors.iter().map(|sensor| segment(sensor)) {
+                if known.get(&sensor).and_then(|it| it.iter().rfind(|it| it.0 <= *time)).is_some_and(|it| it.1 != depot)
+                {
+                    paths.insert(arrival(&sensor, &depot, *time));
+                }
+            }
+        }
+        let writes = stream::iter(paths.difference(&stored)).map(|path| self.put(path, Bytes::new()));
+        writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
+        Ok(stored.iter().any(|path| parse_arrival(path).is_some()))
     }
 }
 

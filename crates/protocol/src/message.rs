@@ -8,7 +8,7 @@ use tiertrack_query::{
     Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Starts,
     Time, Version,
 };
-pub use tiertrack_series::Arrival;
+pub use tiertrack_series::{Arrival, Moves};
 
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
@@ -380,7 +380,11 @@ pub enum HubToRoot {
     /// The hub cannot carry on with the cohort that it was synced, and has dropped its members. Answered with the sync of a new one.
     Afresh,
     /// The archive has the moves up to this version of the fleet.
-    MovesStored(Version),
+    MovesStored {
+        fleet: Version,
+        /// The archive had moves already, and these came without the homes of all sensors.
+        lacks_homes: bool,
+    },
     /// As in [`DepotToHub::LoggedTo`].
     LoggedTo(DepotId, Time),
 }
@@ -599,7 +603,7 @@ pub enum RootToHub {
     /// go to the first.
     Signposts(Vec<(Home, Vec<String>)>),
     /// What the archive may lack of sensors' moves, up to this version of the fleet. Answered with [`HubToRoot::MovesStored`].
-    Moves(Version, Vec<Arrival>),
+    Moves(Version, Box<Moves>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.

@@ -68,6 +68,18 @@ pub struct Arrival {
     pub time: i64,
 }
 
+/// What the roots tell the archive of where sensors are. Storing it twice is the same as once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moves {
+    pub arrivals: Vec<Arrival>,
+    /// A time, a depot, and sensors that were there from then on. Each is an arrival if the archive has that sensor elsewhere.
+    pub homes: Vec<(i64, String, Vec<String>)>,
+    /// Depots that have left the fleet, and when.
+    pub retirements: Vec<(String, i64)>,
+    /// When the roots were restored or founded, and all the depots that they know of. It comes with the homes of all sensors.
+    pub start: Option<(i64, Vec<String>)>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a block of readings cannot be decoded")]
 pub struct Malformed;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::SystemTime;
 
-use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Ranges, Wanted};
+use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Moves, Ranges, Wanted};
 
 use crate::{HOUR, START, in_folder, readings, upload};
 
@@ -89,7 +89,23 @@ async fn a_merge_does_not_hide_what_a_depot_had_not_archived_when_its_sensor_lef
 async fn store_moves(archive: &Archive, stays: &[(&str, i64)]) {
     let arrival =
         |&(depot, hour): &(&str, i64)| Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR };
-    archive.store_moves(&Vec::from_iter(stays.iter().map(arrival))).await.unwrap();
+    archive.store_moves(&Moves { arrivals: stays.iter().map(arrival).collect(), ..Moves::default() }).await.unwrap();
+}
+
+/// Roots that were restored or founded at that hour have the sensor at `home`, and know of these depots.
+async fn store_start(archive: &Archive, hour: i64, home: &str, depots: &[&str]) {
+    let (time, depots) = (START + hour * HOUR, depots.iter().map(|&it| it.into()).collect());
+    let homes = vec![(time, home.into(), vec!["a".into(), "b".into()])];
+    archive.store_moves(&Moves { homes, start: Some((time, depots)), ..Moves::default() }).await.unwrap();
+}
+
+async fn store_restore(archive: &Archive, hour: i64, home: &str) {
+    store_start(archive, hour, home, &["d1", "d2", "d3"]).await;
+}
+
+async fn store_retirement(archive: &Archive, depot: &str, hour: i64) {
+    let retirements = vec![(depot.into(), START + hour * HOUR)];
+    archive.store_moves(&Moves { retirements, ..Moves::default() }).await.unwrap();
 }
 
 #[tokio::test]
@@ -113,9 +129,9 @@ async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2), ("d1", 4)]).await;
-    // Until its next reading at `d1`, it may have been reading at `d2`.
-    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
-    assert!(doubts(&archive, 0..2).await.missing.is_empty() && doubts(&archive, 6..8).await.missing.is_empty());
+    // It may not have heard that the sensor has left.
+    assert_eq!(doubts(&archive, 0..8).await.missing, hours(3, 8));
+    assert!(doubts(&archive, 0..2).await.missing.is_empty());
 
     let mut rest = upload("d2", &["c"], 3..6);
     rest.piece.lost = Ranges::of(START + 3 * HOUR, START + 3 * HOUR + 1000);
@@ -124,45 +140,50 @@ async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
     assert_eq!((lost, missing), (rest.piece.lost, Ranges::default()));
 }
 
-/// No arrival is stored for the way back to `d1`.
-#[tokio::test]
-async fn a_stay_that_a_restore_has_undone_ends_with_the_sensors_next_reading_elsewhere() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    for upload in
-        [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..5), upload("d1", &["a"], 5..8), upload("d2", &["c"], 0..3)]
-    {
-        archive.store("h1", vec![upload]).await.unwrap();
-    }
-    store_moves(&archive, &[("d1", 0), ("d2", 3)]).await;
-    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
-
-    let mut rest = upload("d2", &["c"], 3..8);
-    rest.piece.lost = hours(6, 7);
-    archive.store("h1", vec![rest]).await.unwrap();
-    let Doubts { lost, missing, .. } = doubts(&archive, 0..8).await;
-    assert!(lost.is_empty() && missing.is_empty());
-}
-
-/// The same, but `d1` took readings for an hour more before it heard of the move.
-#[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_stay_that_a_restore_has_undone_is_left_out_if_the_old_depot_heard_of_the_move_late() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    for upload in
-        [upload("d1", &["a"], 0..3), upload("d1", &["b"], 3..5), upload("d1", &["a"], 5..8), upload("d2", &["c"], 0..3)]
-    {
+/// The sensor was moved to `d2` after two hours, which is archived for three. `d1` has its readings up to `heard`, and from the
+/// fifth hour, when a restore takes it back.
+async fn archive_after_a_move(folder: &std::path::Path, heard: i64) -> Archive {
+    let archive = in_folder(folder);
+    let at_d1 = [upload("d1", &["a"], 0..heard), upload("d1", &["b"], heard..5), upload("d1", &["a"], 5..8)];
+    for upload in at_d1.into_iter().chain([upload("d2", &["c"], 0..3)]) {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
-    assert!(!doubts(&archive, 0..8).await.missing.is_empty(), "the stay is left out");
+    archive
 }
 
-/// The restored roots were given the same fleet at once, so the sensor never left `d2`.
 #[tokio::test]
-#[should_panic(expected = "a whole record is doubted")]
-async fn known_issue_a_move_that_is_applied_again_after_a_restore_puts_the_old_depot_in_doubt() {
+async fn a_stay_that_a_restore_has_undone_is_a_doubt_until_it_is_archived_though_the_old_depot_heard_of_it_late() {
+    for heard in [2, 3] {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = archive_after_a_move(folder.path(), heard).await;
+        assert_eq!(doubts(&archive, 0..8).await.reach, START + 3 * HOUR);
+        store_restore(&archive, 5, "d1").await;
+        assert_eq!(doubts(&archive, 0..8).await.missing, hours(3, 8));
+
+        let mut rest = upload("d2", &["c"], 3..8);
+        rest.piece.lost = hours(6, 7);
+        archive.store("h1", vec![rest]).await.unwrap();
+        assert_eq!(doubts(&archive, 0..8).await, none_to(8));
+    }
+}
+
+fn none_to(hour: i64) -> Doubts {
+    let (lost, lost_if_late, missing) = Default::default();
+    Doubts { lost, lost_if_late, missing, reach: START + hour * HOUR }
+}
+
+#[tokio::test]
+async fn if_the_restore_has_taken_that_depot_out_of_the_fleet_the_doubt_ends_with_the_next_reading() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_a_move(folder.path(), 2).await;
+    store_start(&archive, 5, "d1", &["d1"]).await;
+    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
+}
+
+/// The restored roots were given the same fleet before they had a hub, so the sensor never left `d2`.
+#[tokio::test]
+async fn a_move_that_is_applied_again_after_a_restore_casts_no_doubt() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
     let at_d1 = [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)];
@@ -170,107 +191,45 @@ async fn known_issue_a_move_that_is_applied_again_after_a_restore_puts_the_old_d
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2), ("d2", 6)]).await;
-    assert!(doubts(&archive, 0..8).await.missing.is_empty(), "a whole record is doubted");
+    store_restore(&archive, 5, "d2").await;
+    assert_eq!(doubts(&archive, 0..8).await, none_to(8));
+    assert_eq!(crate::files(&folder.path().join("moves")).len(), 3, "a home that is no news is not stored");
 }
 
-#[tokio::test]
-async fn a_sensor_that_arrives_at_a_depot_twice_in_a_row_was_back_at_the_one_before_in_between() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
-    let at_d2 = [
-        upload("d2", &["c"], 0..2),
-        upload("d2", &["a"], 2..3),
-        upload("d2", &["c"], 3..6),
-        upload("d2", &["a"], 6..8),
-    ];
-    for upload in at_d1.into_iter().chain(at_d2) {
-        archive.store("h1", vec![upload]).await.unwrap();
-    }
-    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d2", 5)]).await;
-    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
-}
-
-/// Restored roots say where a sensor was just before they moved it.
-async fn store_departure(archive: &Archive, depot: &str, hour: i64) {
-    let departure = Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR - 1 };
-    archive.store_moves(&[departure]).await.unwrap();
-}
-
-/// A restore took the sensor back to `d1` after three hours.
-#[tokio::test]
-async fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_a_doubt_until_it_is_archived() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
-    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
-    for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..6), upload("d3", &["a"], 6..8)]) {
-        archive.store("h1", vec![upload]).await.unwrap();
-    }
-    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d3", 5)]).await;
-    store_departure(&archive, "d1", 5).await;
-    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 4 * HOUR, readings("a", 6)[0].time));
-}
-
-/// The same, but it has not been moved again, and the reader has neither a root nor a fleet.
-#[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_the_archive_alone_does_not_show_that_a_restore_has_taken_a_sensor_back() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
+/// The sensor was moved to `d2` after two hours. New roots had it back at `d1` after three, which is archived for four.
+async fn archive_after_a_return(folder: &std::path::Path) -> Archive {
+    let archive = in_folder(folder);
     let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
     let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
     for upload in at_d1.into_iter().chain(at_d2) {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
-    let Doubts { missing, reach, .. } = doubts(&archive, 0..8).await;
-    assert!(!missing.is_empty() || reach < START + 8 * HOUR, "the stay is left out");
+    store_restore(&archive, 3, "d1").await;
+    archive
 }
 
-/// The sensor was back at `d1` after three hours, and left it after five. No departure names that, so the archive has these moves.
-async fn is_stay_without_a_departure_doubted(moves: &[(&str, i64)], departure: Option<&str>) -> bool {
+/// That is all that a reader has if the sensor has since been retired.
+#[tokio::test]
+async fn the_archive_alone_shows_that_a_restore_has_taken_a_sensor_back() {
     let folder = tempfile::tempdir().unwrap();
-    let archive = in_folder(folder.path());
-    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
-    let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
-    let at_d3 = [upload("d3", &["d"], 0..6), upload("d3", &["a"], 6..8)];
-    let was_moved = moves.iter().any(|it| it.0 == "d3");
-    for upload in at_d1.into_iter().chain(at_d2).chain(at_d3.into_iter().filter(|_| was_moved)) {
-        archive.store("h1", vec![upload]).await.unwrap();
+    assert_eq!(doubts(&archive_after_a_return(folder.path()).await, 0..8).await.reach, START + 4 * HOUR);
+}
+
+#[tokio::test]
+async fn a_stay_after_a_restore_is_a_doubt_until_it_is_archived_however_it_ended() {
+    for ends in [&["d2"][..], &["d3"], &["restore", "d3"]] {
+        let (folder, last) = (tempfile::tempdir().unwrap(), ends[ends.len() - 1]);
+        let archive = archive_after_a_return(folder.path()).await;
+        archive.store("h1", vec![upload("d3", &["d"], 0..6), upload(last, &["a"], 6..8)]).await.unwrap();
+        if ends[0] == "restore" {
+            store_restore(&archive, 5, "d2").await;
+        }
+        store_moves(&archive, &[(last, 6)]).await;
+        assert_eq!(doubts(&archive, 0..8).await.missing, hours(4, 8), "{ends:?}");
+        archive.store("h1", vec![upload("d1", &["b"], 4..7)]).await.unwrap();
+        assert_eq!(doubts(&archive, 0..8).await, none_to(8), "{ends:?}");
     }
-    store_moves(&archive, moves).await;
-    if let Some(depot) = departure {
-        store_departure(&archive, depot, 5).await;
-    }
-    let homes = was_moved.then(|| ("a".into(), "d3".into())).into_iter().collect();
-    let selection = archive.select_with_homes(Wanted::Sensors(["a".into()].into()), START + 1..START + 8 * HOUR, homes);
-    let Doubts { missing, reach, .. } = selection.await.unwrap().doubts("a");
-    !missing.is_empty() || reach < START + 5 * HOUR
-}
-
-/// No departure is stored for a retirement, and the fleet no longer has a home for the sensor.
-#[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_stay_between_a_restore_and_a_sensors_retirement_is_left_out_while_it_is_not_archived() {
-    assert!(is_stay_without_a_departure_doubted(&[("d1", 0), ("d2", 2)], None).await, "the stay is left out");
-}
-
-/// Such roots know of no restore, so they store no departure.
-#[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_stay_between_founding_roots_anew_and_a_move_is_left_out_while_it_is_not_archived() {
-    let moves = [("d1", 0), ("d2", 2), ("d3", 5)];
-    assert!(is_stay_without_a_departure_doubted(&moves, None).await, "the stay is left out");
-}
-
-/// The second backup is the newer, and has the sensor at `d2`.
-#[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_stay_between_two_restores_is_left_out_while_it_is_not_archived() {
-    let moves = [("d1", 0), ("d2", 2), ("d3", 5)];
-    assert!(is_stay_without_a_departure_doubted(&moves, Some("d1")).await);
-    assert!(is_stay_without_a_departure_doubted(&moves, Some("d2")).await, "the stay is left out");
 }
 
 #[tokio::test]
@@ -283,7 +242,7 @@ async fn a_restore_that_has_undone_no_move_casts_no_doubt() {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2), ("d3", 5)]).await;
-    store_departure(&archive, "d2", 5).await;
+    store_restore(&archive, 4, "d2").await;
     assert!(doubts(&archive, 0..8).await.missing.is_empty());
 }
 
@@ -333,17 +292,29 @@ async fn archive_after_an_unheard_move(folder: &std::path::Path) -> Archive {
 }
 
 #[tokio::test]
-async fn so_does_one_that_is_not_archived_past_the_move() {
+async fn a_depot_that_never_heard_of_a_move_is_doubted_though_the_sensor_has_read_at_the_next() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_an_unheard_move(folder.path()).await;
-    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
+    for period in [2..8, 5..8, 7..8] {
+        assert_eq!(doubts(&archive, period.clone()).await.missing, hours(period.start, period.end));
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_depot_that_never_heard_of_a_move_is_not_doubted_once_the_sensor_has_read_at_the_next() {
+async fn once_it_is_retired_it_is_doubted_only_until_the_sensors_next_reading() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_an_unheard_move(folder.path()).await;
+    store_retirement(&archive, "d1", 4).await;
+    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
+}
+
+/// It may be back with a backlog, or be retired, or have lost its disk.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is_archived_past_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_an_unheard_move(folder.path()).await;
+    archive.store("h1", vec![upload("d1", &["b"], 1..3)]).await.unwrap();
     let Doubts { missing, reach, .. } = doubts(&archive, 2..8).await;
     assert!(!missing.within(&hours(3, 6)).is_empty() || reach <= START + 3 * HOUR, "the stay is left out");
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::enrolment::{Issued, Join, NodeFacts, Reply, Request};
 use tiertrack_protocol::inquiry::{Question, Responses, Sample};
-use tiertrack_protocol::message::{Arrival, DepotToHub, Home, HubToDepot, HubToRoot, RootToHub, Sync};
+use tiertrack_protocol::message::{Arrival, DepotToHub, Home, HubToDepot, HubToRoot, Moves, RootToHub, Sync};
 use tiertrack_protocol::wire::{Decoder, Encoder, Message, OLDER_VERSION, VERSION};
 use tiertrack_protocol::{Conn, Route};
 
@@ -118,12 +118,18 @@ fn unsimulated() -> [Sent; 4] {
     let issued = Issued { chain: "chain".into(), time: 6, authorities: "authorities".into(), hubs };
     let replies = [Reply::Issued(issued.into()), Reply::Refused("no".into()), Reply::Unavailable("later".into())];
     let requests = vec![(7, Request::Renew(vec![8, 9])), (10, Request::Join(join))];
+    let moves = Moves {
+        arrivals: vec![Arrival { sensor: "s1".into(), depot: "d1".into(), time: 25 }],
+        homes: vec![(28, "d1".into(), vec!["s2".into()])],
+        retirements: vec![("d2".into(), 29)],
+        start: Some((28, vec!["d1".into()])),
+    };
     [
         Sent::HubUp(vec![
             HubToRoot::Enrol(requests),
             HubToRoot::Facts(vec![("h1".into(), facts)]),
             HubToRoot::Tell { id, responses },
-            HubToRoot::MovesStored(24),
+            HubToRoot::MovesStored { fleet: 24, lacks_homes: true },
             HubToRoot::LoggedTo(26, 27),
         ]),
         Sent::Root(vec![
@@ -132,7 +138,7 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Ask { id, question, depots: vec![22], sensor: Some("s1".into()), may_have_moved: true },
             RootToHub::Readdressed(vec![23], home.clone()),
             RootToHub::Signposts(vec![(home, vec!["d1".into()])]),
-            RootToHub::Moves(24, vec![Arrival { sensor: "s1".into(), depot: "d1".into(), time: 25 }]),
+            RootToHub::Moves(24, moves.into()),
             RootToHub::Refused,
         ]),
         Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),

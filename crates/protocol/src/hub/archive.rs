@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use tiertrack_query::{DepotId, Time, Version};
-use tiertrack_series::{Arrival, Piece, Upload};
+use tiertrack_series::{Moves, Piece, Upload};
 
 use super::Hub;
 use crate::inquiry::{Sample, Stretches};
@@ -30,25 +30,19 @@ pub enum ArchiveRequest {
     /// Fill these with a sensor's readings.
     History { id: u64, sensor: String, stretches: Stretches },
     /// Try once.
-    Moves(Vec<Arrival>),
+    Moves(Box<Moves>),
 }
 
 #[derive(Debug)]
 pub enum ArchiveReply {
     /// All but those at these places, which were malformed.
-    Stored {
-        refused: Vec<usize>,
-    },
+    Stored { refused: Vec<usize> },
     /// `None` if the archive could not be read.
-    History {
-        id: u64,
-        recorded: Option<Recorded>,
-    },
+    History { id: u64, recorded: Option<Recorded> },
     /// Not the end of a request: the roots know of no archive, and the driver's has this id.
     Offer(u64),
-    Moves {
-        are_stored: bool,
-    },
+    /// As in [`HubToRoot::MovesStored`], or `None` if they could not be stored.
+    Moves { lacks_homes: Option<bool> },
 }
 
 /// What the archive has of a history.
@@ -72,7 +66,7 @@ pub(super) struct Archiving {
     drained: BTreeMap<DepotId, Progress>,
     /// The restore id and fleet of the moves that are being stored, and of those that the root has yet to hear are.
     storing_moves: Option<(u64, Version)>,
-    stored_moves: Option<(u64, Version)>,
+    stored_moves: Option<((u64, Version), bool)>,
 }
 
 #[derive(Clone, Copy)]
@@ -184,16 +178,18 @@ impl Hub {
             self.uplink.send(&HubToRoot::Drained { depot, to, lost }, &mut self.out);
         }
         let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());
-        if let Some((_, fleet)) = archive.and_then(|it| it.stored_moves.take()).filter(|it| it.0 == self.restore_id) {
-            self.uplink.send(&HubToRoot::MovesStored(fleet), &mut self.out);
+        if let Some(((restore_id, fleet), lacks_homes)) = archive.and_then(|it| it.stored_moves.take())
+            && restore_id == self.restore_id
+        {
+            self.uplink.send(&HubToRoot::MovesStored { fleet, lacks_homes }, &mut self.out);
         }
     }
 
     /// The root asks again if it hears nothing.
-    pub(super) fn store_moves(&mut self, fleet: Version, arrivals: Vec<Arrival>) {
+    pub(super) fn store_moves(&mut self, fleet: Version, moves: Box<Moves>) {
         if let Some(archive) = self.archive.as_mut().filter(|archive| archive.storing_moves.is_none()) {
             archive.storing_moves = Some((self.restore_id, fleet));
-            archive.requests.push(ArchiveRequest::Moves(arrivals));
+            archive.requests.push(ArchiveRequest::Moves(moves));
         }
     }
 
@@ -225,8 +221,8 @@ impl Hub {
         match reply {
             ArchiveReply::History { id, recorded } => self.hear_archive(id, recorded),
             ArchiveReply::Offer(id) => self.archive_id.to_offer = self.archive_id.known.or(Some(id)),
-            ArchiveReply::Moves { are_stored } => {
-                self.archive.iter_mut().for_each(|it| it.stored_moves = it.storing_moves.take().filter(|_| are_stored))
+            ArchiveReply::Moves { lacks_homes } => {
+                self.archive.iter_mut().for_each(|it| it.stored_moves = it.storing_moves.take().zip(lacks_homes))
             }
             ArchiveReply::Stored { refused } => {
                 let stored = self.archive.as_mut().and_then(|archive| archive.storing.take()).unwrap_or_default();

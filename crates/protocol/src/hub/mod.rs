@@ -343,7 +343,7 @@ impl Hub {
             RootToHub::Answered(answers) => self.hear_answers(answers),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
-            RootToHub::Moves(fleet, arrivals) => self.store_moves(fleet, arrivals),
+            RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),

@@ -233,7 +233,7 @@ impl Format for HubToRoot {
 
     fn is_new(&self) -> bool {
         matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. } | HubToRoot::LoggedTo(..))
-            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh | HubToRoot::MovesStored(_))
+            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh | HubToRoot::MovesStored { .. })
             || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
     }
 

@@ -275,22 +275,23 @@ fn it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_agai
     assert_eq!(lost(&network), json!([[listed[0][0].as_i64().unwrap() + 1, listed[0][1]]]));
 }
 
-#[test]
-fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_named_while_its_depot_is_away() {
+/// `t3` is moved to `d1`, and new roots have it back at `d3`. That is cut off, and logs 25 °C. `report` is given no root or fleet.
+fn a_stay_under_new_roots_is_named_while_its_depot_is_away(renew: fn(&mut Network), end: fn(&mut Network)) {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let relays = network.relay("d3", ["h1", "h2"]);
     let (first, _) = archived(&network, "d3", "t3");
     succeeded(network.cli("r1", &["backup", "saved"]));
     await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
     archived(&network, "d1", "t3");
-    restore(&mut network);
+    succeeded(network.cli("r1", &["backup", "newer"]));
+    renew(&mut network);
     await_past(&network, "d3", "archived_to", now());
     relays.iter().for_each(|relay| relay.set(Flow::Cut));
     network.await_source("d3", "is stale", |source| source["stale"] == true);
-    send(&network, "d3", "t3", now(), 25.0);
-    await_fleet(&network, "d2", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d2")));
-    let (last, _) = archived(&network, "d2", "t3");
-    await_past(&network, "d1", "archived_to", last);
+    assert_eq!(send(&network, "d3", "t3", now(), 25.0)["accepted"], 1);
+    end(&mut network);
+    let last = now();
+    ["d1", "d2"].into_iter().for_each(|depot| drop(await_past(&network, depot, "archived_to", last)));
     eventually("the stay is doubted", || report(&network, "t3", first, last).contains("or is missing").then_some(()));
 
     relays.iter().for_each(|relay| relay.set(Flow::Open));
@@ -299,11 +300,93 @@ fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_named_while_its_depot
     assert!(text.contains("Greatest 25") && !text.contains("or is missing"), "{text}");
 }
 
+fn move_to_a_third_depot(network: &mut Network) {
+    await_fleet(network, "d2", applied(network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d2")));
+    archived(network, "d2", "t3");
+}
+
+#[test]
+fn a_stay_between_a_restore_and_a_move_to_a_third_depot_is_named_while_its_depot_is_away() {
+    a_stay_under_new_roots_is_named_while_its_depot_is_away(restore, move_to_a_third_depot);
+}
+
+#[test]
+fn so_is_a_stay_between_a_restore_and_the_sensors_retirement() {
+    a_stay_under_new_roots_is_named_while_its_depot_is_away(restore, |network| {
+        applied(network, DEPOTS, &without(SENSORS, "t3"));
+    });
+}
+
+#[test]
+fn so_is_a_stay_between_founding_the_roots_anew_and_a_move() {
+    let found_anew = |network: &mut Network| {
+        network.node_mut("r1").command.push("--trust-disk".into());
+        network.wipe("r1");
+        network.restart("r1");
+    };
+    a_stay_under_new_roots_is_named_while_its_depot_is_away(found_anew, move_to_a_third_depot);
+}
+
+#[test]
+fn so_is_a_stay_between_two_restores() {
+    a_stay_under_new_roots_is_named_while_its_depot_is_away(restore, |network| {
+        restore_from(network, "newer");
+        await_past(network, "d1", "archived_to", now());
+        move_to_a_third_depot(network);
+    });
+}
+
+#[test]
+fn a_move_that_is_applied_again_before_restored_roots_have_a_hub_leaves_a_history_whole() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let sensors = SENSORS.replace("t3,d3", "t3,d1");
+    archived(&network, "d3", "t3");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &sensors));
+    archived(&network, "d1", "t3");
+    await_past(&network, "d3", "archived_to", now());
+    network.kill("d3");
+    let [(first, _), (last, _)] = [(); 2].map(|()| archived(&network, "d1", "t3"));
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    restore(&mut network);
+    network.await_ready("r1");
+    applied(&network, DEPOTS, &sensors);
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    await_past(&network, "d1", "archived_to", now());
+    assert_eq!(history(&network, "t3", first, last + 1)["incomplete"], Value::Null);
+}
+
+/// A gateway may fall back to it.
+#[test]
+fn a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retired() {
+    for args in [&QUICK[..], &["--no-archive"]] {
+        let mut network = Network::start_with(write_fleet, args);
+        let sensors = SENSORS.replace("t3,d3", "t3,d1");
+        await_past(&network, "d3", "covered_to", network.log("d3", "t3", 4.0));
+        network.kill("d3");
+        await_fleet(&network, "d1", applied(&network, DEPOTS, &sensors));
+        let first = network.log("d1", "t3", 4.0);
+        await_past(&network, "d1", "covered_to", first + 1000);
+        let last = network.log("d1", "t3", 4.0);
+        await_past(&network, "d1", if args == QUICK { "archived_to" } else { "covered_to" }, last + 1);
+        let is_incomplete = || history(&network, "t3", first + 1, last + 1)["incomplete"] == true;
+        let is_doubted = || report(&network, "t3", first + 1, last + 1).contains("or is missing");
+        assert!(is_incomplete() && (args != QUICK || is_doubted()));
+
+        applied(&network, &without(DEPOTS, "d3"), &without(&sensors, "d3"));
+        eventually("the doubt ends", || (if args == QUICK { !is_doubted() } else { !is_incomplete() }).then_some(()));
+    }
+}
+
 /// Puts the root back from the backup `saved`.
 fn restore(network: &mut Network) {
+    restore_from(network, "saved");
+}
+
+fn restore_from(network: &mut Network, backup: &str) {
     network.wipe("r1");
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
-    succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(network.cli("r1", &["restore", backup, "--name", "r1", "--data", data, "--tls", tls]));
     network.restart("r1");
 }
 

@@ -18,6 +18,7 @@ impl State {
             self.restore_id = time as u64;
             if !self.is_replaying_older {
                 self.catalog.note_applied(self.restore_id, time);
+                self.registry.moves.note_founding();
             }
             self.keep_rule_numbers();
             self.horizon.advance(Duration::ZERO, time);

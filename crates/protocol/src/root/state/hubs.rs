@@ -276,7 +276,7 @@ impl State {
             }
             HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
-            HubToRoot::MovesStored(fleet) => self.hear_moves_stored(fleet),
+            HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
             HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(depot, time),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
@@ -335,6 +335,7 @@ impl State {
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
+        self.registry.moves.note_link(self.catalog.fleet_version);
         self.placement.forget_hub(hub);
         self.depots.iter_mut().for_each(|depot| depot.ownership.hub_relinked(hub));
         self.fence(cohort);

@@ -3,8 +3,8 @@
 //! The archive learns that a sensor was at a depot from its readings. So it would know nothing of a stay at one that is away, and
 //! the record would look whole. The roots therefore have a hub store each move, and ask one after another until that is done.
 //!
-//! A restore can take a sensor back to an earlier depot, and the roots cannot know that it has. So its next move is stored with its
-//! **departure**: an arrival, one millisecond earlier, at the depot that it leaves.
+//! A restore, or founding the roots anew, can take a sensor back to an earlier depot, and the roots cannot know that it has. So if
+//! the archive has any moves, they send the **homes** of all sensors, and the hub stores an arrival for each that it has elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId, Time, Version};
 
 use super::State;
-use crate::message::{Arrival, RootToHub};
+use crate::message::{self, Arrival, RootToHub};
 use crate::time::Mono;
 use crate::timing::MOVES_RETRY;
 
@@ -24,11 +24,32 @@ pub(super) struct Moves {
     asked: Option<(HubId, Mono)>,
     /// The time of the first tick after the last restore, which may have undone any move before that.
     restored_at: Option<Time>,
+    /// Until the archive has the homes that sensors had then, or at the founding, or needs none.
+    start: Option<Start>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Start {
+    /// Of the first tick.
+    time: Option<Time>,
+    /// The first version that a hub was told of. No depot has heard of an earlier one from these roots.
+    fleet: Option<Version>,
+    /// The archive has moves. Most have none at a founding, and are spared a list of every sensor.
+    needs_homes: bool,
 }
 
 impl Moves {
+    pub fn note_founding(&mut self) {
+        self.start = Some(Start::default());
+    }
+
     pub fn note_restore(&mut self) {
-        self.restored_at = Some(Time::MAX);
+        (self.restored_at, self.start, self.asked) = (Some(Time::MAX), Some(Start::default()), None);
+    }
+
+    /// Call when a hub gets a link.
+    pub fn note_link(&mut self, fleet: Version) {
+        self.start.iter_mut().for_each(|start| start.fleet = start.fleet.or(Some(fleet)));
     }
 }
 
@@ -38,11 +59,14 @@ type Stay = (Version, Time, DepotId);
 impl State {
     /// Call at each tick.
     pub(super) fn send_moves(&mut self) {
-        if self.registry.moves.restored_at == Some(Time::MAX) && self.recorded_time().is_some() {
-            self.registry.moves.restored_at = self.ticked_at;
+        let (time, moves) = (self.recorded_time(), &mut self.registry.moves);
+        if moves.restored_at == Some(Time::MAX) && time.is_some() {
+            moves.restored_at = time;
         }
-        let (Moves { stored, asked, restored_at }, fleet) = (self.registry.moves.clone(), self.catalog.fleet_version);
-        let is_due = stored < fleet && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
+        moves.start.iter_mut().for_each(|start| start.time = start.time.or(time));
+        let (Moves { stored, asked, start, .. }, fleet) = (moves.clone(), self.catalog.fleet_version);
+        let has_news = start.map_or(stored < fleet, |start| start.time.is_some() && start.fleet.is_some());
+        let is_due = has_news && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
         if !is_due || self.registry.archive.is_none() || self.is_replaying_older {
             return;
         }
@@ -55,38 +79,67 @@ impl State {
         if asked.is_some() && !self.has_spare_budget() {
             return;
         }
-        let sensors = self.catalog.depots.iter().flat_map(|depot| &depot.sensors);
+        let moves = self.unstored_moves();
+        if moves == message::Moves::default() && start.is_none() {
+            return self.hear_moves_stored(fleet, false);
+        }
+        self.registry.moves.asked = Some((hub, self.now));
+        self.tell(hub, RootToHub::Moves(fleet, moves.into()));
+    }
+
+    fn unstored_moves(&self) -> message::Moves {
+        let (Moves { stored, restored_at, start, .. }, depots) = (self.registry.moves.clone(), &self.catalog.depots);
+        let start = start.filter(|it| it.needs_homes).and_then(|it| it.time.zip(it.fleet));
+        let sensors = depots.iter().flat_map(|depot| &depot.sensors);
         let added = BTreeSet::from_iter(sensors.filter(|it| it.added > stored).map(|it| it.name.as_str()));
-        let mut arrivals = Vec::new();
-        for (sensor, stays) in self.stays(|name| added.contains(name)) {
+        let name = |depot: DepotId| depots[depot as usize].name.clone();
+        let (mut arrivals, mut homes) = (Vec::new(), BTreeMap::<(Time, DepotId), Vec<String>>::new());
+        for (sensor, stays) in self.stays(|name| start.is_some() || added.contains(name)) {
             let news = stays[1..].iter().filter(|stay| stay.0 > stored);
             // Its first depot is news only once it has had another.
             let first = stays.first().filter(|_| stays.get(1).is_some_and(|second| second.0 > stored));
-            let departures = stays.windows(2).filter(|pair| pair[1].0 > stored && Some(pair[0].1) <= restored_at);
-            let departures = departures.map(|pair| (pair[1].0, (pair[1].1 - 1).max(0), pair[0].2));
-            arrivals.extend(first.into_iter().chain(news).copied().chain(departures).map(|(_, time, depot)| Arrival {
-                sensor: sensor.to_owned(),
-                depot: self.catalog.depots[depot as usize].name.clone(),
-                time,
-            }));
+            let arrival = |&(_, time, depot): &Stay| Arrival { sensor: sensor.to_owned(), depot: name(depot), time };
+            arrivals.extend(first.into_iter().chain(news).map(arrival));
+            let home = start.and_then(|(time, fleet)| Some((time, stays.iter().rfind(|stay| stay.0 <= fleet)?.2)));
+            // One that is new to these roots may have been elsewhere under earlier ones.
+            let new = stays.first().filter(|stay| stay.0 > stored && restored_at.is_some()).map(|it| (it.1, it.2));
+            home.into_iter().chain(new).for_each(|place| homes.entry(place).or_default().push(sensor.to_owned()));
         }
-        if arrivals.is_empty() {
-            return self.hear_moves_stored(fleet);
+        message::Moves {
+            arrivals,
+            homes: homes.into_iter().map(|((time, depot), sensors)| (time, name(depot), sensors)).collect(),
+            retirements: depots.iter().filter_map(|it| Some((it.name.clone(), it.retired_at?))).collect(),
+            start: start.map(|(time, _)| (time, depots.iter().map(|it| it.name.clone()).collect())),
         }
-        self.registry.moves.asked = Some((hub, self.now));
-        self.tell(hub, RootToHub::Moves(fleet, arrivals));
     }
 
-    pub(super) fn hear_moves_stored(&mut self, fleet: Version) {
-        if fleet > self.registry.moves.stored && fleet <= self.catalog.fleet_version {
-            (self.registry.moves.stored, self.registry.moves.asked) = (fleet, None);
+    pub(super) fn hear_moves_stored(&mut self, fleet: Version, lacks_homes: bool) {
+        let moves = &mut self.registry.moves;
+        match &mut moves.start {
+            _ if fleet > self.catalog.fleet_version => {}
+            Some(start) if lacks_homes && start.needs_homes => {}
+            Some(start) if lacks_homes => {
+                (start.needs_homes, moves.asked, moves.restored_at) = (true, None, moves.restored_at.or(start.time));
+            }
+            None if fleet <= moves.stored => {}
+            _ => (moves.stored, moves.asked, moves.start) = (fleet.max(moves.stored), None, None),
         }
     }
 
     /// Whether the sensor was at another depot than its `present` one in this period, and that has not archived its part.
     pub(crate) fn has_unarchived_stay(&self, sensor: &str, present: DepotId, from: Time, to: Time) -> bool {
-        let stays = self.stays(|name| name == sensor);
-        let ended = stays.values().flat_map(|stays| stays.windows(2)).map(|pair| (pair[0].2, pair[0].1, pair[1].1));
+        let (stays, moves) = (self.stays(|name| name == sensor), &self.registry.moves);
+        // Restored roots have forgotten moves, and how far depots were archived. The archive knows both, and is asked.
+        let is_stored = moves.start.is_none() && moves.stored >= self.catalog.fleet_version;
+        let since = moves.restored_at.filter(|_| is_stored).unwrap_or(Time::MIN);
+        let ended = stays.values().flat_map(|stays| stays.windows(2)).filter(|pair| pair[1].1 >= since);
+        let ended = ended.map(|pair| {
+            let ((_, came, depot), (version, left, _)) = (pair[0], pair[1]);
+            // It goes on taking the sensor's readings until it hears of the move. The archive can tell that too.
+            let is_in_fleet = self.catalog.depots[depot as usize].retired_at.is_none();
+            let is_unaware = !is_stored && is_in_fleet && self.cursor(depot).fleet < version;
+            (depot, came.max(since), if is_unaware { Time::MAX } else { left })
+        });
         ended.chain(self.undone_stays(sensor)).any(|(depot, came, left)| {
             depot != present && came < to && left >= from && self.cursor(depot).archival.to < left.min(to - 1)
         })

@@ -78,13 +78,13 @@ impl Worker {
     async fn serve(&self, request: ArchiveRequest) -> ArchiveReply {
         match request {
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
-            ArchiveRequest::Moves(arrivals) => {
+            ArchiveRequest::Moves(moves) => {
                 let stored = async {
-                    self.checked().await?.store_moves(&arrivals).await?;
-                    self.checked().await
+                    let had_moves = self.checked().await?.store_moves(&moves).await?;
+                    self.checked().await.map(|_| had_moves && moves.start.is_none())
                 };
                 let stored = stored.await.inspect_err(|error| self.note_failure(error, "store sensors' moves"));
-                ArchiveReply::Moves { are_stored: stored.is_ok() }
+                ArchiveReply::Moves { lacks_homes: stored.ok() }
             }
             ArchiveRequest::History { id, sensor, stretches } => {
                 let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches)).await.ok();
