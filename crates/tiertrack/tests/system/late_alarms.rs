@@ -60,11 +60,29 @@ fn a_window_that_is_filled_in_an_hour_late_raises_an_alarm_even_while_the_root_r
     assert_eq!(listed(&root, "active", &json!({"kind": "breached", "group": {"depot": "d1"}})), [alarm]);
 }
 
-/// Only 10,000 windows are kept, which here is under 28 hours.
+/// Only 10,000 windows are kept, which here is under 28 hours. So many readings go up as a backlog, and so few in a report.
+#[test]
+fn a_breach_in_a_window_that_is_too_old_to_be_kept_raises_an_alarm() {
+    for (aggregate, limit, value, count) in [("max", "above = 8", 25.0, 3), ("min", "below = 2", -5.0, 3000)] {
+        let sql = format!("SELECT depot, {aggregate}(value) FROM readings GROUP BY depot");
+        let network = Network::start_with(fleet_watching(&sql, limit), &["--no-sensors"]);
+        let (root, start) = (network.api("r1"), now() / WINDOW * WINDOW - 50 * 3_600_000);
+        let mut readings = Vec::from_iter((0..count).map(|no| (start + no * WINDOW, 4.0)));
+        log_at(&network, "d2", "t2", &readings);
+        network.await_source("d2", "has counted them", |source| source["readings"] == count);
+        readings[1].1 = value;
+        log_at(&network, "d1", "t1", &readings);
+        let alarm = await_alarm(&root, json!({"kind": "breached", "group": {"depot": "d1"}}));
+        assert_eq!(alarm["windows"], json!([start + WINDOW, start + 2 * WINDOW]));
+        assert_eq!(listed(&root, "active", &json!({"kind": "breached"})), [alarm]);
+    }
+}
+
+/// What the other depots gave to it is gone.
 #[test]
 #[should_panic(expected = "the older window is not judged")]
-fn known_issue_a_window_that_is_too_old_to_be_kept_raises_no_alarm() {
-    let fleet = fleet_watching("SELECT max(value) FROM readings", "above = 8");
+fn known_issue_a_mean_in_a_window_that_is_too_old_to_be_kept_raises_no_alarm() {
+    let fleet = fleet_watching("SELECT avg(value) FROM readings", "above = 8");
     let network = Network::start_with(fleet, &["--no-sensors"]);
     let [older, newer] = [30, 20].map(|hours| now() / WINDOW * WINDOW - hours * 3_600_000);
     log_at(&network, "d1", "t1", &[(older, 25.0), (newer, 25.0)]);

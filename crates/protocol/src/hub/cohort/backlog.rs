@@ -12,7 +12,7 @@
 
 use std::ops::RangeInclusive;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Layout, MeasureNo, Span, Spans, Time, Version};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Fold, Key, Layout, MeasureNo, Span, Spans, Time, Version};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::member::Member;
@@ -70,6 +70,8 @@ impl Backlog {
 
 /// Turns a depot's entries into those of the rows that it has at `version`, but for windows that the root had forgotten by
 /// `today`. That moves, so it is taken from the cursor instead once it has passed that. The same entries then give the same rows.
+///
+/// Of the forgotten windows, each measure's greatest is passed on. If any is past a limit by itself, that one is.
 pub(super) fn rows_of<'a>(
     layout: &'a Layout,
     (version, through): (Version, Time),
@@ -80,9 +82,12 @@ pub(super) fn rows_of<'a>(
     entries.chunk_by(|a, b| a.0.id == b.0.id).flat_map(move |windows| {
         let measure = &layout.measures[windows[0].0.id as usize];
         let oldest = measure.rule.every.map(|every| oldest_kept(today, every));
-        let kept = &windows[windows.partition_point(|(key, _)| key.window < oldest)..];
+        let (forgotten, kept) = windows.split_at(windows.partition_point(|(key, _)| key.window < oldest));
+        let greatest = forgotten.iter().max_by_key(|(_, span)| span.low).filter(|_| measure.rule.fold != Fold::Mean);
         let feeds = measure.feeds.iter().filter(move |feed| feed.born <= version);
-        feeds.flat_map(|feed| kept.iter().map(|&(key, span)| (Key { id: feed.cell, window: key.window }, span)))
+        feeds.flat_map(move |feed| {
+            greatest.into_iter().chain(kept).map(|&(key, span)| (Key { id: feed.cell, window: key.window }, span))
+        })
     })
 }
 

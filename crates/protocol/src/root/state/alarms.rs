@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Millis, Time};
+use tiertrack_query::{Catalog, Cell, Fold, Key, Millis, Span, Time};
 
 use super::alerts::{Account, Alert, AlertId, Cause, Replaced};
 use super::ledger::kept_for;
@@ -322,6 +322,45 @@ impl State {
             self.alarms.give_up_old_alerts(verdicts.time);
         }
         self.alarms.apply(verdicts);
+    }
+
+    /// The breach that an entry shows by itself, if its window is too old for the judge to read. What others gave to that window is
+    /// gone, so it must be one that no further reading could undo.
+    pub(super) fn expired_breach(&self, key: Key<Cell>, span: Span) -> Option<Breach> {
+        let query = self.catalog.queries.get(&key.id.query).filter(|_| !self.is_replaying_older)?;
+        let (alarm, every, window) = (query.alarm?, query.tumbles_every()?, key.window?);
+        let is_expired = window < self.ledger.horizon(every).max(self.ticked_at? - kept_for(every));
+        if !is_expired || Some(window) < query.since || query.cells_per_group() > 1 {
+            return None;
+        }
+        let seen = query.estimate(&[Some(span)])?;
+        let reason = match query.row_fold() {
+            Fold::Count | Fold::Max => {
+                format!("at least {}, with an alarm above {}", seen.low, alarm.above.filter(|&it| seen.low > it)?)
+            }
+            Fold::Min => {
+                format!("at most {}, with an alarm below {}", seen.high, alarm.below.filter(|&it| seen.high < it)?)
+            }
+            Fold::Sum | Fold::Mean => return None,
+        };
+        let group = query.columns.iter().cloned().zip(query.groups.get(key.id.group as usize)?.iter().cloned());
+        let trouble = Trouble::Breached(RowName { query: query.name.clone(), group: group.collect() });
+        let reason = format!("in a window that is too old to be kept, it was {reason}");
+        // A depot that comes back ends the window that it had open, for which an alarm may have stood already.
+        let known = self.alarms.latest.get(&trouble).and_then(|episode| episode.windows.as_ref());
+        let windows = std::iter::once(window..window + every).collect();
+        known.is_none_or(|known| known.end != window + every).then_some(Breach { trouble, reason, windows })
+    }
+
+    pub(super) fn raise_expired(&mut self, certain: impl Iterator<Item = Breach>) {
+        let with_possible = |breach: Breach| {
+            let Trouble::Breached(row) = &breach.trouble else { unreachable!("only certain breaches are found") };
+            [Breach { trouble: Trouble::PossiblyBreached(row.clone()), ..breach.clone() }, breach]
+        };
+        let breaches = Vec::from_iter(certain.flat_map(with_possible));
+        if let Some(time) = self.ticked_at.filter(|_| !breaches.is_empty()) {
+            self.alarms.apply(Verdicts { time, breaches, has_alerts: true, ..Verdicts::default() });
+        }
     }
 
     /// That a window was reported says nothing of another query's windows, nor of what is yet to come under another limit.

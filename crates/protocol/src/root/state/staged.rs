@@ -3,6 +3,8 @@
 //! A cohort has the one backlog that its hub is sending. Any other is set aside with its depot, and outlasts any number of moves. It is
 //! taken up again only if a hub names it, and its name is a digest of the cursor that it starts from and of all that it holds.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Shared, Spans, Time};
 
@@ -80,9 +82,13 @@ impl State {
         }
         let published = staged.take_if(|_| staging != Staging::None);
         let pieces = published.iter().flat_map(|staged| &staged.pieces);
+        let mut expired = BTreeMap::new();
         for (&key, &span) in pieces.flat_map(|piece| piece.iter()).chain(&entries) {
             self.enter(key, span);
+            // One for each row is enough to page.
+            expired.extend(self.expired_breach(key, span).map(|breach| (key.id, breach)));
         }
+        self.raise_expired(expired.into_values());
         if let Some(staged) = published
             && let Some(member) = report.members.iter_mut().find(|member| member.depot == staged.id.depot)
         {
