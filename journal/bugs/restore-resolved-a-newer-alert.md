@@ -13,8 +13,18 @@ Reading found a second way. A trouble is forgotten after a week, and its next al
 
 **Cost.** An alert from after the backup may stay for its week though its trouble is over, as in 0.2.0.
 
+## Warnings that came again
+
+A warning that comes again, such as `possibly_breached` or `stale`, keeps its labels. So the end of the earlier one, which every new leader sends, resolved it. A `noticed_at` for each would make a page of every flap.
+
+**Fix.** A restore holds back the ends of such alerts. The judge watches their troubles as it does those of standing alarms, and an end is sent once current data shows that its trouble is over.
+
+**Tests.** `restored_roots_do_not_resolve_a_warning_that_came_again_after_their_backup` and `restored_roots_send_the_end_of_a_warning_again_only_once_current_data_shows_that_it_is_over`.
+
+**Cost.** A flag for each alert in the snapshot. An end that Alertmanager had missed comes some seconds later.
+
 ## What is left
 
-A warning that comes again, such as `possibly_breached` or `stale`, keeps its labels. So the end of the earlier one, which every new leader sends, resolves it. A `noticed_at` for each would make a page of every
-flap. Holding back the ends that a backup has would leave alerts at a member of a cluster that had missed them, and was not tried.
-`known_issue_restored_roots_resolve_a_warning_that_came_again_after_their_backup` shows it.
+An alert from after the backup stays for its week if the backup has none with its labels, and its trouble does not come again. The roots could end each such alert whose trouble is absent now. That was weighed and not built:
+it may be for a breach that has yet to page, and the alert is then all that is left of it. It may also be another network's. An alert that stays does less harm than one that is lost.
+`known_issue_an_alert_from_after_the_backup_stays_for_its_week_though_its_trouble_is_over` shows it.

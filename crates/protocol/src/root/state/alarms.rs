@@ -272,6 +272,7 @@ impl AlarmRecord {
             self.waits = waits;
         }
         for trouble in clear {
+            self.latest.get_mut(&trouble).into_iter().for_each(|episode| episode.alert.is_held = false);
             let Some(episode) = self.latest.get_mut(&trouble).filter(|episode| episode.stands()) else { continue };
             // The leader that raised it may have had a faster clock.
             episode.cleared_at = Some(time.max(episode.raised_at + 1));

@@ -29,6 +29,8 @@ pub struct Alert {
     pub paged_at: Option<Time>,
     /// An Alertmanager has been told that it is resolved.
     pub is_ended: bool,
+    /// It ended before a backup, and may have come again since under the same labels. Its end is not sent without new proof.
+    pub is_held: bool,
 }
 
 /// What an alarm now stands for.
@@ -49,6 +51,11 @@ impl Episode {
         self.stands() || self.alert.is_owed
     }
 
+    /// Whether the judge is to say when its trouble is over.
+    pub fn awaits_proof(&self) -> bool {
+        self.stands() || self.alert.is_held
+    }
+
     /// When its alert stopped firing.
     pub fn resolved_at(&self) -> Option<Time> {
         self.cleared_at.max(self.alert.paged_at).filter(|_| !self.is_firing())
@@ -67,6 +74,13 @@ impl AlarmRecord {
         self.replaced.iter().map(|((trouble, _), episode)| (trouble, episode)).chain(&self.latest)
     }
 
+    pub fn note_restore(&mut self) {
+        self.is_restored = true;
+        for (trouble, episode) in &mut self.latest {
+            episode.alert.is_held = !episode.is_firing() && !episode.must_page(trouble);
+        }
+    }
+
     /// Gives a trouble's latest episode an alert of its own. `before` is the episode as its last alert had it.
     pub(super) fn renew_alert(&mut self, trouble: &Trouble, before: Option<Episode>, time: Time) {
         let Some(episode) = self.latest.get_mut(trouble) else { return };
@@ -81,6 +95,7 @@ impl AlarmRecord {
                 if old != noticed_at {
                     before.cleared_at.get_or_insert(time);
                     before.causes.clear();
+                    before.alert.is_held = false;
                     self.replaced.insert((trouble.clone(), old), before);
                 }
             } else if before.alert.is_owed {

@@ -281,7 +281,7 @@ impl State {
         self.catalog.forget_unread_older_columns();
         self.budget.forget();
         self.registry.moves.note_restore();
-        self.alarms.is_restored = true;
+        self.alarms.note_restore();
         self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }
 

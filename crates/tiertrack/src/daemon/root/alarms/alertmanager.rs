@@ -211,6 +211,7 @@ fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Tro
     };
     let last = |trouble: &Trouble, it: &Episode| sent.get(&(trouble.clone(), it.alert.noticed_at)).map(|it| &it.0);
     let due = remembered(record, now).filter(|(trouble, it)| last(trouble, it) != Some(it) || repeat && is_recent(it));
+    let due = due.filter(|(_, episode)| !episode.alert.is_held);
     let mut due = Vec::from_iter(due.map(|(trouble, episode)| (trouble.clone(), episode.clone())));
     // The state forgets an alert once any Alertmanager has its end, and this one may have been out of reach.
     if repeat {
@@ -316,7 +317,7 @@ mod tests {
         let (mut lost, at) = (backup.clone(), Verdicts { time: gap, has_alerts: true, ..Verdicts::default() });
         lost.apply(at.clone());
         lost.apply(Verdicts { raise: vec![(trouble.clone(), String::new())], ..at });
-        backup.is_restored = true;
+        backup.note_restore();
         let firing = lost.latest[&trouble].alert.noticed_at;
         due(&backup, &Ledger::new(), true, gap).iter().any(|(_, it)| !it.is_firing() && it.alert.noticed_at == firing)
     }
@@ -329,9 +330,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is resolved on no data")]
-    fn known_issue_restored_roots_resolve_a_warning_that_came_again_after_their_backup() {
+    fn restored_roots_do_not_resolve_a_warning_that_came_again_after_their_backup() {
         assert!(!ends_a_later_alert(Trouble::PossiblyBreached, 3_600_000), "it is resolved on no data");
+    }
+
+    /// The backup knows nothing of the trouble, which is over by the time that it is restored.
+    #[test]
+    #[should_panic(expected = "the alert stays")]
+    fn known_issue_an_alert_from_after_the_backup_stays_for_its_week_though_its_trouble_is_over() {
+        let (trouble, mut record) = (Trouble::Stale("d1".into()), AlarmRecord::default());
+        let firing = alert(&trouble, &Episode::default(), 0);
+        record.note_restore();
+        record.apply(Verdicts { time: 60_000, clear: vec![trouble], has_alerts: true, ..Verdicts::default() });
+        let ours = remembered(&record, 60_000).map(|(trouble, it)| alert(trouble, it, 60_000)["labels"].take());
+        let ends = leftovers::ends(vec![firing], ours.collect(), record.is_restored, |_| [].into(), 60_000);
+        assert!(!ends.is_empty() || !due(&record, &Ledger::new(), true, 60_000).is_empty(), "the alert stays");
     }
 
     #[tokio::test]

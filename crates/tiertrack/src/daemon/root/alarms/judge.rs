@@ -45,7 +45,7 @@ impl Judge {
         }
         let passed = before.time.map_or(0, |last| (time - last).clamp(0, LONGEST_ROUND));
         let mut verdicts = Verdicts { time, has_alerts: true, ..Verdicts::default() };
-        for (trouble, episode) in record.latest.iter().filter(|(_, episode)| episode.stands()) {
+        for (trouble, episode) in record.latest.iter().filter(|(_, episode)| episode.awaits_proof()) {
             match (of.get(trouble), trouble) {
                 (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Eased | Sign::Unknown), _) => {}
                 (Some(&Sign::Absent(covered_to)), _) => {
@@ -58,6 +58,19 @@ impl Judge {
                 (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row)) if waiting.contains(&row.query) => {}
                 // An administrator has removed the query, its limit, the group's sensors or the depot.
                 (None, _) => verdicts.clear.push(trouble.clone()),
+            }
+        }
+        // A row that keeps going stale never clears. Its time inside the limit must add up all the same, current or not.
+        for (trouble, _) in record.latest.iter().filter(|(_, it)| it.stands() && it.windows.is_none()) {
+            match (of.get_mut(trouble), before.absent_since.get(trouble), trouble.describe().subject) {
+                (Some(sign @ Sign::Absent(_)), _, Subject::Row(_)) if before.waits.contains_key(trouble) => {
+                    *sign = Sign::Eased;
+                }
+                (Some(Sign::Eased), Some(&since), _) => {
+                    let waited = (time - since).max(0);
+                    before.waits.entry(trouble.clone()).or_insert((waited, false));
+                }
+                _ => {}
             }
         }
         of.retain(|_, sign| !matches!(sign, Sign::Absent(_)));
@@ -190,6 +203,39 @@ mod tests {
         });
         assert_eq!(alerts[..6], ["9 None true"; 6]);
         assert_eq!(alerts[6..], ["25 Some(10000) true"; 2]);
+    }
+
+    #[test]
+    fn so_it_is_if_its_row_kept_going_stale_and_coming_back() {
+        // It is stale and current for so many seconds in turn, and then past its limit at this second.
+        for (stale, current, end) in [(2, 2, 60), (1, 4, 60), (4, 1, 60), (4, 4, 9), (1, 1, 4)] {
+            let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+            let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+            for second in -2..=end {
+                let sign = match second {
+                    _ if second < 0 || second == end => present(0).unwrap(),
+                    _ if second % (stale + current) < current => Sign::Absent(second * 1000),
+                    _ => Sign::Eased,
+                };
+                let of = [(trouble.clone(), sign)].into();
+                record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            }
+            assert_eq!(record.latest[&trouble].alert.noticed_at, (end > 5).then_some(end * 1000), "{stale}, {current}");
+        }
+    }
+
+    #[test]
+    fn restored_roots_send_the_end_of_a_warning_again_only_once_current_data_shows_that_it_is_over() {
+        let (mut judge, mut record, trouble) = (Judge::default(), AlarmRecord::default(), Trouble::Stale("d1".into()));
+        record.latest.insert(trouble.clone(), Episode { cleared_at: Some(1), ..Episode::default() });
+        record.note_restore();
+        let rounds = [(10, Sign::Unknown), (90, Sign::Absent(0)), (99, Sign::Absent(0)), (100, Sign::Absent(99_000))];
+        let held = rounds.map(|(second, sign)| {
+            let of = [(trouble.clone(), sign)].into();
+            record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            record.latest[&trouble].alert.is_held
+        });
+        assert_eq!((held, record.history().count()), ([true, true, true, false], 0));
     }
 
     #[test]

@@ -70,7 +70,7 @@ fn read_current(
     mut queries: &[(QueryId, usize)],
     signs: &mut Signs,
 ) -> Result<Vec<Breach>, SelectionError> {
-    let standing = record.latest.iter().filter(|(_, episode)| episode.stands());
+    let standing = record.latest.iter().filter(|(_, episode)| episode.awaits_proof());
     let mut unread: BTreeSet<&str> = standing
         .filter_map(|(trouble, _)| match trouble.describe().subject {
             Subject::Row(row) => Some(row.query.as_str()),
