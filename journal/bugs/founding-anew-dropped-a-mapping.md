@@ -10,5 +10,9 @@
 
 **Cost.** The depot's `mqtt-fleet` file has a checksum for each mapping that it has given up.
 
-**What is left.** If the folder was meant to drop or undo a mapping, applying it again changes nothing, so the kept one stays until some change is applied, or for 30 days. Such roots learn that there were others only if a depot claims sensors.
-Depots would have to tell them in every case, which has not been tried. The test is `known_issue_applying_the_folder_that_roots_were_founded_anew_from_does_not_end_a_kept_mapping`.
+**The fix caused a bug.** If the folder was meant to drop or undo a mapping, applying it changed nothing, so the kept one stayed for 30 days. Such roots learned that there were others only if a depot claimed sensors.
+Now a depot that has a broker, and has had other roots, makes an empty offer to roots whose fleet is still their first. The next fleet that is applied then gets a new version, as after a restore.
+The test is `applying_the_folder_that_roots_were_founded_anew_from_ends_a_kept_mapping`. It costs such a depot a second welcome at each start, until a fleet is applied.
+
+**What is left.** Until one such depot is back, those roots are just like a new network's, where a fleet that changes nothing must keep its version. To remember the request and act on it later would make a version that no reply had named.
+The test is `known_issue_applying_the_folder_of_roots_that_are_founded_anew_before_any_depot_is_back_does_not_end_a_kept_mapping`.

@@ -119,9 +119,17 @@ pub struct LogTimes {
 impl Offer {
     /// The claims of about 70 sensors. The rest go in the next.
     pub(crate) const MOST_BYTES: usize = 8 << 10;
+    /// What an empty one is charged, for its restore id and its depot's name.
+    const EMPTY_BYTES: usize = 32;
 
     pub(crate) fn basis_of(layout: &Layout) -> (Version, usize, usize) {
         (layout.fleet, layout.sensors.len(), layout.ended.len())
+    }
+
+    /// An empty one says only that its depot has had other roots. The complement of its restore id comes back in
+    /// [`HubToDepot::Declined`], to say that it has been heard.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.claims.is_empty() && self.log_times.is_none()
     }
 
     pub(crate) fn size_of(claim: &Claim) -> usize {
@@ -130,7 +138,8 @@ impl Offer {
 
     pub(crate) fn size(&self) -> usize {
         let times = |it: &LogTimes| size_of_val(it) + size_of_val(&it.starts.earlier[..]);
-        self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.as_ref().map_or(0, times)
+        let size = self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.as_ref().map_or(0, times);
+        if self.is_empty() { Offer::EMPTY_BYTES } else { size }
     }
 
     pub(crate) fn is_bounded(&self) -> bool {
@@ -138,7 +147,7 @@ impl Offer {
             let starts = it.starts.earlier.iter().chain([&it.starts.last]).flat_map(|&(from, to)| [from, to]);
             [it.began, it.now, it.most_lead.as_millis()].into_iter().chain(starts).all(is_time)
         };
-        (1..=Offer::MOST_BYTES).contains(&self.size())
+        self.size() <= Offer::MOST_BYTES
             && self.log_times.as_ref().is_none_or(|it| self.claims.is_empty() && are_times(it))
     }
 }

@@ -293,6 +293,10 @@ impl Incarnations {
         }
     }
 
+    pub fn has_had_other_roots(&self) -> bool {
+        !self.former_lists.is_empty()
+    }
+
     /// Whether the present roots give a sensor that is still logging another text than it has had.
     pub fn has_other_texts(&self, layout: &Layout) -> bool {
         let mut known = self.in_log.iter().map(|&no| &self.all[usize::from(no)]).enumerate();

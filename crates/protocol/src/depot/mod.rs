@@ -166,6 +166,10 @@ pub struct Depot<L> {
     refused_under: Option<(u64, bool)>,
     /// The restore id of roots that have just declined its offer of sensors.
     declined_by: Option<u64>,
+    /// Its driver keeps mappings that new roots lack, until a fleet is applied.
+    keeps_mappings: bool,
+    /// The restore id of roots that have heard from this process that there were others before them.
+    told_of_former_roots: Option<u64>,
     /// Its config has the digest that a hub named, but other labels or none.
     lacks_labels: bool,
     confirmed: Time,
@@ -226,6 +230,8 @@ impl<L: Log> Depot<L> {
             refused_by: BTreeSet::new(),
             refused_under: None,
             declined_by: None,
+            keeps_mappings: false,
+            told_of_former_roots: None,
             lacks_labels: false,
             confirmed: -1,
             root_time: -1,
@@ -422,6 +428,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::TallyCut(to) if self.session.as_ref().is_some_and(|s| s.conn == conn) => self.tallying.cut(to),
             HubToDepot::TallyCut(_) => {}
             HubToDepot::Declined(id) if id == self.boot => self.untold_start = None,
+            HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
@@ -584,7 +591,7 @@ impl<L: Log> Depot<L> {
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
-        if self.offers_log_times(now, conn, hub, &welcome) {
+        if self.offers_log_times(now, conn, hub, &welcome) || self.tells_of_former_roots(now, conn, &welcome) {
             return Ok(());
         }
         if !was_declined && self.offers_revived_sensors(now, conn, &welcome) {

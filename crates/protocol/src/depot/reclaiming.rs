@@ -97,6 +97,25 @@ impl<L: Log> Depot<L> {
         true
     }
 
+    /// For a driver that goes on using the mappings of former roots until a fleet is applied.
+    pub fn keep_mappings(&mut self) {
+        self.keeps_mappings = true;
+    }
+
+    /// Tells roots that were founded anew that there were others, so that applying their own folder counts as a change.
+    pub(super) fn tells_of_former_roots(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
+        let (layout, restore_id) = (&self.numbering.layout, welcome.restore_id);
+        let is_first_fleet = layout.fleet == 0 && layout.applied.is_some_and(|it| it.restore_id == restore_id);
+        let is_news =
+            self.numbering.incarnations.has_had_other_roots() && self.told_of_former_roots != Some(restore_id);
+        if !(self.keeps_mappings && is_first_fleet && is_news && self.restore_id() == restore_id) {
+            return false;
+        }
+        let offer = Offer { restore_id, ..Offer::default() };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        true
+    }
+
     /// The log times of the first and the last reading of these sensors after `time`.
     fn stretch_of(&self, sensors: &[bool], time: Time) -> Option<LostRange> {
         let lasts = self.log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);

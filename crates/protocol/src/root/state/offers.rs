@@ -80,6 +80,12 @@ impl State {
         for (name, offer) in offers.iter().filter(|(_, it)| it.restore_id == self.restore_id && it.log_times.is_none())
         {
             let Some(depot) = self.offering_depot(hub, name) else { continue };
+            if offer.is_empty() {
+                if self.catalog.fleet_version == 0 && !self.catalog.is_restored {
+                    self.catalog.is_restored = true;
+                }
+                continue;
+            }
             let entry = &self.catalog.depots[depot as usize];
             // One that was made of an earlier layout is made again of the present one.
             let basis = (self.catalog.fleet_version, entry.sensors.len(), entry.ended.len());
@@ -127,8 +133,10 @@ impl State {
         }
         let answer = |(name, offer): (String, Offer)| {
             let is_declined = self.working_depot(&name).is_some_and(|depot| declined.contains(&depot));
-            let timed = offer.log_times.filter(|_| self.offering_depot(hub, &name).is_some());
-            (name, timed.map(|it| it.boot).or(is_declined.then_some(self.restore_id)))
+            let noted = (offer.is_empty() && offer.restore_id == self.restore_id).then_some(!self.restore_id);
+            let taken = offer.log_times.map(|it| it.boot).or(noted);
+            let taken = taken.filter(|_| self.offering_depot(hub, &name).is_some());
+            (name, taken.or(is_declined.then_some(self.restore_id)))
         };
         let answers = offers.into_iter().map(answer).collect();
         self.tell(hub, RootToHub::Answered(answers));

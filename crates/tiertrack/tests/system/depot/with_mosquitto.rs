@@ -802,7 +802,7 @@ fn applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore() {
 }
 
 /// The roots are founded anew from a folder with a mapping for `old`, whose topic had since been changed to `new`.
-fn found_anew_from_an_older_folder() -> (Network, Mosquitto) {
+fn found_anew_from_an_older_folder(before_the_depot_is_back: fn(&Network)) -> (Network, Mosquitto) {
     let map = |folder: &std::path::Path, topic: &str| {
         write_mapped_fleet(folder);
         let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
@@ -817,10 +817,13 @@ fn found_anew_from_an_older_folder() -> (Network, Mosquitto) {
         !logged(&network).is_empty()
     });
     map(&network.path("fleet"), "old");
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.wipe("r1");
     network.node_mut("r1").command.push("--trust-disk".into());
     network.restart("r1");
     network.await_ready("r1");
+    before_the_depot_is_back(&network);
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     let time = now();
     network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
     (network, broker)
@@ -837,14 +840,23 @@ fn is_the_later_mapping_kept(network: &Network, broker: &mut Mosquitto) -> bool 
 
 #[test]
 fn a_later_mapping_outlasts_roots_that_are_founded_anew_from_an_older_folder() {
-    let (network, mut broker) = found_anew_from_an_older_folder();
+    let (network, mut broker) = found_anew_from_an_older_folder(|_| {});
     assert!(is_the_later_mapping_kept(&network, &mut broker));
 }
 
 #[test]
 #[should_panic(expected = "it is still in use")]
-fn known_issue_applying_the_folder_that_roots_were_founded_anew_from_does_not_end_a_kept_mapping() {
-    let (network, mut broker) = found_anew_from_an_older_folder();
+fn known_issue_applying_the_folder_of_roots_that_are_founded_anew_before_any_depot_is_back_does_not_end_a_kept_mapping()
+{
+    let (network, mut broker) = found_anew_from_an_older_folder(|network| {
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    });
+    assert!(!is_the_later_mapping_kept(&network, &mut broker), "it is still in use");
+}
+
+#[test]
+fn applying_the_folder_that_roots_were_founded_anew_from_ends_a_kept_mapping() {
+    let (network, mut broker) = found_anew_from_an_older_folder(|_| {});
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
     let time = now();
     network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
