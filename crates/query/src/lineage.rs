@@ -44,13 +44,14 @@ impl Lineage {
         last.map_or(0, |change| change.0)
     }
 
-    /// How many both had under release 0.2.0. Those are alike as far as they agree in their names, and in the columns of the time.
+    /// How many both had under release 0.2.0. Those are alike as far as they agree in their names.
     pub fn older_with(&self, other: &Lineage) -> usize {
         self.older.min(other.older)
     }
 
-    pub fn is_older_column(&self, name: &str) -> bool {
-        self.older_columns.contains(&hash_of(name))
+    /// Whether a sensor has had its text in this column since release 0.2.0, under which its depot's number can have had others.
+    pub fn is_older_text(&self, sensor: usize, column: &str) -> bool {
+        sensor < self.older && self.older_columns.contains(&hash_of(column))
     }
 }
 
@@ -69,8 +70,8 @@ impl Catalog {
         self.depots[depot as usize].lineage = self.lineage(depot);
     }
 
-    /// Call at a restore. Release 0.2.0 could change a sensor's text in place, by dropping a column and adding it again. So another
-    /// text is taken to show another sensor only in a column that the backup reads. A depot's claim corrects the rest.
+    /// Call at a restore. Release 0.2.0 could change a sensor's text in place, by dropping a column and adding it again. A depot's
+    /// claim corrects that, and only in a column that the backup reads does it matter if the claim is declined.
     pub fn forget_unread_older_columns(&mut self) {
         let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
         let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));

@@ -121,7 +121,10 @@ impl Catalog {
         let is_retired = |no: SensorNo| entry.sensors.get(usize::from(no)).is_some_and(|it| it.retired.is_some());
         entry.filled.0 > fleet
             && match *claim {
-                Claim::EndedUnder { sensor, .. } => usize::from(sensor) < entry.filled.1,
+                Claim::EndedUnder { sensor, ref labels, .. } => {
+                    let is_older = |it: &(String, String)| entry.lineage.is_older_text(sensor.into(), &it.0);
+                    usize::from(sensor) < entry.filled.1 && !labels.iter().any(is_older)
+                }
                 Claim::Ended { sensor, .. } => is_retired(sensor),
                 Claim::Forgotten { .. } | Claim::Revived { .. } => false,
             }
@@ -220,7 +223,8 @@ impl Catalog {
         Some(())
     }
 
-    /// Gives a sensor the texts that it was logged under, but for those that its covered readings have been counted by.
+    /// Gives a sensor the texts that it was logged under, but for those that its covered readings have been counted by. Those too
+    /// are changed if they are from release 0.2.0, since its depot's number may have logged under the others ever since.
     fn correct(
         &mut self,
         of: &Claims,
@@ -232,7 +236,8 @@ impl Catalog {
         let corrected = |columns: &[String], row: &[String], label: fn(usize) -> Label| -> Vec<String> {
             let text = |(at, (column, text)): (usize, (&String, &String))| {
                 let claimed = labels.iter().rfind(|it| it.0 == *column && !column.is_empty());
-                claimed.filter(|_| !self.is_read_by(label(at), of.version)).map_or(text, |it| &it.1).clone()
+                let may_change = entry.lineage.is_older_text(number, column) || !self.is_read_by(label(at), of.version);
+                claimed.filter(|_| may_change).map_or(text, |it| &it.1).clone()
             };
             columns.iter().zip(row).enumerate().map(text).collect()
         };

@@ -10,13 +10,16 @@
 //! After a restore, an incarnation that has ended is never taken up again, since its `previous` and its runs would leap
 //! the time between. The root is offered those that it lacks, and a successor for each that it thinks is still working.
 //!
+//! Release 0.2.0 matched by position whatever the labels, so that is what its backups have counted. Where such a backup has another
+//! text, the number ends, and the root is told the text that it was logged under.
+//!
 //! A note without labels has to match by position. Unless a digest or the roots' own cursor bears that out, the readings that they
 //! have yet to cover are listed as lost.
 
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip, Version};
+use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip};
 
 use crate::Cursor;
 use crate::message::Offer;
@@ -69,6 +72,12 @@ impl Incarnation {
         layout.labels.of(sensor).into_iter().flatten().filter_map(|(column, text)| {
             self.labels.as_ref()?.iter().rfind(|it| it.0 == *column).filter(|it| it.1 != *text)
         })
+    }
+
+    /// Whether it has worked since `time` under another text than a backup of release 0.2.0 counts by.
+    fn belies_older_text(&self, layout: &Layout, sensor: usize, time: Time) -> bool {
+        self.ended.is_none_or(|ended| ended > time)
+            && self.texts_unlike(layout, sensor).any(|it| layout.labels.lineage.is_older_text(sensor, &it.0))
     }
 
     fn learn(&mut self, layout: &Layout, sensor: usize) {
@@ -274,12 +283,9 @@ impl Incarnations {
         let shared = lists.iter().map(|(former, in_log)| {
             let (lineage, mut pairs) = (&layout.labels.lineage, in_log.iter().zip(&layout.sensors).enumerate());
             let (by_hash, by_position) = (former.shared_with(lineage), former.older_with(lineage));
-            let is_same = |theirs: usize, own: &Incarnation| {
-                let mut unlike = own.texts_unlike(layout, theirs);
-                theirs < by_hash || theirs < by_position && !unlike.any(|it| lineage.is_older_column(&it.0))
-            };
             let other = pairs.position(|(theirs, (&no, sensor))| {
-                !self.all.get(usize::from(no)).is_some_and(|own| own.name == sensor.name && is_same(theirs, own))
+                let is_named_alike = self.all.get(usize::from(no)).is_some_and(|own| own.name == sensor.name);
+                !is_named_alike || theirs >= by_hash.max(by_position)
             });
             let count = other.unwrap_or(in_log.len().min(layout.sensors.len()));
             (&in_log[..count], by_hash.min(count))
@@ -304,11 +310,13 @@ impl Incarnations {
     }
 
     /// Settles the matches that were made by position. A sensor that restored roots had told this depot of, by the `cursor` in
-    /// their backup, is the one that it logged for. Any other may have had other labels up to `time`.
+    /// their backup, is the one that it logged for. Any other may have had other labels up to `time`. So has one whose texts the
+    /// roots have declined to correct.
     pub fn vouch(&mut self, layout: &Layout, cursor: Cursor, time: Time) {
-        for (sensor, &no) in layout.sensors.iter().zip(&self.in_log) {
+        for (theirs, (sensor, &no)) in layout.sensors.iter().zip(&self.in_log).enumerate() {
             let is_known = cursor.covered_to().is_some() && sensor.added <= cursor.version;
-            self.all[usize::from(no)].guess.is_open &= !is_known;
+            let own = &mut self.all[usize::from(no)];
+            own.guess.is_open = own.guess.is_open && !is_known || own.belies_older_text(layout, theirs, cursor.time);
         }
         for guess in self.all.iter_mut().map(|it| &mut it.guess).filter(|guess| guess.is_open) {
             (guess.is_open, guess.mixed_to) = (false, Some(time));
@@ -323,14 +331,16 @@ impl Incarnations {
         Incarnations { all, in_log: cut(&self.in_log), lineage: self.lineage.clone(), former_lists, ..*self }
     }
 
-    /// The next claims to make of a root that has this layout, and covers the depot under the version `fleet`.
-    pub fn claims(&self, layout: &Layout, fleet: Version, tip: &Tip) -> Vec<Claim> {
+    /// The next claims to make of a root that has this layout, and covers the depot to this cursor.
+    pub fn claims(&self, layout: &Layout, cursor: Cursor, tip: &Tip) -> Vec<Claim> {
         // Successors come last, as they do in the log.
         let forgotten = self.unknown_at_root().filter_map(|no| self.all[no].claim());
         let ended = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.in_log).filter_map(|((sensor, theirs), &no)| {
             let has_read = tip.last.get(usize::from(no)).is_some_and(Option::is_some);
-            let is_news = theirs.retired.is_none() || (has_read && !theirs.is_retired_by(fleet));
             let own = &self.all[usize::from(no)];
+            let is_over =
+                theirs.is_retired_by(cursor.fleet) && !own.belies_older_text(layout, sensor.into(), cursor.time);
+            let is_news = theirs.retired.is_none() || (has_read && !is_over);
             let ended = own.ended.filter(|_| is_news && !layout.ended.contains_key(&sensor))?;
             let labels = Vec::from_iter(own.texts_unlike(layout, sensor.into()).cloned());
             let under = (!labels.is_empty()).then_some(Claim::EndedUnder { sensor, labels, ended });
@@ -368,7 +378,9 @@ impl Incarnations {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, QueryText, Sensor, Within};
+    use tiertrack_query::{
+        Catalog, Claims, Fleet, FleetDepot, FleetHub, FleetSensor, Logged, QueryText, Sensor, Version, Within,
+    };
 
     use super::*;
 
@@ -411,7 +423,7 @@ mod tests {
         let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 }); 3], ..Tip::default() };
         assert_eq!(restored.in_log, [1, 0]);
         assert_eq!(restored.save().load(&anew).as_ref(), Some(&restored));
-        assert_eq!(restored.claims(&anew, 0, &tip), [Claim::Ended { sensor: 1, ended: 90 }]);
+        assert_eq!(restored.claims(&anew, Cursor::START, &tip), [Claim::Ended { sensor: 1, ended: 90 }]);
         assert_eq!(restored.unplaced(49, &tip), [true, false, true, true]);
         assert_eq!(restored.unplaced(50, &tip), [false; 4]);
     }
@@ -479,7 +491,6 @@ mod tests {
                 ..Fleet::default()
             }
         };
-        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
         let founded = Catalog::found(&fleet(&["a"], &[]), &Default::default()).unwrap();
         let mut backup: Catalog =
             tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
@@ -493,47 +504,82 @@ mod tests {
         assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
     }
 
-    /// The log's numbers for a backup of release 0.2.0 with this query, whose sensor is of another kind than the depot's.
-    fn match_older_backup_of_another_kind(sql: &str) -> Vec<SensorNo> {
-        let older = |kind: &str| -> Catalog {
-            let fleet = Fleet {
-                hubs: vec![FleetHub { name: "h".into(), address: None }],
-                depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
-                sensor_labels: vec!["kind".into()],
-                sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
-                ..Fleet::default()
-            };
-            let mut new = Catalog::found(&fleet, &Default::default()).unwrap();
+    const BY_KIND: &str = "SELECT kind, count(*) FROM latest GROUP BY kind";
+    const COVERED: Cursor = Cursor { time: 10, ..Cursor::START };
+
+    fn layout(catalog: &Catalog) -> Layout {
+        Layout { labels: catalog.labels_at(0).into(), ..catalog.compiler().layout(0) }
+    }
+
+    /// A depot's first sensor has read since the backup.
+    fn tip() -> Tip {
+        Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 })], ..Tip::default() }
+    }
+
+    /// Restores a backup of release 0.2.0 with this query, whose first sensor is of another kind than the depot's. That release may
+    /// have relabelled it as the `later` kinds. Gives the depot's note, and the restored catalog.
+    fn restore_older_backup_of_another_kind(sql: &str, later: &[&str]) -> (Incarnations, Catalog) {
+        let fleet = |kind: &str| Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: vec!["kind".into()],
+            sensors: vec![FleetSensor { name: "a".into(), depot: "d".into(), labels: vec![kind.into()] }],
+            ..Fleet::default()
+        };
+        let older = |kind: &str, later: &[&str]| -> Catalog {
+            let mut new = Catalog::found(&fleet(kind), &Default::default()).unwrap();
             let (sql, within) = (sql.into(), Within::Absolute(0.0));
             let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
             new.put_query("q", &text, 0).unwrap();
+            later.iter().for_each(|kind| drop(new.apply_as(&fleet(kind), 0, true).unwrap()));
             let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
             tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
         };
-        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
-        let noted = Incarnations::default().follow(&layout(&older("vaccines")), 1, 0).unwrap();
-        let mut backup = older("dairy");
+        let noted = Incarnations::default().follow(&layout(&older("vaccines", &[])), 1, 0).unwrap();
+        let mut backup = older("dairy", later);
         backup.forget_unread_older_columns();
-        noted.follow(&layout(&backup), 2, 90).unwrap().in_log
+        (noted.follow(&layout(&backup), 2, 90).unwrap(), backup)
+    }
+
+    /// Has roots that cover all of their catalog take the depot's offer. Returns the kind that its first number then counts as.
+    fn kind_after_offer((noted, mut roots): (Incarnations, Catalog)) -> String {
+        let cursor = Cursor { version: roots.version, fleet: roots.fleet_version, ..COVERED };
+        let claims = &noted.claims(&layout(&roots), cursor, &tip());
+        assert!(roots.reclaim(&[Claims { depot: 0, covered_to: cursor.time, version: cursor.version, claims }]));
+        let mut noted = noted.follow(&layout(&roots), 2, 90).unwrap();
+        assert_eq!(noted.claims(&layout(&roots), cursor, &tip()), []);
+        noted.vouch(&layout(&roots), cursor, 90);
+        assert!(!noted.unplaced(cursor.time, &tip()).contains(&true));
+        let at_root = noted.in_log.iter().position(|&no| no == 0).unwrap();
+        roots.labels(0, at_root as SensorNo).next().unwrap().1.to_owned()
     }
 
     #[test]
-    fn a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels() {
-        assert_eq!(match_older_backup_of_another_kind("SELECT kind, count(*) FROM latest GROUP BY kind"), [1]);
+    fn readings_do_not_count_under_another_text_that_a_backup_of_the_last_release_has_in_their_position() {
+        for later in [&[][..], &["frozen"]] {
+            assert_eq!(kind_after_offer(restore_older_backup_of_another_kind(BY_KIND, later)), "vaccines");
+        }
+    }
+
+    #[test]
+    fn they_are_listed_as_lost_if_the_roots_decline_to_correct_that_text() {
+        let (mut noted, roots) = restore_older_backup_of_another_kind(BY_KIND, &[]);
+        noted.vouch(&layout(&roots), COVERED, 90);
+        assert!(noted.unplaced(COVERED.time, &tip())[0]);
     }
 
     /// Under that release, the column was dropped after the backup, and came back with another text.
     #[test]
     fn a_backup_of_the_last_release_is_matched_by_position_though_a_column_that_it_does_not_read_came_back() {
-        assert_eq!(match_older_backup_of_another_kind("SELECT count(*) FROM latest"), [0]);
+        assert_eq!(restore_older_backup_of_another_kind("SELECT count(*) FROM latest", &[]).0.in_log, [0]);
     }
 
-    /// The same, but the query was deleted first. To the depot, this is just like the backup with another sensor in that position.
+    /// The same, but the query was deleted first. The backup's row of the old text has them, and the depot puts them in the new one's.
     #[test]
     #[should_panic(expected = "its covered readings count twice")]
-    fn known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back() {
-        let in_log = match_older_backup_of_another_kind("SELECT kind, count(*) FROM latest GROUP BY kind");
-        assert!(in_log == [0], "its covered readings count twice");
+    fn known_issue_covered_readings_change_rows_if_a_column_that_a_backup_of_the_last_release_reads_came_back() {
+        let kind = kind_after_offer(restore_older_backup_of_another_kind(BY_KIND, &[]));
+        assert!(kind == "dairy", "its covered readings count twice");
     }
 
     /// Under that release, a column is dropped after a backup that reads it, and another is made. After the upgrade, the column comes
@@ -558,7 +604,6 @@ mod tests {
             let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
             tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
         };
-        let layout = |it: &Catalog| Layout { labels: it.labels_at(0).into(), ..it.compiler().layout(0) };
         let restored = |mut backup: Catalog| {
             backup.forget_unread_older_columns();
             layout(&backup)
@@ -571,25 +616,23 @@ mod tests {
         (noted.follow(&layout(&upgraded), 1, 50).unwrap().follow(&first, 2, 90).unwrap(), first, second)
     }
 
-    /// The backup has an open excursion under its own number for the sensor, and the depot lists that run under the one that it claims.
+    /// The backup has an open excursion under its own number for the sensor. The depot would list that run again under any that it claimed.
     #[test]
-    #[should_panic(expected = "its excursion is listed twice")]
-    fn known_issue_an_excursion_is_listed_twice_if_a_backup_of_the_last_release_is_not_matched() {
+    fn a_run_keeps_its_number_in_a_backup_of_the_last_release_though_a_column_that_it_reads_came_back() {
         let (noted, first, _) = restore_older_backup_after_its_column_came_back(&[]);
-        let claims = noted.claims(&first, 0, &Tip::default());
+        let claims = noted.claims(&first, COVERED, &tip());
         assert!(!claims.iter().any(|it| matches!(it, Claim::Forgotten { .. })), "its excursion is listed twice");
     }
 
     #[test]
-    fn a_backup_that_was_not_matched_does_not_mislead_the_restore_of_one_that_is_known_by_its_hash() {
+    fn a_backup_with_another_text_does_not_mislead_the_restore_of_one_that_is_known_by_its_hash() {
         let (noted, _, second) = restore_older_backup_after_its_column_came_back(&[]);
         assert_eq!(noted.follow(&second, 3, 120).unwrap().in_log, [0]);
     }
 
     /// A sensor was added between the second backup and the upgrade. The run that began before that backup is under the first number.
     #[test]
-    #[should_panic(expected = "its open excursion is lost")]
-    fn known_issue_a_backup_of_the_last_release_that_was_not_matched_misleads_the_next_restore() {
+    fn a_backup_with_another_text_does_not_mislead_the_restore_of_one_that_is_known_only_by_position() {
         let (noted, _, second) = restore_older_backup_after_its_column_came_back(&["b"]);
         assert!(noted.follow(&second, 3, 120).unwrap().in_log == [0], "its open excursion is lost");
     }

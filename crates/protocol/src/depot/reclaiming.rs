@@ -43,7 +43,7 @@ impl<L: Log> Depot<L> {
         }
 
         let mut numbering = self.renumber(now, layout, welcome.restore_id, true)?;
-        let mut claims = numbering.incarnations.claims(layout, cursor.fleet, self.log.tip());
+        let mut claims = numbering.incarnations.claims(layout, cursor, self.log.tip());
         if claims.is_empty() || was_declined || !layout.labels.are_known() {
             claims.clear();
             let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
