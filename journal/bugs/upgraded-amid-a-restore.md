@@ -5,13 +5,20 @@ first reading to its last was listed as `lost`, with another sensor's readings a
 
 **Cause.** Its [note has no labels](note-without-labels.md), and the backup's cursor cannot vouch for a sensor that came after it. A lost range takes all of a depot's readings with it.
 
+**Fixed in part.** The loss is now listed as up to four ranges, which leave out that sensor's three longest pauses. So a sensor that read seldom, or only at first and at last, costs the others little or nothing. In the tester's case the other
+sensor's readings all count. This holds wherever readings cannot be placed. The test is `other_sensors_readings_are_spared_in_the_longest_pauses_of_one_that_cannot_be_placed`. The depot reads that stretch of its log once more,
+and its note has a list where it had one range.
+
 **Still open.** That sensor's own readings cannot be placed. Had it been added with another text in a column that no query read, the note, the log and the backup would be the same, byte for byte.
-0.2.0 counts them only because it takes whatever labels the roots now have, which is the bug that [the last resort](restore-relabels.md) ends. The other sensors' readings could be spared. These ways were weighed, and none was built:
+0.2.0 counts them only because it takes whatever labels the roots now have, which is the bug that [the last resort](restore-relabels.md) ends. Other sensors still lose what shares a batch with it, or lies in its shorter pauses. These ways were weighed against the code, and not built:
 
 | Option | Why not |
 |---|---|
 | Take the sensor for the same if the old and the new layout have it in the same cells | Restored roots give the same numbers to other queries and groups, and a layout says nothing of a query that the depot is not in. A listed loss would become a wrong answer |
 | Reset the depot, with that sensor's floor at its last reading, so that the rest are logged again | It cuts every run and empties `latest` at an intact disk. An image of that disk would also work out other floors, and could count the readings again |
+| A range for each of its readings | A cursor holds four, and each must be confirmed before the next, so an hour of one reading a second would keep the depot stale for many minutes. The roots keep 256. A shared batch would still be lost |
+| Log the others again after the range, with no reset | Only a settlement can move readings in log time, and marks, floors and the archive all find it by its reset's floor |
 | Leave out only that sensor's readings in the range | `lost` promises that truth leaves out all that was logged in it |
 
-The guide now says to let a depot become current before its upgrade. `known_issue_a_depot_that_is_upgraded_amid_a_restore_loses_what_it_logged_beside_a_newer_sensor` shows it.
+The guide now says to let a depot become current before its upgrade. `known_issue_a_depot_that_is_upgraded_amid_a_restore_loses_what_it_logged_beside_a_newer_sensor` and
+`known_issue_a_sensor_that_cannot_be_placed_costs_others_their_readings_if_it_read_often` show it.

@@ -33,7 +33,7 @@ impl<'a> Counted<'a> {
         let known_from = cursor.losses.oldest_if_full().filter(|_| older.is_none()).map_or(Time::MIN, |it| it.0);
         let mut left_out = Vec::from_iter(older.into_iter().flatten().copied().chain(cursor.losses.ranges()));
         let at = |time| log.settlement.map_or(time, |settlement| settlement.counted_at(time));
-        let unplaced = history.unplaced.map(|(from, to)| Gap { after: at(from) - 1, to: at(to), newest: -1 });
+        let unplaced = history.unplaced.iter().map(|&(from, to)| Gap { after: at(from) - 1, to: at(to), newest: -1 });
         // What was logged again shares its new times with readings that count, and `reset_at` stands for a cut there.
         let cuts = log.log.cut_ends().into_iter().filter(|cut| at(cut.after + 1) == cut.after + 1);
         let mut ahead =

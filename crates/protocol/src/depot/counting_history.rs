@@ -24,9 +24,9 @@ pub(super) struct CountingHistory {
     older_losses: Option<Vec<LostRange>>,
     /// For each reset under release 0.2.0 that this disk's readings outlasted, the floors before and after it.
     resets: Vec<(Floor, Floor)>,
-    /// A stretch with readings of sensors that these roots cannot be told of. It is left out as if it were a gap.
+    /// The stretches with readings of sensors that these roots cannot be told of. They are left out as if they were gaps.
     #[serde(with = "tiertrack_query::format::added")]
-    pub unplaced: Option<LostRange>,
+    pub unplaced: Vec<LostRange>,
     /// Oldest first. They outlast a restore, since restored roots may be at any of their floors.
     #[serde(with = "tiertrack_query::format::added")]
     settlements: Vec<Arc<Settlement>>,

@@ -1,7 +1,7 @@
 //! Offers restored roots the sensors that they have forgotten, before anything is reported to them.
 //!
 //! The depot takes up their fleet at once, and goes on logging. If they cannot take an offer, or its labels were never
-//! noted, the stretch of log that holds those readings is listed as lost. No reading is covered without being counted.
+//! noted, the stretches of log that hold those readings are listed as lost. No reading is covered without being counted.
 
 use std::io;
 use std::ops::ControlFlow;
@@ -17,6 +17,8 @@ use crate::{Conn, DepotConfig, LostRange, Now};
 
 /// Each takes up to 11 bytes.
 const MOST_REVIVED: usize = Offer::MOST_BYTES / 11;
+/// A cursor holds so many lost ranges. More would keep the depot stale while the root confirmed them.
+const MOST_STRETCHES: usize = 4;
 
 impl<L: Log> Depot<L> {
     /// Answers a welcome with an offer, if there is one to make, and returns whether it did.
@@ -48,12 +50,13 @@ impl<L: Log> Depot<L> {
             claims.clear();
             let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
             settled.vouch(layout, cursor, self.sealed);
-            if let Some(range) = self.stretch_of(&settled.unplaced(cursor.time, self.log.tip()), cursor.time) {
+            let ranges = stretches_of(&self.log, &settled.unplaced(cursor.time, self.log.tip()), cursor.time);
+            if !ranges.is_empty() {
                 tracing::error!(
-                    ?range,
+                    ?ranges,
                     "the root cannot be told which sensors these readings are of, so they are lost"
                 );
-                self.history.unplaced = Some(range);
+                self.history.unplaced = ranges;
             }
             settled.is_unsettled = false;
             let settled = settled.follow(layout, welcome.restore_id, self.sealed);
@@ -115,19 +118,67 @@ impl<L: Log> Depot<L> {
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
     }
+}
 
-    /// The log times of the first and the last reading of these sensors after `time`.
-    fn stretch_of(&self, sensors: &[bool], time: Time) -> Option<LostRange> {
-        let lasts = self.log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);
-        let (mut from, to) = (time + 1, lasts.map(|last| last.logged_at).max().filter(|&to| to > time)?);
-        // Damage only makes the stretch start sooner, and is dealt with when the log is next read.
-        let _ = self.log.replay(time, to, &mut |logged_at, batch| {
-            from = logged_at;
-            match batch.iter().any(|it| sensors.get(usize::from(it.reading.sensor)) == Some(&true)) {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            }
-        });
-        Some((from, to))
+/// Ranges of log time that hold all of these sensors' readings after `time`, and as few of the others' as they can.
+fn stretches_of(log: &dyn Log, sensors: &[bool], time: Time) -> Vec<LostRange> {
+    let lasts = log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);
+    let Some(end) = lasts.map(|last| last.logged_at).max().filter(|&end| end > time) else { return Vec::new() };
+    // Each has the number of readings that lie between it and the one before.
+    let (mut ranges, mut between, mut read_to) = (Vec::<(LostRange, usize)>::new(), 0, time + 1);
+    let mut add = |(from, to): LostRange, between: usize| {
+        match ranges.last_mut().filter(|(last, _)| between == 0 || last.1 >= from) {
+            Some((last, _)) => last.1 = to,
+            None => ranges.push(((from, to), between)),
+        }
+        if let Some(place) = (1..ranges.len()).min_by_key(|&it| ranges[it].1).filter(|_| ranges.len() > MOST_STRETCHES)
+        {
+            ranges[place - 1].0.1 = ranges.remove(place).0.1;
+        }
+    };
+    let (mut found_to, is_whole) = (time, log.gaps().iter().all(|gap| gap.to <= time));
+    // Damage only makes them longer, and is dealt with when the log is next read.
+    let outcome = log.replay(time, end, &mut |logged_at, batch| {
+        if batch.iter().any(|it| sensors.get(usize::from(it.reading.sensor)) == Some(&true)) {
+            add((logged_at, logged_at), std::mem::take(&mut between));
+            found_to = logged_at;
+        } else if is_whole {
+            between += batch.len();
+        }
+        read_to = logged_at;
+        ControlFlow::Continue(())
+    });
+    if outcome.is_err() || found_to < end {
+        add((read_to, end), between);
+    }
+    ranges.into_iter().map(|it| it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{MemoryLog, Reading};
+
+    use super::*;
+
+    /// What is lost after log time 0 of a log with one reading at each time, in which `x` cannot be placed.
+    fn lost_of(readings: &str) -> Vec<LostRange> {
+        let mut log = MemoryLog::default();
+        for (time, sensor) in (0..).zip(readings.chars()) {
+            log.append(time, 7, &[Reading { sensor: (sensor == 'x').into(), time, value: 0 }]).unwrap();
+        }
+        stretches_of(&log, &[false, true], 0)
+    }
+
+    #[test]
+    fn other_sensors_readings_are_spared_in_the_longest_pauses_of_one_that_cannot_be_placed() {
+        assert_eq!(lost_of("x.."), []);
+        assert_eq!(lost_of("x.xx.x."), [(2, 3), (5, 5)]);
+        assert_eq!(lost_of(".x.x...x.x..x....x.x"), [(1, 3), (7, 9), (12, 12), (17, 19)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "another sensor's readings are lost")]
+    fn known_issue_a_sensor_that_cannot_be_placed_costs_others_their_readings_if_it_read_often() {
+        assert!(lost_of(".x.x.x.x.x").iter().all(|it| it.0 == it.1), "another sensor's readings are lost");
     }
 }
