@@ -18,22 +18,24 @@ A tester met that too. The sensor's covered readings counted twice for as long a
 
 **Cost.** About 12 bytes for each of a depot's last 256 such changes, in the catalog, its config and its note. The note keeps the numbers of up to 32 earlier sets of roots. A backup of release 0.2.0
 has no hashes, so its sensors are matched by position with those that the depot had under that release, as they were then. `the_sensors_in_a_backup_of_the_last_release_are_known_again_however_a_column_is_filled` shows that.
-A tester showed that two such backups can have other labels in one position, so they must also agree in the columns that there were then.
-That test is `a_backup_of_the_last_release_is_not_matched_by_position_against_its_own_labels`.
+A tester showed that two such backups can have other labels in one position, so at first they also had to agree in the columns that there were then.
 
 **A column that came back under 0.2.0.** That release changed the text in place, so the check of the columns refused a true match, and a tester saw covered readings count twice while another depot was away.
 If it was dropped under that release and came back after the upgrade, they left their rows until the depot next reported.
 A restore now leaves in that check only the columns that the backup's queries and rules read. Nothing was counted by the others, so the depot's claim can correct them. The test is
 `a_backup_of_the_last_release_is_matched_by_position_though_a_column_that_it_does_not_read_came_back`.
 
-**What is left.** The column may have been read, by a query that was deleted before it was dropped. The depot then sees just what it sees if the position has another sensor. The backup's cursor does not
-tell the two apart, since it covers both. A match would count readings under wrong labels for good, whereas the double count of readings ends when the hub's depots are all back, so it is still refused.
-The test is `known_issue_a_backup_of_the_last_release_is_not_matched_if_a_column_that_it_reads_came_back`.
+**That check cost excursions,** as a tester found, if the backup did read the column. Its sensor was given a new, empty number, and the true one was claimed beside it, so an open excursion was listed twice.
+The depot kept that wrong match for the next restore, after which a sensor that was still warm had no open excursion, or a part of its run was in none.
 
-**It costs excursions too,** as a tester found, and with no depot away. The backup's sensor is given a new number that ends at once, and the true one is claimed beside it. So an open excursion is listed twice, for good.
-No fix has been tried. The test is `known_issue_an_excursion_is_listed_twice_if_a_backup_of_the_last_release_is_not_matched`.
+**Fix.** The check is gone. Release 0.2.0 matched by position whatever the labels, so the position is always what its backup has counted. Where the backup has another text, the depot ends that number and offers the text that it has,
+and the roots now take that even in a column that they read, if both sensor and column are from that release. The run keeps its entry, and is cut at the restore as at any relabel. If the roots decline, the readings since the backup are listed as `lost`.
 
-That tester then restored a later backup of 0.2.0, which lacks the column. The depot took the newest list that fitted by position, which was the wrong match, and a sensor that was still warm had no open excursion.
-That came with the check of the columns. Of lists that fit equally far, the depot now takes the one that a hash bears out (`a_backup_that_was_not_matched_does_not_mislead_the_restore_of_one_that_is_known_by_its_hash`).
-There is no such hash if the depot's sensors changed between that backup and the upgrade. And if the first backup is restored again instead, the time between the two restores is in no excursion. No fix has been tried
-for either. `known_issue_a_backup_of_the_last_release_that_was_not_matched_misleads_the_next_restore` shows the first. These tests show the depot's numbers, from which the excursions follow.
+The tests are `a_run_keeps_its_number_in_a_backup_of_the_last_release_though_a_column_that_it_reads_came_back`, `a_backup_with_another_text_does_not_mislead_the_restore_of_one_that_is_known_only_by_position`,
+`readings_do_not_count_under_another_text_that_a_backup_of_the_last_release_has_in_their_position` and `they_are_listed_as_lost_if_the_roots_decline_to_correct_that_text`.
+
+It costs such a sensor a fresh start even if the fleet is applied before the hubs are back, and a further restore can then cut its run once more. A stolen key can do [a little more](../../SECURITY.md).
+
+**What is left.** That number's readings all count under the depot's text, as they did before this fix, and those that the backup covers in open rows move there. While another depot of its hub is away, their old part cannot be taken out.
+One number has readings under two texts, and 0.2.0 kept no record of when the text changed. To keep the backup's text was tried: readings that an upgraded depot had logged under another then counted wrongly for good.
+To list them as `lost` would take other sensors' readings too. The test is `known_issue_covered_readings_change_rows_if_a_column_that_a_backup_of_the_last_release_reads_came_back`.
