@@ -18,7 +18,7 @@ use tiertrack_series::{Point, Ranges};
 use crate::doubts::recorded_stays;
 use crate::merge::Union;
 use crate::names::{
-    DAYS, HOURS, INCOMING, MOVES, Name, RETIRED, SENSORS, folder, name_of, owner, parse_arrival, segment,
+    DAYS, HOURS, INCOMING, MOVES, Name, RETIRED, SENSORS, arrival, folder, name_of, owner, parse_arrival, segment,
 };
 use crate::object::{Block, Coverage};
 use crate::store::{REQUESTS, unless_gone};
@@ -165,7 +165,10 @@ impl Archive {
         }
         // A depot of which nothing was found accounts for nothing, and must still be named.
         let found: BTreeSet<_> = selection.coverage.keys().map(|depot| segment(depot)).collect();
-        selection.coverage.extend(depots.difference(&found).filter_map(|it| Some((name_of(it)?, Coverage::default()))));
+        for depot in depots.difference(&found) {
+            let name = selection.name_of_depot(depot).await?;
+            selection.coverage.extend(name.map(|name| (name, Coverage::default())));
+        }
         selection.sources.values_mut().for_each(|sources| sources.sort_by_key(|source| source.block.first));
         let has_moved =
             |sensor: &&String| selection.depots.get(&segment(sensor)).is_some_and(|depots| depots.len() > 1);
@@ -215,6 +218,33 @@ impl Archive {
 }
 
 impl Selection {
+    /// A segment has only the start of a long name. The rest is in the caller's fleet, in an arrival there, or in its objects.
+    async fn name_of_depot(&self, depot: &str) -> Result<Option<String>> {
+        let wanted = if let Wanted::Depot(name) = &self.wanted { Some(name) } else { None };
+        let given = || self.homes.values().chain(wanted).find(|name| segment(name) == depot).cloned();
+        if let Some(name) = name_of(depot).or_else(given) {
+            return Ok(Some(name));
+        }
+        for (sensor, arrivals) in &self.arrivals {
+            for (time, _) in arrivals.iter().filter(|it| it.1 == depot) {
+                let name = self.archive.get_bytes(&arrival(sensor, depot, *time)).await?;
+                if let Some(name) = str::from_utf8(&name).ok().filter(|name| segment(name) == depot) {
+                    return Ok(Some(name.into()));
+                }
+            }
+        }
+        for level in [HOURS, DAYS] {
+            for (meta, _) in self.archive.objects(Path::from_iter([level, depot])).await? {
+                // One that is damaged is not of this period, and another will do.
+                let sections = self.archive.get_index(&meta).await.map(|index| index.0).unwrap_or_default();
+                if let Some(section) = sections.into_iter().find(|it| segment(&it.depot) == depot) {
+                    return Ok(Some(section.depot));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Looks for losses after the period, since they may have been late uploads of it. A sensor's times rise, so it stops
     /// where each has read past the period. It passes over objects that cannot be read.
     pub async fn with_later_losses(mut self) -> Selection {

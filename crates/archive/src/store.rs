@@ -130,6 +130,10 @@ impl Archive {
         Ok(found)
     }
 
+    pub(crate) async fn get_bytes(&self, path: &Path) -> Result<Bytes> {
+        Ok(self.store.get(path).await?.bytes().await?)
+    }
+
     /// The objects of readings under a folder. Whatever else is there is not ours.
     pub(crate) async fn objects(&self, folder: impl Into<Path>) -> Result<Vec<(ObjectMeta, Name)>> {
         let named = |meta: ObjectMeta| Name::parse(&meta.location).map(|name| (meta, name));

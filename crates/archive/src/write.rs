@@ -73,7 +73,11 @@ impl Archive {
                 }
             }
         }
-        let writes = stream::iter(paths.difference(&stored)).map(|path| self.put(path, Bytes::new()));
+        // A path has only the start of a long name, and that depot may have stored nothing else.
+        let names = arrivals.iter().map(|it| &it.depot).chain(homes.iter().map(|it| &it.1));
+        let names = BTreeMap::from_iter(names.map(|name| (segment(name), Bytes::from(name.clone()))));
+        let name = |path| parse_arrival(path).and_then(|it| names.get(&it.1).cloned()).unwrap_or_default();
+        let writes = stream::iter(paths.difference(&stored)).map(|path| self.put(path, name(path)));
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
         Ok(stored.iter().any(|path| parse_arrival(path).is_some()))
     }

@@ -319,6 +319,27 @@ async fn known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is
     assert!(!missing.within(&hours(3, 6)).is_empty() || reach <= START + 3 * HOUR, "the stay is left out");
 }
 
+const LONG: &str = "Холодильный склад Казань";
+
+#[tokio::test]
+async fn a_stay_at_a_depot_with_a_long_name_is_a_doubt_though_it_has_stored_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    archive.store("h1", vec![upload("d1", &["b"], 0..2), upload("d1", &["a"], 2..4)]).await.unwrap();
+    store_moves(&archive, &[(LONG, 0), ("d1", 2)]).await;
+    assert_eq!(doubts(&archive, 0..4).await.missing, hours(0, 4));
+}
+
+#[tokio::test]
+async fn such_a_depot_is_named_for_a_period_that_it_has_not_archived() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    archive.store("h1", vec![upload(LONG, &["a"], 0..2)]).await.unwrap();
+    Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    let selection = archive.select(Wanted::Sensors(["a".into()].into()), START + 3 * HOUR..START + 4 * HOUR).await;
+    assert_eq!(Vec::from_iter(selection.unwrap().coverage_of("a").map(|it| it.0)), [LONG]);
+}
+
 /// An object says when a loss was logged, and not which times its readings had.
 #[tokio::test]
 async fn a_late_upload_that_was_lost_is_a_doubt_at_its_own_time() {
