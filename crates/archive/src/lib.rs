@@ -7,6 +7,7 @@
 //! sensors/SENSOR/DEPOT   says where to look for a sensor
 //! moves/SENSOR/DEPOT/T   says when the fleet put it there, if it has been at several
 //! retired/DEPOT/T        says when a depot left the fleet
+//! receipts/…             says that one of those two was stored
 //! id/ID                  says which archive this is
 //! aside/…                objects with a forged part               kept for the operator
 //! ```

@@ -13,6 +13,7 @@ pub(crate) const DAYS: &str = "days";
 pub(crate) const SENSORS: &str = "sensors";
 pub(crate) const MOVES: &str = "moves";
 pub(crate) const RETIRED: &str = "retired";
+pub(crate) const RECEIPTS: &str = "receipts";
 pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 
@@ -65,6 +66,11 @@ pub(crate) fn arrival(sensor: &str, depot: &str, time: i64) -> Path {
 /// The object that says when a depot, given by its segment, left the fleet.
 pub(crate) fn retirement(depot: &str, time: i64) -> Path {
     Path::from_iter([RETIRED, depot, &format!("{time:013}")])
+}
+
+/// The object that says that an arrival or a retirement was stored. Nothing else would show that one is missing.
+pub(crate) fn receipt(of: &Path) -> Path {
+    Path::from(RECEIPTS).parts().chain(of.parts()).collect()
 }
 
 /// Its time, and the segment of its depot.

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use object_store::path::Path;
 use tiertrack_series::Ranges;
 
-use crate::names::{ASIDE, DAYS, HOURS, INCOMING, SENSORS, folder, marker, owner, segment};
+use crate::names::{ASIDE, DAYS, HOURS, INCOMING, MOVES, RECEIPTS, RETIRED, SENSORS, folder, marker, owner, segment};
 use crate::object::{Coverage, Object, damaged};
 use crate::store::unless_gone;
 use crate::{Archive, Error, Result, compute};
@@ -34,7 +34,7 @@ pub enum Problem {
     Unreadable(Error),
     /// No object accounts for what the depot logged later than `after`, up to and including `to`.
     Hole { depot: String, after: i64, to: i64 },
-    /// This object is missing, so a sensor's readings would not be found. An empty one restores it.
+    /// This object is missing, so a sensor's readings would not be found, or its stay would not be known. An empty one restores it.
     Unmarked(String),
     /// A marker points to this folder of a depot, which has nothing in it.
     Empty(String),
@@ -75,6 +75,13 @@ impl Archive {
         let markers: BTreeSet<Path> = self.list(SENSORS).await?.into_iter().map(|meta| meta.location).collect();
         findings.objects += markers.len() as u64;
         findings.problems.extend(needed.difference(&markers).map(|marker| Problem::Unmarked(marker.to_string())));
+        // A receipt is written after its object, so it is looked for first.
+        let receipts = self.list(RECEIPTS).await?;
+        let moves = self.list(MOVES).await?.into_iter().chain(self.list(RETIRED).await?);
+        let moves = BTreeSet::from_iter(moves.map(|meta| meta.location));
+        let gone =
+            receipts.iter().map(|it| Path::from_iter(it.location.parts().skip(1))).filter(|it| !moves.contains(it));
+        findings.problems.extend(gone.map(|path| Problem::Unmarked(path.to_string())));
         let known: BTreeSet<String> = findings.depots.keys().chain(expected.keys()).map(|it| segment(it)).collect();
         findings.problems.extend(marked.difference(&known).map(|depot| Problem::Empty(format!("{DAYS}/{depot}"))));
         Ok(findings)

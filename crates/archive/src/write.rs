@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack_series::{Decoder, MOST_STRETCHES, Moves, Point, Ranges, Upload};
 
-use crate::names::{INCOMING, MOVES, RETIRED, arrival, folder, owner, parse_arrival, retirement, segment};
+use crate::names::{
+    INCOMING, MOVES, RECEIPTS, RETIRED, arrival, folder, owner, parse_arrival, receipt, retirement, segment,
+};
 use crate::object::{Builder, Coverage};
 use crate::store::REQUESTS;
 use crate::{Archive, Result, compute};
@@ -78,6 +80,10 @@ impl Archive {
         let names = BTreeMap::from_iter(names.map(|name| (segment(name), Bytes::from(name.clone()))));
         let name = |path| parse_arrival(path).and_then(|it| names.get(&it.1).cloned()).unwrap_or_default();
         let writes = stream::iter(paths.difference(&stored)).map(|path| self.put(path, name(path)));
+        writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
+        let written = BTreeSet::from_iter(self.list(RECEIPTS).await?.into_iter().map(|meta| meta.location));
+        let receipts = Vec::from_iter(paths.iter().map(receipt).filter(|path| !written.contains(path)));
+        let writes = stream::iter(&receipts).map(|path| self.put(path, Bytes::new()));
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
         Ok(stored.iter().any(|path| parse_arrival(path).is_some()))
     }

@@ -319,6 +319,15 @@ async fn known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is
     assert!(!missing.within(&hours(3, 6)).is_empty() || reach <= START + 3 * HOUR, "the stay is left out");
 }
 
+#[tokio::test]
+async fn a_move_that_is_missing_is_found_by_verifying() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_a_move(folder.path(), 2).await;
+    assert_eq!(crate::problems(&archive, &[]).await, [""; 0]);
+    std::fs::remove_dir_all(folder.path().join("moves/a/d2")).unwrap();
+    assert_eq!(crate::problems(&archive, &[]).await, [format!("Unmarked(\"moves/a/d2/{}\")", START + 2 * HOUR)]);
+}
+
 const LONG: &str = "Холодильный склад Казань";
 
 #[tokio::test]
