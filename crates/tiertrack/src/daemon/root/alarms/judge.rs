@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_protocol::root::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
 
+use super::rows::is_above;
 use super::signs::{Sign, Signs};
 
 /// Longer than the 3 s after which a depot lists a sensor as silent. It also keeps an alarm from flapping.
@@ -25,6 +26,9 @@ const MOST_CAUSES: usize = 50_000;
 /// What a row's alarm stands for once the row has been inside its limit but could not clear, and once it is past it again.
 const EASED: Cause = 0;
 const RETURNED: Cause = 1;
+/// And once it has gone from one limit to the other, without being seen between them.
+const FELL: Cause = 2;
+const ROSE: Cause = 3;
 
 /// Remembers only the troubles whose sign disagreed with their alarm in the last round.
 #[derive(Default)]
@@ -82,6 +86,12 @@ impl Judge {
             let is_easing = sign == Sign::Eased;
             let (reason, causes, patience) = match sign {
                 Sign::Present { reason, patience } if has_eased => (reason, [RETURNED].into(), Some(patience)),
+                Sign::Present { reason, patience }
+                    if let Some((was, is)) = standing.and_then(|it| is_above(&it.reason).zip(is_above(&reason)))
+                        && was != is =>
+                {
+                    (reason, [if is { ROSE } else { FELL }].into(), Some(patience))
+                }
                 Sign::Eased if !has_eased && let Some(episode) = standing => {
                     (episode.reason.clone(), [EASED].into(), Some(PROOF))
                 }
@@ -203,6 +213,20 @@ mod tests {
         });
         assert_eq!(alerts[..6], ["9 None true"; 6]);
         assert_eq!(alerts[6..], ["25 Some(10000) true"; 2]);
+    }
+
+    #[test]
+    fn so_it_is_if_its_row_goes_from_one_limit_to_the_other() {
+        let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let alerts = [(0, "above"), (1, "above"), (2, "below"), (3, "below"), (4, "above")].map(|(second, side)| {
+            let sign = Sign::Present { reason: format!("it was {second}, with an alarm {side} 5"), patience: 0 };
+            let of = [(trouble.clone(), sign)].into();
+            record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            assert!(record.latest[&trouble].reason.contains(side));
+            record.latest[&trouble].alert.noticed_at
+        });
+        assert_eq!(alerts, [None, None, Some(2000), Some(2000), Some(4000)]);
     }
 
     #[test]

@@ -127,6 +127,11 @@ impl Table<'_> {
     }
 }
 
+/// Whether the reason for a row's alarm names its upper limit, or else its lower one.
+pub fn is_above(reason: &str) -> Option<bool> {
+    reason.split_once(", with an alarm ").map(|(_, limit)| limit.starts_with("above"))
+}
+
 fn row_of(trouble: &Trouble) -> Option<(&RowName, bool)> {
     match trouble {
         Trouble::Breached(row) => Some((row, true)),
