@@ -4,7 +4,7 @@
 //! room clear every alarm. Ours last a week, and are ended in so many words. What is sent is a function of the
 //! replicated state, with no label that names a root, so a new leader sends the same alerts and nobody is paged twice.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -103,7 +103,7 @@ impl Alertmanager {
             let outcome = async {
                 let contact = self.contact(root.time()).await?;
                 let due = if leads { due(&record, &sent, repeat, root.time()) } else { Vec::new() };
-                let mut alerts = Vec::from_iter(due.iter().map(|(trouble, it)| alert(trouble, it, contact.now())));
+                let mut alerts = alerts(&record, &due, contact.now());
                 alerts.extend(doubt.map(|why| unsure(&root.name, &why, contact.now())));
                 // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
                 if !alerts.is_empty() || repeat {
@@ -225,6 +225,16 @@ fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Tro
     due
 }
 
+/// Two rows are one alert if they differ only by a column that is empty, as after a change of `GROUP BY`. It ends when both have.
+fn alerts(record: &AlarmRecord, due: &[(Trouble, Episode)], now: Time) -> Vec<Value> {
+    let is_row = |trouble: &Trouble| matches!(trouble.describe().subject, Subject::Row(_));
+    let has_ends = due.iter().any(|(trouble, it)| is_row(trouble) && !it.is_firing());
+    let firing = record.alerts().filter(|(trouble, it)| has_ends && is_row(trouble) && it.is_firing());
+    let firing = HashSet::<Value>::from_iter(firing.map(|(trouble, it)| alert(trouble, it, now)["labels"].take()));
+    let alerts = due.iter().map(|(trouble, it)| (it.is_firing(), alert(trouble, it, now)));
+    alerts.filter(|(is_firing, alert)| *is_firing || !firing.contains(&alert["labels"])).map(|it| it.1).collect()
+}
+
 /// A backup may have alerts that its roots went on to forget, so that a new breach has their labels. Their ends must not be sent again.
 fn remembered(record: &AlarmRecord, now: Time) -> impl Iterator<Item = (&Trouble, &Episode)> {
     let is_old = move |episode: &Episode| episode.resolved_at().is_some_and(|at| now - at >= ALARM_MEMORY);
@@ -271,6 +281,8 @@ fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
         labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
         name = row.group.values().fold(name, |name, value| format!("{name} {value}"));
     }
+    // Alertmanager drops these too.
+    labels.retain(|_, value| !value.is_empty());
     let state = if episode.is_firing() && !episode.stands() { " (earlier)" } else { "" };
     let (starts, ends) = period(episode.raised_at, episode.resolved_at(), now);
     json!({
@@ -332,6 +344,19 @@ mod tests {
     #[test]
     fn restored_roots_do_not_resolve_a_warning_that_came_again_after_their_backup() {
         assert!(!ends_a_later_alert(Trouble::PossiblyBreached, 3_600_000), "it is resolved on no data");
+    }
+
+    #[test]
+    fn the_end_of_a_row_does_not_resolve_one_that_has_only_an_empty_column_more() {
+        for (kind, sent) in [("", 1), ("door", 2)] {
+            let row = |group| Trouble::Breached(RowName { query: "q".into(), group });
+            let mut record = AlarmRecord::default();
+            raise_and_end(&mut record, &row(BTreeMap::new()), 0);
+            let raise = vec![(row([("kind".into(), kind.into())].into()), String::new())];
+            record.apply(Verdicts { time: 5, raise, has_alerts: true, ..Verdicts::default() });
+            let alerts = alerts(&record, &due(&record, &Ledger::new(), true, 10), 10);
+            assert!(alerts.len() == sent && alerts[sent - 1]["endsAt"] == rfc3339(10 + ALARM_MEMORY), "{alerts:?}");
+        }
     }
 
     /// The backup knows nothing of the trouble, which is over by the time that it is restored.
