@@ -402,7 +402,7 @@ mod tests {
         tokio::spawn(axum::serve(listener, routes).into_future());
 
         let since = alertmanager.contact(0).await.unwrap().firing_since(None);
-        sleep(REPEAT).await;
+        sleep(2 * REPEAT).await;
         assert!(!alertmanager.contact(0).await.unwrap().has_paged(since), "it is taken to have paged");
     }
 }

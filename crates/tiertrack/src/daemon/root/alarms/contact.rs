@@ -17,8 +17,8 @@ const TIMERS: [(&str, Duration); 2] =
     [("group_wait:", Duration::from_secs(30)), ("group_interval:", Duration::from_secs(300))];
 /// A member of a cluster waits this long for each one before it, unless its `--cluster.peer-timeout` says otherwise.
 const PEER_WAIT: Duration = Duration::from_secs(15);
-/// However short its timers are, a receiver needs time to take the page.
-const FIRES_AT_LEAST: Duration = Duration::from_secs(10);
+/// However short its timers are, it waits 10 s for a receiver that hangs before it counts a failure. This is twice that.
+const FIRES_AT_LEAST: Duration = Duration::from_secs(20);
 /// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
 /// so an alert then waits only for this long. By default Alertmanager pages again after four hours.
 const WAITS_AMONG_SUCCESSES: Duration = Duration::from_secs(3 * 3600);
@@ -107,9 +107,8 @@ impl Contact {
         // That nothing has failed is known only as far as the counts were read.
         let is_quiet = self.failed_at.is_none_or(|at| self.asked_at - at >= self.fires_for);
         // A receiver that hangs is not counted as failing until a whole interval has passed.
-        let is_read = self.notifications.is_none()
-            || self.fires_for <= FIRES_AT_LEAST
-            || self.asked_at.saturating_duration_since(firing_since) >= self.fires_for;
+        let is_read =
+            self.notifications.is_none() || self.asked_at.saturating_duration_since(firing_since) >= self.fires_for;
         let may_be_anothers =
             self.succeeded_at.is_some_and(|at| at.saturating_duration_since(firing_since) > self.fires_for);
         firing_since >= self.since
@@ -150,7 +149,7 @@ mod tests {
         for (config, seconds) in [
             ("", 600),
             ("route:\n  receiver: a\n  routes:\n  - group_interval: 1s\n    continue: false\n", 600),
-            ("route:\n  group_wait: 1s\n  group_interval: 2s\n", 10),
+            ("route:\n  group_wait: 1s\n  group_interval: 2s\n", 20),
             ("route:\n  group_wait: 2m\n  group_interval: 5s\n", 240),
             ("route:\n  routes:\n  - receiver: a\n    group_interval: 1h30m\n  group_interval: 5s\n", 10_800),
         ] {
@@ -164,6 +163,17 @@ mod tests {
         let contact = Contact::new(0, &json!({"config": config, "cluster": {"peers": [{}, {}, {}]}}), None, None);
         let has_paged = |seconds| contact.has_paged_by(contact.since, contact.since + Duration::from_secs(seconds));
         assert_eq!([40, 79, 80].map(has_paged), [false, false, true]);
+    }
+
+    #[test]
+    fn with_short_timers_an_alert_has_not_paged_before_a_receiver_that_hangs_would_be_counted() {
+        let status = json!({"config": {"original": "route:\n  group_wait: 5s\n  group_interval: 5s\n"}});
+        let first = Contact::new(0, &status, Some(Notifications::default()), None);
+        let has_paged = |read_after, after| {
+            let contact = Contact { asked_at: first.since + Duration::from_secs(read_after), ..first.clone() };
+            contact.has_paged_by(first.since, first.since + Duration::from_secs(after))
+        };
+        assert_eq!([has_paged(14, 14), has_paged(14, 23), has_paged(24, 24)], [false, false, true]);
     }
 
     #[test]
