@@ -107,13 +107,21 @@ pub struct Offer {
 /// Where a depot's log stands in time, and where it may have leapt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogTimes {
-    /// It comes back in [`HubToDepot::Declined`], in place of a restore id, to say that they need not be offered again.
     pub boot: u64,
+    /// It rises whenever that boot makes its offer under another config. The root acts on one offer of each round at most.
+    pub round: u32,
     pub began: Time,
     pub now: Time,
     /// How far `now` is ahead of the root's time. Any delay in hearing that makes this too much.
     pub most_lead: Duration,
     pub starts: Starts,
+}
+
+impl LogTimes {
+    /// What comes back in [`HubToDepot::Declined`], in place of a restore id, to say that a round has been heard.
+    pub(crate) fn answer_to(boot: u64, round: u32) -> u64 {
+        boot.wrapping_add(round.into())
+    }
 }
 
 impl Offer {

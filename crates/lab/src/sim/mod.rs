@@ -216,36 +216,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a reading was left out")]
-    fn known_issue_a_seed_with_damage_and_restores_leaves_out_a_reading() {
-        assert_passes(99_310_264);
-    }
-
-    #[test]
-    #[should_panic(expected = "an excursion ends wrongly")]
-    fn known_issue_a_seed_with_a_fast_boot_amid_new_rules_cuts_an_excursion_that_had_ended() {
-        assert_passes(99_317_500);
-    }
-
-    #[test]
-    #[should_panic(expected = "a reset without a lost disk")]
-    fn known_issue_a_seed_resets_a_depot_that_lost_no_disk() {
-        assert_passes(99_302_125);
-    }
-
-    #[test]
-    #[should_panic(expected = "a copy was welcomed")]
-    fn known_issue_a_seed_welcomes_a_copy() {
-        assert_passes(99_304_567);
-    }
-
-    #[test]
-    #[should_panic(expected = "a source's fleet is wrong")]
-    fn known_issue_a_seed_gives_a_source_the_wrong_fleet() {
-        assert_passes(99_306_768);
-    }
-
-    #[test]
     #[should_panic(expected = "a depot with a path is stale")]
     fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
         assert_passes(99_302_658);

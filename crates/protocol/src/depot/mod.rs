@@ -149,6 +149,8 @@ pub struct Depot<L> {
     clock: LogClock,
     /// This start by both clocks, until the root has answered an offer of it.
     untold_start: Option<(Time, Mono)>,
+    /// The round of the last such offer, and the config that it was made under.
+    offer_round: (u32, Option<crate::Digest>),
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// The last log time of earlier boots, or of readings that were logged again.
@@ -225,6 +227,7 @@ impl<L: Log> Depot<L> {
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
             doubted: None,
+            offer_round: (0, None),
             is_copy: false,
             refused_at: Mono::ZERO,
             refused_by: BTreeSet::new(),
@@ -386,8 +389,10 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
-            // Word from one hub may be older than a welcome from another.
+            // Restored roots may be in doubt only because they have forgotten what earlier ones had proved.
+            HubToDepot::RefusedUnder(id, true) if self.refused_under.is_some_and(|it| it.0 != id && !it.1) => {}
             HubToDepot::RefusedUnder(restore_id, in_doubt) => self.refused_under = Some((restore_id, in_doubt)),
+            // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() => {}
             HubToDepot::Copy => {
                 tracing::error!(
@@ -427,7 +432,7 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::TallyCut(to) if self.session.as_ref().is_some_and(|s| s.conn == conn) => self.tallying.cut(to),
             HubToDepot::TallyCut(_) => {}
-            HubToDepot::Declined(id) if id == self.boot => self.untold_start = None,
+            HubToDepot::Declined(id) if self.answers_last_offer(id) => self.untold_start = None,
             HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
@@ -539,7 +544,7 @@ impl<L: Log> Depot<L> {
         self.ask_other_hubs(now.mono, &welcome);
         self.find_partings(cursor)?;
         self.archiver.learn_of(&self.recall.archived(cursor), self.recall.had_read_by());
-        self.is_copy = false;
+        (self.is_copy, self.refused_under) = (false, None);
         self.refused_by.clear();
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
@@ -621,8 +626,9 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
         let is_at_loss = self.history.forgotten_reset(cursor).is_some_and(|time| time <= cursor.time);
-        if !self.has_place(cursor)? || self.dead_end == Some(cursor) || is_at_loss || self.has_read_under_floor(welcome)
-        {
+        let must_settle_again = welcome.labels != 0 && self.must_settle_again(cursor);
+        let needs_reset = is_at_loss || self.has_read_under_floor(welcome) || must_settle_again;
+        if !self.has_place(cursor)? || self.dead_end == Some(cursor) || needs_reset {
             return Ok(None);
         }
         let log = Counted::new(&self.log, &layout, cursor, &self.history);
@@ -683,10 +689,12 @@ impl<L: Log> Depot<L> {
             }
         }
         self.put_off_fleet();
+        let must_settle_again =
+            self.session.as_ref().is_some_and(|it| it.can_settle && self.must_settle_again(it.cursor));
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from) = (session.conn, session.cursor);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
-        if loss <= from.time && from.time <= self.confirmed {
+        if must_settle_again || loss <= from.time && from.time <= self.confirmed {
             // The welcome that this brings is answered with `Lost`.
             self.seek_again(now.mono, conn);
             return Ok(());

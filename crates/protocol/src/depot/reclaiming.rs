@@ -40,8 +40,13 @@ impl<L: Log> Depot<L> {
         self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
         if is_restored {
             // The versions that were in force until now mean nothing to these roots, which may give them to other fleets.
+            // But if they have the very fleet that this depot has, that has been in force since the depot took it up.
+            let own = &note.config.layout;
+            let is_same = own.applied.is_some()
+                && (own.applied, own.fleet, &own.sensors) == (layout.applied, layout.fleet, &layout.sensors);
+            let until = if is_same { note.fleets.last_change() } else { self.sealed };
             note.fleets = FleetHistory::default();
-            note.fleets.end(cursor.fleet, self.sealed, self.confirmed);
+            note.fleets.end(cursor.fleet, until, self.confirmed);
         }
 
         let mut numbering = self.renumber(now, layout, welcome.restore_id, true)?;

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use tiertrack_query::{Floor, Log, Time};
 
 use super::numbering::Numbering;
+use super::settled::Settled;
 use super::{Depot, LogOrder, Settlement};
-use crate::DepotConfig;
 use crate::message::Welcome;
+use crate::{Cursor, DepotConfig};
 
 impl<L: Log> Depot<L> {
     /// What counts on this disk above a floor.
@@ -59,6 +60,11 @@ impl<L: Log> Depot<L> {
             if is_under || sought.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         is_under
+    }
+
+    /// Whether reports from this cursor would list sound readings as lost, along with damaged ones that were logged again with them.
+    pub(super) fn must_settle_again(&self, cursor: Cursor) -> bool {
+        Settled { log: &self.log, settlement: self.settlement(cursor.floor) }.is_partly_damaged_after(cursor.time)
     }
 
     /// Saves a settlement for `floor`, unless there is one: a report that rests on it may be on its way.

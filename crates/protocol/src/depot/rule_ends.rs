@@ -34,10 +34,18 @@ impl<L: Log> Depot<L> {
             true => (log_time, Starts::default()),
             false => (began, self.starts(welcome.cursor.time, began).unwrap_or_default()),
         };
-        let log_times = Some(LogTimes { boot: self.boot, began, now: log_time, most_lead: lead, starts });
+        let (last_round, config) = self.offer_round;
+        let round = last_round + u32::from(config != Some(welcome.digest));
+        self.offer_round = (round, Some(welcome.digest));
+        let log_times = Some(LogTimes { boot: self.boot, round, began, now: log_time, most_lead: lead, starts });
         let offer = Offer { log_times, ..Offer::default() };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
+    }
+
+    /// The answer to an earlier round will not do, since the last may yet move an end that a report would have passed.
+    pub(super) fn answers_last_offer(&self, id: u64) -> bool {
+        id == LogTimes::answer_to(self.boot, self.offer_round.0)
     }
 
     /// What the log shows of the starts after the time that is `covered`, of which this one `began` at some log time.

@@ -59,6 +59,24 @@ impl Settled<'_> {
         gaps
     }
 
+    /// Whether damage that came after the settlement has taken some, but not all, of what is to count at one log time after `time`.
+    /// That whole time would be listed as lost, and a settlement cannot be changed, so the rest needs another reset.
+    pub fn is_partly_damaged_after(&self, time: Time) -> bool {
+        let Some(settlement) = self.settlement.filter(|it| time < it.end()) else { return false };
+        let mut has_more = false;
+        for gap in self.log.gaps().into_iter().filter(|gap| gap.after >= 0) {
+            let (after, to) = (time.max(settlement.counted_at(gap.after + 1) - 1), settlement.counted_at(gap.to));
+            if after < to {
+                // Further damage is dealt with when the log is next read.
+                let _ = self.replay(after, to, &mut |_, _| {
+                    has_more = true;
+                    ControlFlow::Break(())
+                });
+            }
+        }
+        has_more
+    }
+
     pub fn before(&self, reading_time: Time) -> Time {
         let time = self.log.before(reading_time);
         self.settlement.map_or(time, |settlement| settlement.counted_at(time + 1) - 1)

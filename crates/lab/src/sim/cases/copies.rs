@@ -1,7 +1,7 @@
 //! Copies of a depot that is connected, but is not confirming in. The simulation fails as soon as a copy is welcomed.
 
 use super::budget::{costly, network_of};
-use super::{HOME, after, network};
+use super::{HOME, after, calm, network};
 use crate::sim::action::Action;
 use crate::sim::net::Host;
 use crate::sim::plan::Plan;
@@ -194,4 +194,62 @@ fn known_issue_a_dead_processs_last_report_that_comes_very_late_delays_a_reset()
         after(&mut world, Action::Start { node }, 18_400 - off);
         after(&mut world, Action::Mend { node: HOME }, 30_000);
     }
+}
+
+/// The second depot's log has been trimmed past the roots' backup, so it will be reset if they are restored.
+fn trimmed_past_a_backup() -> World {
+    let mut world = World::new(Plan { retention: 0, ..calm(1, 2) }, false).unwrap();
+    world.run_for(20_000).unwrap();
+    after(&mut world, Action::BackupRoots, 180_000);
+    world
+}
+
+fn restore_and_reset(world: &mut World) {
+    after(world, Action::RestoreRoots, 40_000);
+    assert!(world.shown.0.sources[1].reset_at.is_some());
+}
+
+fn run_a_copy(world: &mut World) {
+    after(world, Action::StartCopy { depot: 1 }, 30_000);
+    assert_eq!(world.refused_copies(), 1);
+}
+
+fn pause_the_original(world: &mut World) {
+    let node = Node::Depot(1);
+    world.act(Action::Pause { node }).and_then(|()| world.run_for(60_000)).unwrap_or_else(|error| panic!("{error:#}"));
+    after(world, Action::Start { node }, 120_000);
+    assert!(!world.shown.0.sources[1].stale);
+}
+
+#[test]
+fn a_copy_stays_out_after_a_depot_has_been_reset_with_the_disk_that_it_had() {
+    let mut world = trimmed_past_a_backup();
+    restore_and_reset(&mut world);
+    run_a_copy(&mut world);
+    pause_the_original(&mut world);
+}
+
+/// The restored roots have never heard of either process.
+#[test]
+fn a_copy_that_was_refused_before_a_restore_stays_out_though_that_resets_its_depot() {
+    for phase in (0..5000).step_by(1000) {
+        let mut world = trimmed_past_a_backup();
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 40_000);
+        run_a_copy(&mut world);
+        after(&mut world, Action::cut(Node::Copy(1), None), phase);
+        restore_and_reset(&mut world);
+        after(&mut world, Action::Mend { node: Node::Copy(1) }, 40_000);
+        pause_the_original(&mut world);
+    }
+}
+
+/// The roots see just the same if a spare has taken over, and the real depot is then switched on.
+#[test]
+#[should_panic(expected = "a reset without a lost disk")]
+fn known_issue_a_copy_that_starts_soon_after_a_reset_is_kept_out_only_briefly() {
+    let mut world = network(1, 2);
+    after(&mut world, Action::Wipe { depot: 1 }, 0);
+    after(&mut world, Action::Start { node: Node::Depot(1) }, 60_000);
+    run_a_copy(&mut world);
+    pause_the_original(&mut world);
 }

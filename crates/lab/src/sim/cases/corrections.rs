@@ -209,3 +209,38 @@ fn a_window_that_a_retired_sensor_read_into_is_not_empty_once_the_rows_other_dep
     after(&mut world, Action::cut(node, None), 30_000);
     after(&mut world, Action::Mend { node }, 30_000);
 }
+
+/// The roots' backup has the change, but no report of the depot under it. The old copy's first report ends where it was made.
+#[test]
+fn restored_roots_are_told_when_a_fleet_that_they_know_came_into_force() {
+    for depot in [0, 1] {
+        let mut world = network(1, 2);
+        let node = Node::Depot(1);
+        after(&mut world, Action::cut(node, None), 500);
+        after(&mut world, Action::Relabel { depot, sensor: 0 }, 100);
+        after(&mut world, Action::BackupRoots, 0);
+        after(&mut world, Action::Mend { node }, 30_000);
+        after(&mut world, Action::Backup { depot: 1 }, 20_000);
+        after(&mut world, Action::Restore { depot: 1 }, 0);
+        after(&mut world, Action::RestoreRoots, 0);
+        after(&mut world, Action::Start { node }, 60_000);
+        assert_eq!(world.shown.0.sources[1].fleet, 1);
+    }
+}
+
+/// The old copy has the first of two changes, and cannot tell that these roots mean the same by its version.
+#[test]
+#[should_panic(expected = "a source's fleet is wrong")]
+fn known_issue_a_sources_fleet_lags_after_a_restore_if_its_depot_had_another_than_the_backup() {
+    let (mut world, node) = (network(1, 2), Node::Depot(1));
+    let unheard = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(6000), deaf: false, mute: true };
+    after(&mut world, unheard, 0);
+    after(&mut world, Action::Relabel { depot: 0, sensor: 0 }, 4000);
+    after(&mut world, Action::Backup { depot: 1 }, 0);
+    after(&mut world, Action::Relabel { depot: 0, sensor: 1 }, 100);
+    after(&mut world, Action::BackupRoots, 0);
+    after(&mut world, Action::Mend { node: HOME }, 40_000);
+    after(&mut world, Action::Restore { depot: 1 }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node }, 60_000);
+}

@@ -246,6 +246,39 @@ fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted() {
     assert_eq!((source(&mut world).readings, excursion_starts(&world)), (8, vec![start]));
 }
 
+/// The hub's words take longer than it waits for an answer, so the depot makes its offer twice, and a rule ends in between.
+#[test]
+fn a_rules_end_is_not_moved_by_an_offer_that_comes_after_its_depot_has_reported() {
+    let slow = |delay| Action::Cut { node: HOME, other: Some(ROOT), delay: Some(delay), deaf: false, mute: true };
+    for delay in (6000..12_000).step_by(250) {
+        let mut world = hushed(plan());
+        after(&mut world, Action::PutRule { number: 0, seed: 1 }, 100);
+        put_rule(&mut world, 5000);
+        [WARM, WARM].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
+        play(&mut world, &[(Action::Kill { node: DEPOT }, 0), (Action::DeleteRule { number: 0 }, 3000)]);
+        after(&mut world, Action::Reboot { depot: 1, error: HOUR }, 200);
+        read(&mut world, 0, COLD, 0);
+        play(&mut world, &[(slow(delay), 400), (Action::Mend { node: HOME }, 0), (slow(3000), 4400)]);
+        delete_rule(&mut world);
+        demand_promises(&mut world, 40_000);
+        assert_eq!(source(&mut world).readings, 3);
+    }
+}
+
+/// The root goes by the least lead that the offer proves, and each second on the way takes one from that.
+#[test]
+#[should_panic(expected = "the excursion is not listed")]
+fn known_issue_a_rule_ends_early_in_a_log_that_leapt_ahead_if_word_of_that_is_slow() {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+    [6000, 500].into_iter().for_each(|millis| read(&mut world, 0, WARM, millis));
+    delete_rule(&mut world);
+    let slow = Action::Cut { node: HOME, other: Some(ROOT), delay: Some(4000), deaf: false, mute: true };
+    play(&mut world, &[(slow, 0), (MEND, 40_000)]);
+    assert_eq!(source(&mut world).readings, 2);
+    assert!(excursion_starts(&world).len() == 1, "the excursion is not listed");
+}
+
 /// How often an excursion in a log that has leapt ahead is listed, if its rule is then given this `for`.
 fn listed_after_a_leap_and_an_edit(held_for: Millis) -> usize {
     let mut world = cut_off_under_a_rule();
@@ -401,6 +434,19 @@ fn damage_to_both_copies_of_the_last_minute_changes_no_answer_once_the_depot_is_
 #[should_panic(expected = "damage to covered readings has changed an answer")]
 fn known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot() {
     damage_the_last_minute(0);
+}
+
+/// The saved totals stand in for the reading in every query that they know of.
+#[test]
+#[should_panic(expected = "a reset without a lost disk")]
+fn known_issue_a_new_query_that_needs_a_destroyed_reading_resets_its_depot() {
+    let mut world = hushed(plan());
+    read(&mut world, 55_000, 1000, 15_000);
+    after(&mut world, Action::Damage { depot: 1, percent: 0, batches: 1 }, 10_000);
+    assert_eq!(source(&mut world).reset_at, None);
+    let time = now(&world);
+    put_query(&mut world, time, count(10_000));
+    demand_promises(&mut world, 20_000);
 }
 
 fn damage_the_start_of_a_run(quiet_for: Millis) {

@@ -495,3 +495,25 @@ fn the_archive_owns_up_to_a_damaged_reading_where_it_was_logged_again() {
     let (source, logged_again) = outcome(world);
     assert_eq!((source.readings, logged_again), (2, 1), "{source:?}");
 }
+
+/// The depot has saved where its readings are to count, but the root has heard of none of them.
+#[test]
+fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
+    let cases = [(0, 1), (50, 1), (40, 3), (100, 1)].into_iter();
+    for ((percent, batches), wait) in cases.flat_map(|case| [0, 10, 50, 100, 200].map(|wait| (case, wait))) {
+        let mut world = network(false);
+        play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+        (0..10).for_each(|_| send(&mut world, 0, [0]));
+        play(&mut world, &[(Action::Displace { depot: 1 }, 30_000), (Action::StopCopy { depot: 1 }, 0), (MEND, 0)]);
+        while world.sites[1].process.as_ref().unwrap().settlement(world.control.state.cursor(1).floor).is_none() {
+            world.run_for(1).unwrap();
+        }
+        // The hub may or may not have adopted it by then.
+        world.run_for(wait).unwrap();
+        after(&mut world, Action::Unplug { node: Node::Hub(0) }, 1000);
+        let is_covered = world.shown.0.sources[1].readings > 0;
+        after(&mut world, Action::Damage { depot: 1, percent, batches }, 0);
+        after(&mut world, Action::Start { node: Node::Hub(0) }, 60_000);
+        assert_eq!(outcome(world).0.readings, if is_covered { 10 } else { 10 - batches as u64 });
+    }
+}

@@ -50,6 +50,9 @@ pub(crate) struct Depot {
     /// that passes it puts an end to that, since a depot that is brought back may never report.
     #[serde(with = "tiertrack_query::format::added")]
     pub uncounted: Option<(Time, Time)>,
+    /// The boot and the round of the last [log times](crate::message::LogTimes) that were acted on.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub log_times_heard: Option<(u64, u32)>,
 }
 
 impl Default for Depot {
@@ -70,6 +73,7 @@ impl Default for Depot {
             staged: None,
             may_claim_sensors: false,
             uncounted: None,
+            log_times_heard: None,
         }
     }
 }

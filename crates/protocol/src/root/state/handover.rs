@@ -44,7 +44,12 @@ impl State {
         };
         let lost: Vec<_> = depots.iter().filter(is_lost).map(|it| it.depot).collect();
         if !lost.is_empty() {
-            lost.into_iter().for_each(|depot| self.mark_departing(depot));
+            for depot in lost {
+                self.mark_departing(depot);
+                // Nothing of it is counted, but it may need another floor, since it can settle each only once.
+                let is_unadopted = self.depots[depot as usize].cohort.is_none() && self.cursor(depot).is_at_floor();
+                self.departing.extend((is_unadopted && !self.is_replaying_older).then_some(depot));
+            }
             self.release_departing();
         }
         let mut unplaced: BTreeMap<HubId, u32> = BTreeMap::new();

@@ -53,6 +53,12 @@ impl State {
     fn hear_log_times(&mut self, offers: &[(DepotId, &LogTimes)]) {
         let before = self.catalog.clone();
         for &(depot, times) in offers {
+            // Once a round has been answered, reports under the ends as they then were may be waiting at a hub.
+            let heard = &mut self.depots[depot as usize].log_times_heard;
+            if heard.is_some_and(|(boot, round)| boot == times.boot && round >= times.round) {
+                continue;
+            }
+            *heard = Some((times.boot, times.round));
             let lead = |rule| {
                 let then = self.excursions.clocks_at_end.get(&rule);
                 // A step forward has taken as much off the lead. Time without a leader looks the same.
@@ -134,7 +140,7 @@ impl State {
         let answer = |(name, offer): (String, Offer)| {
             let is_declined = self.working_depot(&name).is_some_and(|depot| declined.contains(&depot));
             let noted = (offer.is_empty() && offer.restore_id == self.restore_id).then_some(!self.restore_id);
-            let taken = offer.log_times.map(|it| it.boot).or(noted);
+            let taken = offer.log_times.map(|it| LogTimes::answer_to(it.boot, it.round)).or(noted);
             let taken = taken.filter(|_| self.offering_depot(hub, &name).is_some());
             (name, taken.or(is_declined.then_some(self.restore_id)))
         };
@@ -186,7 +192,7 @@ mod tests {
     /// It started again 10 s after it was last heard, with a clock that was this fast.
     fn log_times(lead: Millis) -> LogTimes {
         let (began, most_lead) = (T + 10_000 + lead, Duration::from_millis(lead));
-        LogTimes { boot: 1, began, now: T + 200_000 + lead, most_lead, starts: Default::default() }
+        LogTimes { boot: 1, round: 1, began, now: T + 200_000 + lead, most_lead, starts: Default::default() }
     }
 
     fn end_in_log(state: &State) -> Time {
@@ -199,6 +205,19 @@ mod tests {
         assert_eq!(end_in_log(&state), 100_000);
         state.hear_log_times(&[(0, &log_times(10_000))]);
         assert!((100_000..=110_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
+    }
+
+    /// The first offer is so late that the rule seems to have ended before the start.
+    #[test]
+    fn a_rules_end_is_moved_only_by_the_first_offer_of_a_round() {
+        for (round, is_moved) in [(1, false), (2, false), (3, true)] {
+            let (mut state, times) = (with_a_deleted_rule(0, 0), log_times(600_000));
+            let starts = tiertrack_query::Starts { last: (T + 150_000, times.began), ..Default::default() };
+            state.hear_log_times(&[(0, &LogTimes { round: 2, now: times.began, starts, ..times.clone() })]);
+            assert_eq!(end_in_log(&state), 100_000);
+            state.hear_log_times(&[(0, &LogTimes { round, ..times })]);
+            assert_eq!(end_in_log(&state) > 100_000, is_moved);
+        }
     }
 
     #[test]

@@ -58,6 +58,9 @@ pub(crate) struct Ownership {
     /// The holder, or one before it, was given its place because the last had long been silent, or with a reset, as a copy would be.
     #[serde(with = "tiertrack_query::format::added")]
     has_taken_over: bool,
+    /// The floor when a reading of the holder's own was first covered. A process has one disk, so a later reset shows no new one.
+    #[serde(with = "tiertrack_query::format::added")]
+    first_floor: Option<Floor>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +133,9 @@ impl Ownership {
     /// Works out which of these rivals may be the original, if the holder that has reached this cursor outruns them.
     fn weigh_rivals(&mut self, cursor: Cursor, is_wanted: impl Fn(&Rival) -> bool) {
         let has_logged = cursor.mark.is_some_and(|it| self.is_held_by(it.boot as ProcessId));
-        let is_new_disk = cursor.floor != Floor::NONE && cursor.time - cursor.floor.logged_at < NEW_DISK;
+        self.first_floor = self.first_floor.or(has_logged.then_some(cursor.floor));
+        let floor = self.first_floor.unwrap_or(cursor.floor);
+        let is_new_disk = floor != Floor::NONE && cursor.time - floor.logged_at < NEW_DISK;
         self.has_taken_over |= is_new_disk;
         for rival in self.rivals.iter_mut().filter(|rival| is_wanted(rival)) {
             rival.was_cut_off |= is_new_disk && !rival.is_copy;
@@ -234,7 +239,7 @@ impl Ownership {
     fn install(&mut self, process: ProcessId, now: u64) {
         if self.holder != Some(process) {
             self.has_taken_over |= self.holder.is_some() && now - self.alive_at >= ticks(OWNER_HOLD);
-            (self.former, self.alive_at) = (self.holder.replace(process), now);
+            (self.former, self.alive_at, self.first_floor) = (self.holder.replace(process), now, None);
             self.rivals.retain(|rival| rival.process != process);
             self.rivals.iter_mut().for_each(|rival| rival.was_cut_off |= !rival.is_copy);
             self.admitted.retain(|_, other| *other == process);
