@@ -53,6 +53,9 @@ pub(crate) struct Depot {
     /// The boot and the round of the last [log times](crate::message::LogTimes) that were acted on.
     #[serde(with = "tiertrack_query::format::added")]
     pub log_times_heard: Option<(u64, u32)>,
+    /// The tick from which it may again be reset without having been adopted.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub next_floor_at: u64,
 }
 
 impl Default for Depot {
@@ -74,6 +77,7 @@ impl Default for Depot {
             may_claim_sensors: false,
             uncounted: None,
             log_times_heard: None,
+            next_floor_at: 0,
         }
     }
 }

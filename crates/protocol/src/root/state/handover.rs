@@ -17,7 +17,7 @@ use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
 use crate::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
 use crate::time::Duration;
-use crate::timing::{GATHER, LEADERLESS, RESET_AWAITS_HUB, RESET_WAIT, STEADY};
+use crate::timing::{GATHER, LEADERLESS, RESET_AWAITS_HUB, RESET_WAIT, STEADY, TICK};
 use crate::{Cursor, Last, Past, Silence, Silent};
 
 /// What the root has decided about a depot's link to a hub.
@@ -46,9 +46,7 @@ impl State {
         if !lost.is_empty() {
             for depot in lost {
                 self.mark_departing(depot);
-                // Nothing of it is counted, but it may need another floor, since it can settle each only once.
-                let is_unadopted = self.depots[depot as usize].cohort.is_none() && self.cursor(depot).is_at_floor();
-                self.departing.extend((is_unadopted && !self.is_replaying_older).then_some(depot));
+                self.grant_another_floor(depot);
             }
             self.release_departing();
         }
@@ -254,6 +252,17 @@ impl State {
         }
         if let Some(to) = to {
             self.cohort(to).members.insert(depot);
+        }
+    }
+
+    /// A depot that has not been adopted since its reset has nothing to lose. But it can settle each floor only once, and damage may
+    /// call for another. A stolen key could ask without end, so these are spaced out.
+    fn grant_another_floor(&mut self, id: DepotId) {
+        let is_at_floor = self.cursor(id).is_at_floor();
+        let Depot { cohort, next_floor_at, .. } = &mut self.depots[id as usize];
+        if cohort.is_none() && is_at_floor && *next_floor_at <= self.ticks && !self.is_replaying_older {
+            *next_floor_at = self.ticks + (RESET_WAIT / TICK) as u64;
+            self.departing.insert(id);
         }
     }
 
