@@ -125,7 +125,8 @@ impl Starts {
 impl Monitor {
     /// Whether a sensor had a period at any log time from `from` to `to`.
     pub fn has_period(&self, sensor: SensorNo, from: Time, to: Time) -> bool {
-        let mut later = self.period_changes.iter().filter(|it| it.0 == sensor && it.1 >= from);
+        let later = &self.period_changes[self.period_changes.partition_point(|it| it.1 < from)..];
+        let mut later = later.iter().filter(|it| it.0 == sensor);
         let at_first = self.is_periodic != (later.clone().count() % 2 == 1);
         from <= to && (at_first || later.any(|it| it.1 < to))
     }
