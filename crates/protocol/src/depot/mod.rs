@@ -626,7 +626,8 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
         let is_at_loss = self.history.forgotten_reset(cursor).is_some_and(|time| time <= cursor.time);
-        let must_settle_again = welcome.labels != 0 && self.must_settle_again(cursor);
+        // A welcome without labels is from release 0.2.0, and would bring no settlement.
+        let must_settle_again = welcome.labels != 0 && (self.must_settle_again(cursor) || self.can_revive(cursor));
         let needs_reset = is_at_loss || self.has_read_under_floor(welcome) || must_settle_again;
         if !self.has_place(cursor)? || self.dead_end == Some(cursor) || needs_reset {
             return Ok(None);

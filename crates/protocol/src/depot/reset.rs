@@ -67,6 +67,31 @@ impl<L: Log> Depot<L> {
         Settled { log: &self.log, settlement: self.settlement(cursor.floor) }.is_partly_damaged_after(cursor.time)
     }
 
+    /// Whether this is a backup with readings that the cursor lists as lost to damage. It may fit the cursor all the same, if nothing
+    /// has been logged since it was made. But only a reset [revives](super::revival) them.
+    pub(super) fn can_revive(&self, cursor: Cursor) -> bool {
+        if cursor.mark.is_none() || cursor.losses.damaged_files <= self.log.damaged_files() {
+            return false;
+        }
+        let ends = self
+            .log
+            .gaps()
+            .into_iter()
+            .chain(self.log.cut_ends())
+            .map(|gap| gap.to)
+            .chain(self.settlement(cursor.floor).map(Settlement::end));
+        let start = ends.chain(self.history.unplaced.iter().map(|it| it.1)).fold(cursor.floor.logged_at, Time::max);
+        let mut has_readings = false;
+        for (from, to) in cursor.losses.ranges().filter(|range| range.0 > start) {
+            // Damage is dealt with when the log is next read.
+            let _ = self.log.replay(from - 1, to, &mut |_, batch| {
+                has_readings |= !batch.is_empty();
+                if has_readings { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        has_readings
+    }
+
     /// Saves a settlement for `floor`, unless there is one: a report that rests on it may be on its way.
     pub(super) fn settle(
         &mut self,

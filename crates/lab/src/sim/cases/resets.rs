@@ -517,3 +517,15 @@ fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
         assert_eq!(outcome(world).0.readings, if is_covered { 10 } else { 10 - batches as u64 });
     }
 }
+
+/// Nothing has been logged since the backup, so it has just the mark that the damaged disk reported.
+#[test]
+fn a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost() {
+    let mut world = network(false);
+    play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+    (0..5).for_each(|_| send(&mut world, 0, [0]));
+    play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0), (MEND, 30_000)]);
+    assert_eq!(world.shown.0.sources[1].readings, 4);
+    play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
+    assert_eq!(outcome(world).0.readings, 5);
+}
