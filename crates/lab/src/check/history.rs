@@ -2,25 +2,30 @@
 //!
 //! Without a lost disk that is every acknowledged reading. With one, the readings that were not yet covered are gone,
 //! and of those logged afterwards only the ones newer than all that their own sensor had covered count. An old copy must list
-//! the others as [lost](super::losses). What it logged in that range or in covered time, and does count, is logged again after
-//! it. Other readings that the source lists as lost do not count.
+//! the others as [lost](super::losses), but for those that a [tally](Tallies) can have shown to be the very ones that were
+//! covered. What it logged in that range or in covered time, and does count, is logged again after it. Other readings that the
+//! source lists as lost do not count.
 //!
 //! Restored roots have covered less than the roots before them, and so may be unable to get readings that those had
 //! counted. So a depot can have another history after each restore. If they name a point in its log that it has trimmed, it
 //! cannot work out what it had reported there, and is reset as for a lost disk.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::archive::Holdings;
 use super::corrections::Step;
-use super::faults::{Faults, may_be_mistimed};
+use super::faults::{Faults, Node, Outage, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::losses::{self, Cause, Destroyed, LostRange};
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
 use super::{Ms, WORST_TIME_ERROR};
+
+/// A process that finds its depot's coverage this old tells the roots which readings it counts, up to so many.
+const TALLIES_AFTER: Ms = 5000;
+const MOST_TALLIED: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reading {
@@ -134,6 +139,39 @@ impl Told {
     }
 }
 
+/// The restarts of a lost disk after which it can have told the roots just which readings it counted, each by when the process
+/// before had stopped. An old copy that is sent those again knows that they have counted, so they are not in doubt.
+struct Tallies(Vec<Ms>);
+
+impl Tallies {
+    fn of(depot: usize, sent: &Sent, watched: &Watched, faults: &Faults) -> Tallies {
+        let Some(loss) = sent.loss else { return Tallies(Vec::new()) };
+        let covered = watched.depots[depot].sightings.iter().filter_map(|seen| seen.source.covered_to);
+        let own = || faults.of(Node::Depot(depot));
+        let wrong_clocks = Vec::from_iter(own().filter(|it| it.fault.is_clock()).map(|it| it.from..it.to));
+        let finds_coverage_old = |restart: &&Outage| {
+            let before = covered.clone().filter(|&time| time < restart.to).max();
+            let after = covered.clone().filter(|&time| time >= restart.to).min();
+            before
+                .zip(after)
+                .is_some_and(|(from, to)| to - from >= TALLIES_AFTER || !clear_of(&wrong_clocks, restart.to, to))
+        };
+        let restarts = own().filter(|it| it.fault.kills() && it.to < loss.at);
+        Tallies(restarts.filter(finds_coverage_old).map(|it| it.from).collect())
+    }
+
+    /// Whether a reading can be in one of them, with the same value.
+    fn can_name(&self, covered: &[Batch]) -> impl Fn(&Reading) -> bool + use<> {
+        let key = |it: &Reading| (it.sensor, it.time, it.value.to_bits());
+        let first_after = |&stop: &Ms| {
+            let later = covered.iter().filter(move |batch| batch.logged_at > Some(stop));
+            later.flat_map(|batch| &batch.logged).take(MOST_TALLIED)
+        };
+        let named: HashSet<_> = self.0.iter().flat_map(first_after).map(key).collect();
+        move |reading| named.contains(&key(reading))
+    }
+}
+
 /// One depot's histories, each with the numbers of restores after which it is true. Most depots have just one.
 pub struct Histories(Vec<(History, Vec<usize>)>);
 
@@ -166,10 +204,11 @@ impl Histories {
         // A depot gave its receipts once, by what it was told by the roots that first heard of its loss.
         let first_told = claims.iter().position(|(claim, _)| !claim.ends_before_loss);
         let told_earlier = first_told.and_then(|place| Told::before(claims[place].1[0], depot, &sent, watched));
+        let tallies = Tallies::of(depot, &sent, watched, faults);
         let copies = std::iter::repeat_n(sent, claims.len());
         let history = |(place, ((claim, restores), sent))| {
             let found = if Some(place) == first_told { &mut *found } else { &mut Violations::default() };
-            (History::new(name, sent, (claim, told_earlier), found), restores)
+            (History::new(name, sent, (claim, told_earlier), &tallies, found), restores)
         };
         Histories(claims.into_iter().zip(copies).enumerate().map(history).collect())
     }
@@ -184,7 +223,13 @@ impl Histories {
 }
 
 impl History {
-    fn new(name: &str, sent: Sent, (claim, told): (Claim, Option<Told>), found: &mut Violations) -> History {
+    fn new(
+        name: &str,
+        sent: Sent,
+        (claim, told): (Claim, Option<Told>),
+        tallies: &Tallies,
+        found: &mut Violations,
+    ) -> History {
         let (Sent { batches: mut before, loss, destroyed, mistimed, .. }, reset_at) = (sent, claim.reset_at);
         let log_times = before.iter().map(|batch| batch.logged_at).collect();
         let mut after = before.split_off(loss.map_or(before.len(), |loss| loss.batches));
@@ -205,12 +250,21 @@ impl History {
         // A reset is shown as covering one millisecond more than the lost disk did.
         let afresh_at = reset_at.map(|reset_at| reset_at + 2);
         let was_empty = loss.is_some_and(|loss| loss.copied.is_none());
-        let repeating = after.iter().filter(|batch| !was_empty && !batch.logged.iter().all(counts));
-        let repeats = Vec::from_iter(repeating.filter_map(|batch| batch.logged_at.max(afresh_at)));
-        let doubt = repeats.first().copied().zip(repeats.last().copied());
-        // A batch whose reply was lost is dated by the log, which may show it as logged again.
-        let is_listed = |range: &&LostRange| {
-            doubt.is_some_and(|it| (0..=1).contains(&(it.0 - range.0)) && (0..=1).contains(&(it.1 - range.1)))
+        let logged_with = |test: &dyn Fn(&Reading) -> bool| {
+            let batches = after.iter().filter(|batch| !was_empty && batch.logged.iter().any(test));
+            Vec::from_iter(batches.filter_map(|batch| batch.logged_at.max(afresh_at)))
+        };
+        let can_be_tallied = tallies.can_name(&before);
+        let (repeats, unknown) =
+            (logged_with(&|it| !counts(it)), logged_with(&|it| !counts(it) && !can_be_tallied(it)));
+        let doubt = unknown.first().copied().zip(unknown.last().copied());
+        // A tally may have been cut short, so the range may reach to any other repeat. A batch whose reply was lost is dated by
+        // the log, which may show it as logged again.
+        let is_listed = |&&(from, to): &&LostRange| {
+            let repeats_at = |end: Ms| repeats.iter().filter(move |&&at| (0..=1).contains(&(at - end)));
+            from <= to
+                && repeats_at(from).any(|&at| doubt.is_none_or(|it| at <= it.0))
+                && repeats_at(to).any(|&at| doubt.is_none_or(|it| at >= it.1))
         };
         let doubt = claim.lost.iter().find(is_listed).copied().or(doubt);
         for batch in &mut after {

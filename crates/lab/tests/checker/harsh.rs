@@ -304,3 +304,60 @@ fn an_old_copy_must_count_a_reading_that_is_only_older_than_another_sensors_and_
     };
     assert!(found_after_old_copy(late).contains(&Count));
 }
+
+/// The fourth depot is killed at 82 s, starts again at 83 s, and is covered no further until `covered_again`. Its old copy is
+/// then sent the first reading of each of these seconds again, one in each batch from 98 s on.
+fn resend_after_a_restart(run: &mut Run, covered_again: usize, seconds: &[usize]) {
+    run.outages.push(outage("d4", Fault::Kill, 82, 83));
+    let stopped = run.frames[83].sources[3].clone();
+    run.frames[84..=covered_again].iter_mut().for_each(|frame| frame.sources[3] = stopped.clone());
+    for (place, &second) in seconds.iter().enumerate() {
+        let reading = run.sent[3].batches[second].logged[0];
+        run.sent[3].batches[95 + place].logged.insert(0, reading);
+    }
+}
+
+/// The rows are not made to fit, so this asks only about `lost`.
+fn is_wrongly_listed(covered_again: usize, seconds: &[usize], change: impl Fn(&mut Run)) -> bool {
+    let doctor = |run: &mut Run| {
+        resend_after_a_restart(run, covered_again, seconds);
+        change(run);
+    };
+    found_after_old_copy(doctor).contains(&Lost)
+}
+
+#[test]
+fn an_old_copy_need_not_list_a_repeat_that_a_tally_can_have_named() {
+    assert!(!is_wrongly_listed(87, &[90], |_| {}));
+    assert!(!is_wrongly_listed(87, &[90], |run| list(run, 3, &[(at(98) + 10, at(98) + 10)], 100)), "but it may");
+    let wrong_clock = |run: &mut Run| run.outages.push(outage("d4", Fault::Clock, 82, 84));
+    assert!(!is_wrongly_listed(86, &[90], wrong_clock));
+}
+
+#[test]
+fn an_old_copy_must_list_a_repeat_that_no_tally_can_have_named() {
+    assert!(is_wrongly_listed(86, &[90], |_| {}), "the restart was too quick for one");
+    assert!(is_wrongly_listed(87, &[90], |run| run.outages.last_mut().unwrap().fault = Fault::Cut), "there was none");
+    assert!(is_wrongly_listed(87, &[81], |_| {}), "it was logged before");
+    assert!(is_wrongly_listed(87, &[90], |run| run.sent[3].batches[95].logged[0].value += 0.1), "it has another value");
+    assert!(is_wrongly_listed(87, &[90], |run| run.sent[3].batches[95].logged[0].time += 1), "it has another time");
+    // There are 16 readings from 82 s up to that one.
+    let comes_after = |others: usize| {
+        is_wrongly_listed(87, &[90], |run| {
+            let batch = &mut run.sent[3].batches[85].logged;
+            batch.extend(vec![batch[0]; others - 16]);
+        })
+    };
+    assert_eq!([19_999, 20_000].map(comes_after), [false, true]);
+}
+
+#[test]
+fn an_old_copy_must_list_from_one_repeat_to_another_and_leave_out_none_that_is_in_doubt() {
+    let is_wrong = |seconds: [usize; 2], (from, to): (Ms, Ms)| {
+        is_wrongly_listed(87, &seconds, |run| list(run, 3, &[(at(from) + 10, at(to) + 10)], 100))
+    };
+    let ranges = [(98, 98), (98, 99), (99, 99), (97, 99), (98, 100)];
+    assert_eq!(ranges.map(|range| is_wrong([81, 90], range)), [false, false, true, true, true]);
+    assert_eq!(ranges.map(|range| is_wrong([90, 81], range)), [true, false, false, true, true]);
+    assert_eq!(ranges.map(|range| is_wrong([80, 81], range)), [true, false, true, true, true]);
+}
