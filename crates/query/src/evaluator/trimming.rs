@@ -69,18 +69,39 @@ impl Evaluator {
         }
         // Going back skips a sensor's silence at once. And each step is at least twice the last, so there are few however
         // slowly its clock runs.
-        let mut step = 0;
+        let (latest, mut step, mut found) = (time, 0, None);
         while time >= 0 {
             let Some((oldest, shortfall)) = self.kept_from(log, fleet, time, longest_for)? else { break };
             if shortfall == 0 {
-                return Ok(Some(oldest));
+                found = Some(oldest);
+                break;
             }
             (time, step) = ((time - step).min(oldest - 1), shortfall.max(2 * step));
         }
-        Ok(None)
+        if step == 0 || found.is_some_and(|time| log.tip_at(time).is_ok_and(|tip| tip.mark.count > 0)) {
+            return Ok(found);
+        }
+        // The steps have passed the whole log, which may begin with history that was logged in a moment.
+        Ok(found.max(self.before_last_stretch(log, fleet, latest, longest_for)?))
     }
 
-    /// The latest such time, which takes some forty looks at the log. The quick search steps back by log time, and so passes
+    /// A time to trim to that is found by the readings' own times, and so is good only if the sensors' clocks agree.
+    fn before_last_stretch(
+        &self,
+        log: &dyn Log,
+        fleet: Version,
+        latest: Time,
+        longest_for: Millis,
+    ) -> io::Result<Option<Time>> {
+        let sensors = (0..=SensorNo::MAX).take(self.plan.layout.sensors.len());
+        let working = sensors.filter(|&sensor| !self.plan.layout.is_over(sensor, fleet, self.time));
+        let least = working.filter_map(|sensor| Some(self.last(sensor)?.time)).min();
+        let time = least.map(|least| log.before(least - longest_for + 1).min(latest));
+        let Some(time) = time.filter(|&time| time >= 0) else { return Ok(None) };
+        Ok(self.kept_from(log, fleet, time, longest_for)?.filter(|it| it.1 == 0).map(|(oldest, _)| oldest))
+    }
+
+    /// The latest such time, which takes some forty looks at the log. The quick search steps back by log time, and so may pass
     /// over history that was logged in a moment. A full disk cannot wait for that to age, since its log time stands still.
     pub fn most_trimmable(
         &self,

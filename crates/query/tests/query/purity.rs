@@ -149,7 +149,7 @@ fn a_long_run_keeps_only_a_short_log() {
 }
 
 #[test]
-fn a_full_disk_can_trim_history_that_was_logged_a_moment_ago() {
+fn history_that_was_logged_a_moment_ago_can_be_trimmed() {
     let (mut log, now) = (MemoryLog::new(), 3_600_000);
     for minute in 0..50 {
         log.append(now + minute, 1, &[Reading { sensor: 0, time: minute * 60_000, value: 9_000 }]).unwrap();
@@ -157,8 +157,21 @@ fn a_full_disk_can_trim_history_that_was_logged_a_moment_ago() {
     warm(&mut log, &[0], 3_601..3_605);
     let layout = layout(&fleet(&DEPOTS, &SENSORS), &[warm_for_a_minute()], 0);
     let evaluator = Evaluator::at(&log, layout, Floor::NONE, now + 5_000).unwrap();
-    assert!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap() < Some(now));
+    assert_eq!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap(), Some(now + 49));
     assert_eq!(evaluator.most_trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap(), Some(now + 49));
+}
+
+#[test]
+fn history_can_be_trimmed_though_a_long_window_has_begun_since_it_was_logged() {
+    let (mut log, hour, day) = (MemoryLog::new(), 100 * 3_600_000, 86_400_000);
+    for n in 0..50 {
+        log.append(hour - 35_000 + n, 1, &[Reading { sensor: 0, time: hour - 3 * day + n, value: 9_000 }]).unwrap();
+    }
+    warm(&mut log, &[0], hour / 1000 - 25..hour / 1000 + 25);
+    let hourly = QueryText { every: Some("1h".into()), ..exact("SELECT count(*) FROM readings") };
+    let layout = layout(&fleet(&DEPOTS, &SENSORS), &[hourly], 0);
+    let evaluator = Evaluator::at(&log, layout, Floor::NONE, hour + 25_000).unwrap();
+    assert_eq!(evaluator.trimmable(&log, 1, 1, Time::MAX, day).unwrap(), Some(hour - 35_000 + 49));
 }
 
 #[test]
