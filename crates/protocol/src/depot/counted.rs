@@ -8,13 +8,16 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone, is_gone};
+use tiertrack_query::{
+    Evaluator, Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone, is_gone,
+};
 
 use super::counting_history::CountingHistory;
 use super::settled::Settled;
 use super::settlement::{Search, Settlement};
 use crate::{Cursor, Losses, LostRange};
 
+#[derive(Clone)]
 pub(super) struct Counted<'a> {
     pub log: Settled<'a>,
     layout: &'a Layout,
@@ -24,6 +27,8 @@ pub(super) struct Counted<'a> {
     left_out: Vec<LostRange>,
     /// Before this log time, `left_out` may be incomplete.
     known_from: Time,
+    /// A log time, and each sensor's last reading that counts by then.
+    lasts: Option<(Time, Vec<Option<Logged>>)>,
 }
 
 impl<'a> Counted<'a> {
@@ -45,7 +50,14 @@ impl<'a> Counted<'a> {
                 None => left_out.push((gap.after.max(cursor.time) + 1, gap.to)),
             }
         }
-        Counted { log, layout, cursor, gaps, left_out, known_from }
+        Counted { log, layout, cursor, gaps, left_out, known_from, lasts: None }
+    }
+
+    /// Damage may have taken what comes before a range too, after it was counted. An evaluator that has passed the range still has
+    /// the reading that a quiet sensor's next one skips back to. It must have counted what this does.
+    pub fn with_lasts_of(self, evaluator: &Evaluator) -> Counted<'a> {
+        let lasts = || (0..=SensorNo::MAX).take(self.layout.sensors.len()).map(|no| evaluator.last(no)).collect();
+        Counted { lasts: (!self.left_out.is_empty()).then(|| (evaluator.time(), lasts())), ..self }
     }
 
     fn ahead(&self) -> impl Iterator<Item = LostRange> {
@@ -128,6 +140,15 @@ impl<'a> Counted<'a> {
         if time <= self.cursor.floor.logged_at { Ok(Tip::default()) } else { self.log.tip_at(time) }
     }
 
+    /// The `previous` of a reading at `logged_at`, which in the log itself follows `before`.
+    fn previous(&self, logged_at: Time, sensor: SensorNo, before: Option<Logged>) -> io::Result<Option<Logged>> {
+        self.skip_back(sensor, before).or_else(|error| {
+            let is_between = |time: Time| before.is_some_and(|it| (it.logged_at..logged_at).contains(&time));
+            let lasts = self.lasts.as_ref().filter(|it| is_gone(&error) && is_between(it.0));
+            lasts.and_then(|it| it.1.get(usize::from(sensor)).copied()).ok_or(error)
+        })
+    }
+
     /// A sensor's last reading that counts, of `reading` and those before it.
     fn skip_back(&self, sensor: SensorNo, mut reading: Option<Logged>) -> io::Result<Option<Logged>> {
         while let Some((from, _)) = reading.and_then(|reading| self.range_at(reading.logged_at)) {
@@ -171,7 +192,8 @@ impl Log for Counted<'_> {
                 let Reading { sensor, time, .. } = replayed.reading;
                 let can_precede =
                     |it: &Logged| self.log.settlement.is_none_or(|by| by.can_precede(sensor, it.time, time));
-                self.skip_back(sensor, replayed.previous).map(|last| replayed.previous = last.filter(can_precede))
+                self.previous(logged_at, sensor, replayed.previous)
+                    .map(|last| replayed.previous = last.filter(can_precede))
             });
             if outcome.is_ok() { visit(logged_at, &batch) } else { ControlFlow::Break(()) }
         })?;

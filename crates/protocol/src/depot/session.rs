@@ -253,7 +253,7 @@ impl Session {
         (boot, first_mark): (u64, Option<Mark>),
         (fleets, rejecting): (&FleetHistory, Reasons),
     ) -> io::Result<DepotReport> {
-        let log = &Counted::new(disk, &self.numbering.layout, self.cursor, history);
+        let log = &Counted::new(disk, &self.numbering.layout, self.cursor, history).with_lasts_of(&self.evaluator);
         let (old, measures) = (self.cursor, &self.numbering.layout.measures);
         let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
         let mut entries = Default::default();

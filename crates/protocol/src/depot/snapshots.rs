@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
 
+use super::counted::Counted;
 use crate::Cursor;
 
 /// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
@@ -101,11 +102,11 @@ impl Snapshots {
         self.kept.iter().rfind(|kept| kept.1.time <= time)
     }
 
-    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor, floor: Floor) -> io::Result<Evaluator> {
+    pub fn rewind(&self, log: &Counted, layout: &Arc<Layout>, cursor: Cursor, floor: Floor) -> io::Result<Evaluator> {
         if let Some((evaluator, kept)) =
             self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
         {
-            match evaluator.carried_to(log, layout, cursor.time) {
+            match evaluator.carried_to(&log.clone().with_lasts_of(evaluator), layout, cursor.time) {
                 Ok((evaluator, counted)) if kept.readings.wrapping_add(counted) == cursor.readings => {
                     return Ok(evaluator);
                 }

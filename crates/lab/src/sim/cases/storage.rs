@@ -10,6 +10,7 @@ use crate::sim::clock::{EPOCH, HOUR};
 use crate::sim::excursions::Rule;
 use crate::sim::net::Host;
 use crate::sim::plan::Plan;
+use crate::sim::question::Question;
 use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
@@ -105,5 +106,42 @@ fn a_copy_does_not_take_the_place_of_a_depot_whose_hub_fails_as_the_copy_starts(
         world.stop(Node::Hub(0), host);
         world.run_for(20_000).unwrap_or_else(|error| panic!("{host:?} after {delay} ms: {error:#}"));
         assert_eq!(world.control.state.copied_depots().count(), 1, "{host:?} after {delay} ms");
+    }
+}
+
+/// Damage takes a sensor's last reading before that is covered, and later the covered readings on both sides of it. The
+/// sensor's next reading has one of those as its `previous`, which a restart must find again.
+#[test]
+fn damage_around_a_lost_range_causes_no_reset_when_a_quiet_sensor_next_reads() {
+    let queries = (0..8).map(|seed| (format!("q{seed}"), Question::random(&mut Rng::with_seed(seed))));
+    let plan = Plan { questions: queries.collect(), ..calm(2, 2) };
+    for restart_after in [500, 3000, 10_000, 70_000] {
+        let mut world = running(plan.clone(), 60_000);
+        after(&mut world, Action::cut(DEPOT, None), 10_000);
+        world.sites[0].sensors.kill_first();
+        after(&mut world, Action::Damage { depot: 0, percent: 100, batches: 1 }, 0);
+        after(&mut world, Action::Mend { node: DEPOT }, 70_000);
+        after(&mut world, Action::Damage { depot: 0, percent: 45, batches: 12 }, 45_000);
+        after(&mut world, Action::Silence { depot: 0, millis: 0 }, restart_after);
+        let source = outcome(world, &[(Action::Reboot { depot: 0, error: 0 }, 40_000)]);
+        assert_eq!((source.lost.len(), source.reset_at), (1, None));
+    }
+}
+
+/// Promise 6 excuses only a backlog of over an hour, and the rest may have to wait for its turn.
+#[test]
+#[should_panic(expected = "a short backlog is left")]
+fn known_issue_many_lost_ranges_cut_the_last_step_of_a_long_backlog_in_two() {
+    let mut world = running(calm(1, 2), 20_000);
+    after(&mut world, Action::cut(DEPOT, None), 0);
+    after(&mut world, Action::Outage { millis: 2 * HOUR }, 0);
+    for percent in [60, 65, 70, 75, 80] {
+        after(&mut world, Action::Damage { depot: 0, percent, batches: 2 }, 0);
+    }
+    after(&mut world, Action::Mend { node: DEPOT }, 0);
+    for _ in 0..3000 {
+        world.run_for(20).unwrap();
+        let behind = EPOCH + world.now - world.shown.0.sources[0].covered_to.unwrap();
+        assert!(!(60_000..HOUR).contains(&behind), "a short backlog is left");
     }
 }
