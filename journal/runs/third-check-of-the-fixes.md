@@ -46,10 +46,11 @@ No tester has attacked the commits after bdb117f, nor aimed at its last three fi
 | bdb117f, 931208, 10 hubs, on disk | None | |
 
 **The trims.** Both runs began 35 s before a whole hour. By reading, the quick search for a time to trim to then steps back from the new hour, past all the history that was uploaded in a moment. The trim is only put off,
-but the lab counts on it. Runs of 130 s at another time trimmed, with 4855a74 and bdb117f, on disk and in memory. We have not repeated it at that time of the hour.
+but the lab counts on it. Runs of 130 s at another time trimmed, with 4855a74 and bdb117f, on disk and in memory. It was [the depot's fault, and is fixed](../bugs/history-not-trimmed-after-the-hour.md).
 
-**`lost`** is the checker's mistake, and it has not been changed. It demands a range in `lost` for every reading that an old copy is sent again. This depot had a [tally](../bugs/readings-between-a-copys.md) that named all 228 as counted,
-so none was in doubt, and its count was exact. A checker that waives the range for repeats that a tally must have named passes that record. It wants tests and a second reader.
+**`lost`** was the checker's mistake. It demanded a range in `lost` for every reading that an old copy is sent again. This depot had a [tally](../bugs/readings-between-a-copys.md) that named all 228 as counted,
+so none was in doubt, and its count was exact. The checker now asks no listing of a repeat that a tally can have named: one with the sensor, time and value of a covered reading, among the first 20,000 after
+a restart around which coverage stood still for 5 s, or the depot's clock was wrong. A listed range must still hold every other repeat, and begin and end at one. Three tests in `checker/harsh.rs` hold it to that.
 
 **The alarm** was not traced. The archive was away for 160 s, the alarm needs 150 s, and the roots were restored in between.
 
