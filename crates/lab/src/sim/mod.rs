@@ -203,21 +203,3 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
 fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
     choices[rng.usize(0..choices.len())]
 }
-
-/// Open bugs that only a seed shows so far. If a change of timing draws one anew, that has not fixed its bug.
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, tune, cores) = Default::default();
-        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, tune, cores }, first);
-        assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0]);
-    }
-
-    #[test]
-    #[should_panic(expected = "a depot with a path is stale")]
-    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
-        assert_passes(99_302_658);
-    }
-}

@@ -213,7 +213,7 @@ impl SteadyClock {
         self.polled = Some((now.mono, own));
     }
 
-    /// The one other clock that a poll at boot has heard, if that carries on from the recorded time and this one does not.
+    /// A clock that a poll at boot has heard, if that carries on from the recorded time, and this one neither does nor is seconded.
     fn break_tie(&self, poll: &Vote) -> Option<ClockOffset> {
         let (checked_at, recorded) = self.checked?;
         let fits = |offset: ClockOffset| {
@@ -221,8 +221,9 @@ impl SteadyClock {
                 (-CLOCKS_SECOND..=VOTES_AGREE).contains(&Duration::between(it, offset.at(checked_at)))
             })
         };
-        let only = poll.clocks.values().next().filter(|_| poll.at_boot && poll.clocks.len() == 1);
-        only.copied().filter(|&other| fits(other) && !fits(self.offset))
+        let others = poll.clocks.values().copied();
+        let is_seconded = others.clone().any(|other| (other - self.offset).abs() <= VOTES_AGREE && !fits(other));
+        others.filter(|&other| fits(other)).min().filter(|_| poll.at_boot && !fits(self.offset) && !is_seconded)
     }
 
     fn weigh_step(&mut self, now: Now) {

@@ -320,3 +320,93 @@ fn depots_go_to_a_hub_that_has_mended_before_one_that_is_still_slow() {
         super::assert_all_fresh_through(&world, Node::Hub(2));
     }
 }
+
+fn deafen_home(beat: Duration) {
+    let mut plan = Plan { commit_delay: 60, ..calm(3, 1) };
+    (plan.tuning.beat, plan.weather.latency, plan.weather.user_timeout) = (beat, 100, true);
+    let deaf = Action::Cut { node: HOME, other: None, delay: None, deaf: true, mute: false };
+    at_each_phase(&plan, |world| {
+        after(world, Action::Silence { depot: 0, millis: 4500 }, 4000);
+        after(world, deaf, 20_000);
+    });
+}
+
+#[test]
+fn a_depot_leaves_a_hub_that_hears_nobody_before_it_is_stale() {
+    deafen_home(Duration::from_secs(2));
+}
+
+/// The hub's word for the first beat shows that it is up, and the depot is not overdue before the second.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_with_a_long_beat_a_hub_that_hears_nobody_makes_a_depot_stale() {
+    deafen_home(Duration::from_secs(3));
+}
+
+/// The first depot loses its link to its hub, whose cohort gains the second while the first is on its way to another.
+#[test]
+fn a_hubs_only_depot_is_not_held_up_by_another_that_takes_its_place() {
+    let mut oldest = Vec::new();
+    for (seed, delay) in (0..).zip((0..5000).step_by(50)) {
+        let mut plan = Plan { seed, commit_delay: 300, ..Plan::quiet(&[1, 3], 2, calm(1, 1).questions) };
+        (plan.tuning.beat, plan.weather.latency) = (Duration::from_secs(1), 200);
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(40_000).unwrap();
+        after(&mut world, Action::cut(Node::Depot(0), Some(HOME)), delay / 2);
+        after(&mut world, Action::Rehome { depot: 1, hub: 0 }, 0);
+        let age = |_| {
+            world.run_for(50).unwrap();
+            world.shown.0.time - world.shown.0.sources[0].covered_to.unwrap()
+        };
+        oldest.push((0..200).map(age).max().unwrap());
+    }
+    // Each move that has to be tried again adds over a second.
+    assert!(oldest.iter().filter(|&&age| age > 6600).count() <= 3, "{oldest:?}");
+}
+
+/// The wait for a reset begins late, and the reset then takes four more exchanges over that link.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has_failed() {
+    for delay in (3000..=6000).step_by(500) {
+        at_each_phase(&Plan { commit_delay: 300, ..calm(3, 1) }, |world| {
+            let node = Node::Depot(0);
+            after(world, Action::Cut { node, other: Some(HOME), delay: Some(delay), deaf: false, mute: true }, 6000);
+            after(world, Action::Wipe { depot: 0 }, 3000);
+            after(world, Action::Start { node }, 3000);
+            after(world, Action::Unplug { node: Node::Hub(1) }, 5500);
+            after(world, Action::Start { node: Node::Hub(1) }, 40_000);
+        });
+    }
+}
+
+/// The hubs spend what they had for dials on roots that are replaced again at once. The wait for a reset begins only after that.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_under_a_tight_limit_a_depot_is_stale_while_its_hub_saves_up_to_dial() {
+    for (limit_ppm, gap) in [10_000, 6000].into_iter().flat_map(|it| (300..3000).step_by(300).map(move |gap| (it, gap)))
+    {
+        let mut plan = calm(2, 3);
+        plan.tuning.limit_ppm = limit_ppm;
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(90_000).unwrap();
+        after(&mut world, Action::BackupRoots, 2000);
+        after(&mut world, Action::Wipe { depot: 0 }, 15_000);
+        after(&mut world, Action::RestoreRoots, gap);
+        after(&mut world, Action::RestoreRoots, 0);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
+    }
+}
+
+/// Each restore takes the hubs' word for the last minute's traffic, and must date that up to 10 s late.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_many_restores_in_a_row_make_spent_traffic_count_for_too_long() {
+    for (restores, gap) in (4..9).flat_map(|restores| (4000..=10_000).step_by(1500).map(move |gap| (restores, gap))) {
+        let mut world = World::new(Plan { roots: 3, ..calm(2, 3) }, false).unwrap();
+        world.run_for(10_000).unwrap();
+        after(&mut world, Action::BackupRoots, 2000);
+        (0..restores).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
+        world.run_for(70_000).unwrap();
+    }
+}

@@ -156,3 +156,24 @@ fn a_depot_that_took_a_roots_slow_time_hears_of_its_correction_before_answers_sh
     play(&mut world, &[(Action::Start { node: Node::Depot(depot) }, 26_000), (Action::Mend { node: HOME }, 90_000)]);
     assert_true_time(&mut world);
 }
+
+/// The root's clock is an hour ahead, and that of one of its two hubs an hour behind.
+fn boot_among_clocks_that_all_differ(down_for: Millis) -> World {
+    let mut world = network(1, 2);
+    after(&mut world, Action::SetClock { node: HOME, error: -HOUR }, 0);
+    after(&mut world, Action::Kill { node: Node::Root(0) }, down_for);
+    reboot(&mut world, Node::Root(0), HOUR, 45_000);
+    world
+}
+
+#[test]
+fn where_no_two_clocks_agree_at_boot_the_one_that_fits_the_recorded_time_is_taken() {
+    assert_true_time(&mut boot_among_clocks_that_all_differ(20_000));
+}
+
+/// The root waits for a majority that never comes, and its depots then take as long again to follow its own clock.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_depots_are_slow_to_follow_a_root_that_boots_ahead_where_no_two_clocks_agree() {
+    (70_000..82_000).step_by(500).for_each(|down_for| drop(boot_among_clocks_that_all_differ(down_for)));
+}

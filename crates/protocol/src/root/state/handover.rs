@@ -64,7 +64,7 @@ impl State {
                 verdict: Some(verdict),
                 depot,
                 cohort,
-                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.parts_in(id) as u32),
+                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.peers(depot, id)),
                 cursor: self.cursor(depot),
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
                 frozen: self.departing.contains(&depot),
@@ -83,6 +83,14 @@ impl State {
         };
         let places = depots.into_iter().map(place).collect();
         self.tell(hub, self.with_configs(RootToHub::Places(places), lacking));
+    }
+
+    /// How many depots a hub must bring to take a cohort whole. That is refused if another has joined it meanwhile. An overdue
+    /// depot has no time to try again, so it is not said to be alone at a hub that is up, and its values are sent.
+    fn peers(&self, depot: DepotId, id: CohortId) -> u32 {
+        let may_grow = self.cohorts[&id].hub.is_some_and(|hub| self.hubs[hub as usize].is_up());
+        let least = if may_grow && self.depots[depot as usize].liveness.is_overdue() { 2 } else { 0 };
+        self.parts_in(id).max(least) as u32
     }
 
     /// How many depots have values in a cohort.

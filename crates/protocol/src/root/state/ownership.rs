@@ -137,12 +137,14 @@ impl Ownership {
         let floor = self.first_floor.unwrap_or(cursor.floor);
         let is_new_disk = floor != Floor::NONE && cursor.time - floor.logged_at < NEW_DISK;
         self.has_taken_over |= is_new_disk;
+        // The last holder is still running, so this one did not get its place by a restart.
+        let has_displaced = self.rivals.iter().any(|rival| Some(rival.process) == self.former && rival.is_running());
         for rival in self.rivals.iter_mut().filter(|rival| is_wanted(rival)) {
             rival.was_cut_off |= is_new_disk && !rival.is_copy;
             // Where nothing has ever been logged, the original is the one that was running first. And a copy that has
             // taken over may well be sent readings.
             let is_original = match cursor.readings {
-                0 => !rival.was_cut_off && !self.has_taken_over,
+                0 => !rival.was_cut_off && !self.has_taken_over && !has_displaced,
                 _ => has_logged && !(rival.was_cut_off && self.has_taken_over),
             };
             rival.may_be_original = !is_original && (rival.may_be_original || !rival.is_copy);
@@ -597,6 +599,23 @@ mod tests {
     #[test]
     fn a_depot_gets_its_place_back_from_a_spare_that_started_at_once_and_caused_a_reset() {
         assert_eq!(verdict_after(false, false, Floor { logged_at: 1000, time: 1000 }), Verdict::Admitted);
+    }
+
+    /// The copy was admitted at once, since the hub had seen the depot's link end.
+    #[test]
+    fn a_depot_without_readings_that_restarts_gets_its_place_back_from_a_copy_that_displaced_it() {
+        for (is_displaced, verdict) in [(true, Verdict::Admitted), (false, Verdict::Copy)] {
+            let mut ownership = held_by(1);
+            ownership.install(2, 105);
+            if is_displaced {
+                ownership.both_ask([2, 1], 110);
+            }
+            ownership.judge(3, ticks(OWNER_HOLD), 120);
+            ownership.weigh_holder(Cursor::START);
+            ownership.confirm(130);
+            assert_eq!(ownership.judge(3, 0, 131), Verdict::Copy);
+            assert_eq!(ownership.judge(3, 0, 130 + ticks(OWNER_HOLD)), verdict);
+        }
     }
 
     /// It looks just like a copy that is switched on beside a depot which has once had a power cut.
