@@ -384,17 +384,19 @@ fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_under_a_tight_limit_a_depot_is_stale_while_its_hub_saves_up_to_dial() {
-    for (limit_ppm, gap) in [10_000, 6000].into_iter().flat_map(|it| (300..3000).step_by(300).map(move |gap| (it, gap)))
-    {
+    let cases = (1..4).flat_map(|restores| (400..3000).step_by(200).map(move |gap| (restores, gap)));
+    for (limit_ppm, (restores, gap)) in cases.flat_map(|case| [(10_000, case), (8000, case), (6000, case)]) {
         let mut plan = calm(2, 3);
-        plan.tuning.limit_ppm = limit_ppm;
+        (plan.tuning.limit_ppm, plan.weather.latency) = (limit_ppm, 200);
         let mut world = World::new(plan, false).unwrap();
         world.run_for(90_000).unwrap();
         after(&mut world, Action::BackupRoots, 2000);
-        after(&mut world, Action::Wipe { depot: 0 }, 15_000);
-        after(&mut world, Action::RestoreRoots, gap);
-        after(&mut world, Action::RestoreRoots, 0);
+        after(&mut world, Action::cut(Node::Depot(0), None), 0);
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
         after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
+        (0..restores).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
+        after(&mut world, Action::RestoreRoots, 0);
+        after(&mut world, Action::Heal, 60_000);
     }
 }
 

@@ -90,6 +90,8 @@ fn a_wrong_time_that_was_passed_from_leader_to_leader_ends_when_the_clocks_are_t
     for node in [Node::Hub(1), first, second, third] {
         after(&mut world, Action::Unplug { node }, 0);
     }
+    // After this the one hub's clock no longer fits the recorded time, and so breaks no tie.
+    world.run_for(70_000).unwrap();
     reboot(&mut world, first, -DAY + HOUR, 0);
     reboot(&mut world, second, 10 * YEAR, 0);
     make_lead(&mut world, 0);
