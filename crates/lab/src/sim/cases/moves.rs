@@ -384,10 +384,9 @@ fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_under_a_tight_limit_a_depot_is_stale_while_its_hub_saves_up_to_dial() {
-    let cases = (1..4).flat_map(|restores| (400..3000).step_by(200).map(move |gap| (restores, gap)));
-    for (limit_ppm, (restores, gap)) in cases.flat_map(|case| [(10_000, case), (8000, case), (6000, case)]) {
-        let mut plan = calm(2, 3);
-        (plan.tuning.limit_ppm, plan.weather.latency) = (limit_ppm, 200);
+    for (restores, gap) in (1..4).flat_map(|restores| (500..1000).step_by(25).map(move |gap| (restores, gap))) {
+        let mut plan = Plan { seed: gap as u64, commit_delay: 300, ..calm(2, 3) };
+        (plan.tuning.limit_ppm, plan.weather.latency, plan.weather.loss_percent) = (10_000, 200, 1);
         let mut world = World::new(plan, false).unwrap();
         world.run_for(90_000).unwrap();
         after(&mut world, Action::BackupRoots, 2000);
