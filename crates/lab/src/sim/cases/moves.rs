@@ -380,22 +380,21 @@ fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has
     }
 }
 
-/// The hubs spend what they had for dials on roots that are replaced again at once. The wait for a reset begins only after that.
+/// It has spent what it had for dials, and so has no standby link.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_under_a_tight_limit_a_depot_is_stale_while_its_hub_saves_up_to_dial() {
-    for (restores, gap) in (1..4).flat_map(|restores| (500..1000).step_by(25).map(move |gap| (restores, gap))) {
-        let mut plan = Plan { seed: gap as u64, commit_delay: 300, ..calm(2, 3) };
-        (plan.tuning.limit_ppm, plan.weather.latency, plan.weather.loss_percent) = (10_000, 200, 1);
-        let mut world = World::new(plan, false).unwrap();
-        world.run_for(90_000).unwrap();
-        after(&mut world, Action::BackupRoots, 2000);
-        after(&mut world, Action::cut(Node::Depot(0), None), 0);
-        after(&mut world, Action::Wipe { depot: 0 }, 0);
-        after(&mut world, Action::Start { node: Node::Depot(0) }, 60_000);
-        (0..restores).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
-        after(&mut world, Action::RestoreRoots, 0);
-        after(&mut world, Action::Heal, 60_000);
+fn known_issue_a_hub_that_has_kept_restarting_cannot_afford_to_leave_a_paused_root() {
+    let cases = (2..5).flat_map(|restarts| (4000..30_000).step_by(3000).map(move |wait| (restarts, wait)));
+    for (root, (restarts, wait)) in cases.flat_map(|case| [(0, case), (1, case), (2, case)]) {
+        let mut world = World::new(Plan { roots: 3, ..calm(2, 2) }, false).unwrap();
+        world.run_for(60_000).unwrap();
+        after(&mut world, Action::Kill { node: Node::Hub(1) }, 0);
+        for _ in 0..restarts {
+            after(&mut world, Action::Kill { node: HOME }, 0);
+            after(&mut world, Action::Start { node: HOME }, 7000);
+        }
+        world.run_for(wait).unwrap();
+        after(&mut world, Action::Pause { node: Node::Root(root) }, 45_000);
     }
 }
 
