@@ -380,21 +380,20 @@ fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has
     }
 }
 
-/// It has spent what it had for dials, and so has no standby link.
+/// Hubs spend what they have for dials on roots that are replaced again at once. A lost disk's 12 s and its reset would come on top
+/// of this wait, and have only what is left of 30 s.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_hub_that_has_kept_restarting_cannot_afford_to_leave_a_paused_root() {
-    let cases = (2..5).flat_map(|restarts| (4000..30_000).step_by(3000).map(move |wait| (restarts, wait)));
-    for (root, (restarts, wait)) in cases.flat_map(|case| [(0, case), (1, case), (2, case)]) {
-        let mut world = World::new(Plan { roots: 3, ..calm(2, 2) }, false).unwrap();
-        world.run_for(60_000).unwrap();
-        after(&mut world, Action::Kill { node: Node::Hub(1) }, 0);
-        for _ in 0..restarts {
-            after(&mut world, Action::Kill { node: HOME }, 0);
-            after(&mut world, Action::Start { node: HOME }, 7000);
-        }
-        world.run_for(wait).unwrap();
-        after(&mut world, Action::Pause { node: Node::Root(root) }, 45_000);
+#[should_panic(expected = "the hub is saving up")]
+fn known_issue_a_hub_that_has_just_dialled_twice_waits_long_to_dial_again() {
+    for gap in (400..1000).step_by(50) {
+        let mut plan = calm(2, 3);
+        plan.weather.latency = 200;
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(90_000).unwrap();
+        after(&mut world, Action::BackupRoots, 20_000);
+        (0..2).for_each(|_| after(&mut world, Action::RestoreRoots, gap));
+        after(&mut world, Action::RestoreRoots, 15_000);
+        assert!(!world.shown.0.sources[0].stale, "the hub is saving up");
     }
 }
 
