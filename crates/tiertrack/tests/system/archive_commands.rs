@@ -76,14 +76,14 @@ fn the_commands_read_from_s3_with_rclone() {
     check_record(|args| s3.tiertrack(args));
 }
 
-/// A root that has two pages of excursions.
+/// A root that has two pages of excursions, none of them at `d1`.
 fn root_with_excursions() -> String {
     let list = async |Query(asked): Query<Value>| {
         let (start, page) = (START + 900 * MINUTE, asked["after"].as_str());
         let seen = page.map(|_| json!({"by": "ana", "at": start + 5 * MINUTE, "note": "<b>Door</b> left open"}));
         let excursion = json!({"id": "1", "rule": "heat", "start": start, "end": start + 60 * MINUTE, "cut": false,
                                "min": 12, "max": 12, "acknowledged": seen});
-        match asked["sensor"] == "t1" {
+        match asked["sensor"] == "t1" && asked["depot"] != "d1" {
             true => Json(json!({"excursions": [excursion], "next": page.is_none().then_some("a b")})),
             false => Json(json!({"excursions": [], "next": null})),
         }
@@ -133,4 +133,32 @@ fn a_report_on_a_depot_lists_a_sensor_that_was_silent_throughout() {
     let page = succeeded(tiertrack(["report", "--depot", "d1", "--archive", &url, "--from", "2026-12-05"]));
     assert!(page.contains("<h2>t1") && page.contains("No readings in this period") && page.contains("not looked up"));
     assert!(!tiertrack(["report", "--depot", "d9", "--archive", &url, "--from", "2026-12-05"]).status.success());
+}
+
+#[test]
+fn a_report_on_a_depot_lists_no_excursion_that_was_at_another() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (url, root, token) = (filled(scratch.path()), root_with_excursions(), scratch.path().join("token"));
+    fs::write(&token, "token").unwrap();
+    let sources = ["--archive", &url, "--url", &root, "--token-file", token.to_str().unwrap()];
+    let is_listed = |subject: [&str; 2]| {
+        succeeded(tiertrack([&["report"][..], &subject, &sources, &DAY].concat())).contains("left open")
+    };
+    assert_eq!([["--sensor", "t1"], ["--depot", "d1"]].map(is_listed), [true, false]);
+}
+
+#[test]
+fn a_report_reads_the_period_and_the_kind_however_their_columns_are_spelt() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (url, fleet) = (filled(scratch.path()), scratch.path().join("fleet"));
+    write_fleet(&fleet);
+    fs::write(fleet.join("queries.toml"), "").unwrap();
+    let report = |columns: &str, texts: &str| {
+        fs::write(fleet.join("sensors.csv"), format!("sensor,depot,{columns}\nt1,d1,{texts}\n")).unwrap();
+        let args = ["report", "--sensor", "t1", "--max", "8", "--archive", &url, "--fleet", fleet.to_str().unwrap()];
+        let page = succeeded(tiertrack([&args[..], &DAY].concat()));
+        [page.contains("2 min 10 s"), page.contains("above 8")]
+    };
+    assert_eq!(report("kind,Period", "temperature,1m"), [true, true]);
+    assert_eq!([report("kind,period", ","), report("Kind,period", "door,")], [[false, true], [false, false]]);
 }

@@ -115,7 +115,7 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     })?;
     if let Some(root) = root {
         for section in &mut report.sections {
-            let found = excursions(&root, &section.sensor.name, &report.period);
+            let found = excursions(&root, &section.sensor.name, subject.depot.as_deref(), &report.period);
             section.excursions = Some(found.context("cannot get the excursions from the root")?);
         }
     }
@@ -161,8 +161,14 @@ async fn section(
 }
 
 /// Oldest first.
-fn excursions(root: &Client, sensor: &str, period: &Range<Time>) -> anyhow::Result<Vec<Excursion>> {
+fn excursions(
+    root: &Client,
+    sensor: &str,
+    depot: Option<&str>,
+    period: &Range<Time>,
+) -> anyhow::Result<Vec<Excursion>> {
     let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
+    let path = path + &depot.map(|depot| format!("&depot={}", escape(depot))).unwrap_or_default();
     let (mut found, mut after) = (Vec::new(), String::new());
     loop {
         let mut reply = root.get(&format!("{path}{after}"))?;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tiertrack_archive::{Archive, Selection, Wanted};
-use tiertrack_query::{Fleet, Millis, Time};
+use tiertrack_query::{Fleet, Millis, Profile, Time};
 
 use super::figures::{Limits, SLOWEST, longest_wait};
 
@@ -23,7 +23,7 @@ pub struct Subject {
     sensors: Vec<String>,
     /// The sensors of this depot, while they were there.
     #[arg(long, value_name = "NAME", group = "subject")]
-    depot: Option<String>,
+    pub depot: Option<String>,
     /// Only the sensors that have this label in the fleet, or whose depot has. It may be repeated.
     #[arg(long = "label", value_name = "COLUMN=VALUE", value_parser = label, group = "subject", requires = "fleet")]
     labels: Vec<(String, String)>,
@@ -50,7 +50,8 @@ pub struct Sensor {
 impl Sensor {
     /// It is taken for one unless the fleet says otherwise.
     pub fn is_thermometer(&self) -> bool {
-        self.labels.get("kind").is_none_or(|kind| kind.to_lowercase().starts_with("temp"))
+        let kind = self.labels.iter().find(|(column, text)| column.eq_ignore_ascii_case("kind") && !text.is_empty());
+        kind.is_none_or(|(_, kind)| kind.to_lowercase().starts_with("temp"))
     }
 }
 
@@ -134,8 +135,7 @@ fn sensors_of(fleet: &Fleet) -> HashMap<String, Sensor> {
         let mut labels: BTreeMap<_, _> =
             own.chain(inherited).map(|(key, value)| (key.clone(), value.clone())).collect();
         labels.insert("depot".into(), sensor.depot.clone());
-        let period = labels.get("period").and_then(|text| humantime::parse_duration(text).ok());
-        let period = period.map(|period| period.as_millis() as Millis);
+        let period = Profile::read(&fleet.sensor_labels, &sensor.labels).ok().and_then(|profile| profile.period);
         (sensor.name.clone(), Sensor { name: sensor.name.clone(), labels, period, ..Sensor::default() })
     };
     fleet.sensors.iter().map(describe).collect()
