@@ -24,3 +24,7 @@ A tester's reading found three more. `export windows` called percentiles exact, 
 (`a_window_with_no_readings_is_not_shown_as_a_plain_zero`).
 
 A tester of that fix found that an export with only `--to` said nothing if all its windows had expired, since it went by the oldest row. It now says so, and the same test checks that.
+
+**Found by a later tester.** `export readings` said nothing of what retention had trimmed, nor `export windows` of the time before its query was edited. The second now names the query's `since`. The first warns if the depot's log has nothing
+of the sensor from before the period, and its history has readings in the month before the export begins. That takes `--network`, since a depot's URL alone gives no history. The tests are
+`retention_drops_old_readings_but_none_that_the_root_has_not_confirmed` and `an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept`.

@@ -169,6 +169,10 @@ fn an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_ke
     let to = (now() - 30 * 3_600_000).to_string();
     let expired = String::from_utf8(network.cli("r1", &["export", "windows", "peak", "--to", &to]).stderr).unwrap();
     assert!(expired.contains("no longer kept"), "{expired}");
+
+    let query = json!({"sql": "SELECT min(value) FROM readings", "every": "10s", "within": 0});
+    network.api("r1").put("/api/v1/queries/peak", &query).unwrap();
+    assert!(!recent.contains("no windows from before") && remarks("peak", 1).contains("no windows from before"));
 }
 
 #[test]

@@ -190,6 +190,14 @@ fn retention_drops_old_readings_but_none_that_the_root_has_not_confirmed() {
     assert_eq!(source(&covering(&network, now()), "d1")["readings"], 450_000);
     covering(&network, now() + 10_000);
     until("the first batch is dropped", || !has_first());
+
+    let folder = network.path("network");
+    let warns = |sensor| {
+        let export = crate::common::tiertrack(["export", "readings", sensor, "--network", folder.to_str().unwrap()]);
+        String::from_utf8_lossy(&export.stderr).contains("may have been trimmed")
+    };
+    network.log("d3", "t3", 4.0);
+    assert_eq!(["t1", "t3"].map(warns), [true, false]);
 }
 
 #[test]
