@@ -75,6 +75,8 @@ pub struct Links {
     children: Option<Listener>,
     open: BTreeMap<Conn, Connection>,
     revoked: Vec<u64>,
+    /// The removals of authorities that the open links have come after.
+    removals: u64,
     /// The last parent that answered a dial and was shunned, with its serial number.
     shunned: Option<(Remote, u64)>,
     last_accepted: Conn,
@@ -117,6 +119,7 @@ impl Links {
             children,
             open: BTreeMap::new(),
             revoked: Vec::new(),
+            removals: 0,
             shunned: None,
             last_accepted: 0,
             news,
@@ -150,6 +153,7 @@ impl Links {
     pub async fn next(&mut self) -> Arrival {
         loop {
             self.meters.open.set(self.open.len() as i64);
+            self.end_all_if_an_authority_is_gone();
             let wait = self.wake_at.saturating_since(now().mono).to_std();
             let accept = async {
                 match &mut self.children {
@@ -237,6 +241,15 @@ impl Links {
             if matches!(self.parents, Some((_, Role::Hub))) {
                 self.end(conn, REVOKED);
             }
+        }
+    }
+
+    /// Certificates are checked only in the handshake, so honest peers must make a new one too.
+    fn end_all_if_an_authority_is_gone(&mut self) {
+        let own = self.parents.as_ref().map(|it| &it.0.identity).or(self.children.as_ref().map(|it| &it.identity));
+        let removals = own.map_or(self.removals, |identity| identity.removals());
+        if std::mem::replace(&mut self.removals, removals) != removals {
+            self.open.keys().for_each(|&conn| self.end(conn, "an authority has been removed"));
         }
     }
 

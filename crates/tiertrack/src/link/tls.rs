@@ -102,6 +102,7 @@ async fn connect_tcp(address: &str, from: Option<IpAddr>) -> io::Result<TcpStrea
 /// A port that admits nodes of certain roles. Handshakes run in the background, so a slow one delays no other.
 pub struct Listener {
     address: SocketAddr,
+    pub(super) identity: Identity,
     admitted: mpsc::Receiver<(Stream, Peer)>,
     _door: AbortOnDropHandle<()>,
 }
@@ -122,7 +123,7 @@ impl Listener {
         let listener = CappedListener::bind(address)?;
         listener.delay_acks()?;
         let address = listener.address();
-        let (admit, admitted) = mpsc::channel(1);
+        let ((admit, admitted), own) = (mpsc::channel(1), identity.clone());
         let serve = listener.serve(HANDSHAKES, move |tcp, from, authenticated| {
             let (identity, admit, roles, desk) = (identity.clone(), admit.clone(), roles.clone(), desk.clone());
             async move {
@@ -137,7 +138,7 @@ impl Listener {
                 }
             }
         });
-        Ok(Self { address, admitted, _door: AbortOnDropHandle::new(tokio::spawn(serve)) })
+        Ok(Self { address, identity: own, admitted, _door: AbortOnDropHandle::new(tokio::spawn(serve)) })
     }
 
     /// The address, with the port that the kernel chose if it was zero.

@@ -12,7 +12,9 @@ use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem;
 use time::OffsetDateTime;
 
-use super::{CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, KEY_FILE, Peer, Role, issuer, read_pem};
+use super::{
+    CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, KEY_FILE, Peer, Role, issuer, read_certificates, read_pem,
+};
 use crate::files::{self, Readers};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
@@ -71,6 +73,17 @@ impl Authority {
     pub fn renew(&self, days: i32, folder: &Path) -> Result<Peer, Error> {
         let Peer { role, name, serial, .. } = Peer::from_folder(folder)?;
         self.sign(role, &name, serial, &read_key(&folder.join(KEY_FILE))?, after_days(days), folder)
+    }
+
+    /// Whether the node with this folder trusts only other authorities.
+    pub fn is_distrusted_in(&self, folder: &Path) -> bool {
+        let (own, trusted) = (read_certificates(&self.folder.join(CA_FILE)), read_certificates(&folder.join(CA_FILE)));
+        own.ok().zip(trusted.ok()).is_some_and(|(own, trusted)| !own.iter().any(|it| trusted.contains(it)))
+    }
+
+    /// Gives the issuer to a root that has never had one. One whose key was deleted on purpose stays without.
+    pub fn equip_root_once(&self, folder: &Path) -> Result<(), Error> {
+        if folder.join(ISSUER_FILE).exists() { Ok(()) } else { self.equip_root(folder) }
     }
 
     /// Puts the issuer in a root's folder, making it first if this authority has none.

@@ -7,7 +7,7 @@ use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fmt, fs};
 
 use prometheus_client::collector::Collector;
@@ -30,6 +30,9 @@ use super::{
 use crate::files::Readers;
 use crate::link::protocols;
 
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A handshake that began before an authority was removed is still judged by it, and may take 10 s.
+const HANDSHAKES_END_WITHIN: Duration = Duration::from_secs(12);
 const ONLY_TLS13: &str = "the provider has a TLS 1.3 cipher";
 
 /// A node's `--tls` folder. Clones share it.
@@ -41,6 +44,24 @@ struct Shared {
     provider: Arc<CryptoProvider>,
     current: Mutex<(Stamps, Loaded)>,
     network_time: OnceLock<Box<dyn Fn() -> Option<Time> + Send + Sync>>,
+    trust: Mutex<Trust>,
+}
+
+/// Follows which authorities have been taken out of `ca.pem`.
+struct Trust {
+    /// As of the last time that the files fitted together. Damage removes none.
+    authorities: Arc<RootCertStore>,
+    looked_at: Instant,
+    /// When the last removal was noticed, until it counts.
+    removed_at: Option<Instant>,
+    removals: u64,
+}
+
+impl Trust {
+    fn new(loaded: &Loaded) -> Mutex<Trust> {
+        let authorities = loaded.authorities.clone();
+        Mutex::new(Trust { authorities, looked_at: Instant::now(), removed_at: None, removals: 0 })
+    }
 }
 
 /// Tells whether any of the files has been replaced or rewritten.
@@ -62,8 +83,9 @@ impl Identity {
     /// Loads `folder`, whose certificate must be for this role and name.
     pub fn load(folder: &Path, role: Role, name: &str) -> Result<Self, Error> {
         let provider = link_provider();
-        let current = Mutex::new((stamps(folder), read(folder, role, name, &provider)?));
-        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
+        let (stamps, loaded) = (stamps(folder), read(folder, role, name, &provider)?);
+        let (trust, current) = (Trust::new(&loaded), Mutex::new((stamps, loaded)));
+        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new(), trust })))
     }
 
     /// The same for a node that must start even if a file is damaged. Until that is mended it has a made-up key, which no
@@ -74,8 +96,8 @@ impl Identity {
             Err(error) if is_damage(folder, &error, &provider) => stand_in(role, name, &provider, unusable(error))?,
             outcome => outcome?,
         };
-        let current = Mutex::new((stamps, loaded));
-        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new() })))
+        let (trust, current) = (Trust::new(&loaded), Mutex::new((stamps, loaded)));
+        Ok(Self(Arc::new(Shared { folder: folder.into(), provider, current, network_time: OnceLock::new(), trust })))
     }
 
     /// Whether it has had a certificate that it could read.
@@ -87,6 +109,25 @@ impl Identity {
     /// machine's clock is past the end of its own certificate. While it gives `None`, listeners go by the clock all the same.
     pub fn set_network_time(&self, source: impl Fn() -> Option<Time> + Send + Sync + 'static) {
         assert!(self.0.network_time.set(Box::new(source)).is_ok(), "a node has one source of the network's time");
+    }
+
+    /// Grows when an authority has been taken out of `ca.pem`. Every link that was open before then must end, since that
+    /// authority may have let it in. Cheap to call often.
+    pub fn removals(&self) -> u64 {
+        let mut trust = self.0.trust.lock().unwrap_or_else(PoisonError::into_inner);
+        if trust.looked_at.elapsed() >= LOOK_EVERY {
+            trust.looked_at = Instant::now();
+            if let Loaded { authorities, damage: None, .. } = self.current() {
+                if !trust.authorities.roots.iter().all(|old| authorities.roots.contains(old)) {
+                    trust.removed_at = Some(Instant::now());
+                }
+                trust.authorities = authorities;
+            }
+            if trust.removed_at.take_if(|time| time.elapsed() >= HANDSHAKES_END_WITHIN).is_some() {
+                trust.removals += 1;
+            }
+        }
+        trust.removals
     }
 
     /// What this node's current certificate says.

@@ -66,6 +66,24 @@ fn planning_again_moves_no_node_and_replaces_no_key() {
 }
 
 #[test]
+fn planning_again_brings_back_no_deleted_issuer_and_no_replaced_authority() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name);
+    succeeded(deploy(scratch.path(), HOSTS));
+    fs::remove_file(path("plan/tls/root-r1/issuer-key.pem")).unwrap();
+    succeeded(deploy(scratch.path(), HOSTS));
+    assert!(!path("plan/tls/root-r1/issuer-key.pem").exists());
+
+    tiertrack::pki::Authority::create(&path("new-ca")).unwrap();
+    fs::copy(path("new-ca/ca.pem"), path("plan/tls/root-r1/ca.pem")).unwrap();
+    let refused = deploy(scratch.path(), HOSTS);
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("no longer trust"));
+    fs::remove_dir_all(path("plan/ca")).unwrap();
+    fs::rename(path("new-ca"), path("plan/ca")).unwrap();
+    succeeded(deploy(scratch.path(), HOSTS));
+}
+
+#[test]
 fn a_root_whose_machine_is_replaced_moves_no_other() {
     let scratch = tempfile::tempdir().unwrap();
     succeeded(deploy(scratch.path(), "a root\nb root\nc root\nmid hub\nsite depot\n"));

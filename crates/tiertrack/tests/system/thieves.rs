@@ -193,6 +193,38 @@ fn the_steps_for_a_stolen_issuer_shut_out_the_certificates_that_it_made() {
     assert_eq!(network.await_value("total", network.log("d2", "t2", 2.0)), Some(2.0));
 }
 
+/// `d2` stands for a thief: it alone keeps a key of the old authority, and its link is open throughout.
+#[test]
+fn a_link_that_an_authority_let_in_ends_when_that_is_removed() {
+    let network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
+    network.await_value("total", network.log("d2", "t2", 2.0));
+    succeeded(network.cli("r1", &["cert", "init", "--ca", "new-ca"]));
+    let new = fs::read(network.path("new-ca/ca.pem")).unwrap();
+    let both = [fs::read(network.node("r1").tls.join("ca.pem")).unwrap(), new.clone()].concat();
+    network.nodes.iter().for_each(|node| fs::write(node.tls.join("ca.pem"), &both).unwrap());
+    let honest = Vec::from_iter(network.nodes.iter().filter(|node| node.name != "d2"));
+    for node in &honest {
+        let (role, name) = (node.role.to_string(), &*node.name);
+        succeeded(
+            network.cli("r1", &["cert", "issue", "--ca", "new-ca", "--tls", name, "--role", &role, "--name", name]),
+        );
+        let issuer = ["issuer.pem", "issuer-key.pem"].into_iter().filter(|_| node.role == Role::Root);
+        for file in ["cert.pem", "key.pem"].into_iter().chain(issuer) {
+            fs::copy(network.path(name).join(file), node.tls.join(file)).unwrap();
+        }
+    }
+    honest.iter().for_each(|node| fs::write(node.tls.join("ca.pem"), &new).unwrap());
+
+    let removed_at = now();
+    network.await_snapshot("only the depot with the old key is shut out", |answers| {
+        let is_covered = |source: &serde_json::Value| source["covered_to"].as_i64() > Some(removed_at + 25_000);
+        let sources = answers["sources"].as_array().unwrap();
+        sources
+            .iter()
+            .all(|it| if it["depot"] == "d2" { it["stale"] == true && !is_covered(it) } else { is_covered(it) })
+    });
+}
+
 #[test]
 #[should_panic(expected = "a certificate from a revoked root's issuer is accepted")]
 fn known_issue_the_issuers_key_outlasts_the_revocation_of_its_root() {

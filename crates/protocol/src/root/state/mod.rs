@@ -285,6 +285,11 @@ impl State {
         self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
     }
 
+    /// Tells one network from another that was founded anew. A restore keeps it.
+    pub fn founded_at(&self) -> Option<Time> {
+        self.founded_at
+    }
+
     pub fn is_founded(&self) -> bool {
         self.founded_at.is_some()
     }

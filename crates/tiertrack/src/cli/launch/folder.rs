@@ -119,6 +119,12 @@ impl Folder {
             true => Authority::open(&self.authority()).context("the authority is needed; put its folder back")?,
             false => Authority::open_or_create(&self.authority())?,
         };
+        let is_replaced = |site: &Site| site.role == Role::Root && authority.is_distrusted_in(&self.tls(site));
+        anyhow::ensure!(
+            !plan.sites.iter().any(is_replaced),
+            "the roots no longer trust the authority in {}; put the one that replaced it there",
+            self.authority().display()
+        );
         let life = plan.certificate_life.unwrap_or(Duration::from_secs(DEFAULT_DAYS as u64 * 86_400));
         let count = |role| plan.sites.iter().filter(|site| site.role == role).count();
         let life = life.max(tiertrack_protocol::hub::least_certificate_life(count(Role::Depot), count(Role::Hub)));
@@ -126,7 +132,7 @@ impl Folder {
             let (tls, end) = (self.tls(site), time::OffsetDateTime::now_utc() + life);
             Peer::from_folder(&tls).or_else(|_| authority.issue_until(site.role, &site.name, end, &tls))?;
             // A root that an earlier release planned has no issuer yet.
-            if site.role == Role::Root { authority.equip_root(&tls) } else { Ok(()) }
+            if site.role == Role::Root { authority.equip_root_once(&tls) } else { Ok(()) }
         };
         thread::scope(|scope| {
             let shares = plan.sites.chunks(plan.sites.len().div_ceil(ISSUERS));

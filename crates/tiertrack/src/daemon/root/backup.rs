@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
-use tiertrack_protocol::root::{Change, Command, Outcome, Revocations, State, TokenEntry};
+use tiertrack_protocol::root::{Change, Command, Outcome, State, TokenEntry};
 use tiertrack_protocol::{Role as TokenRole, Token};
 
 use super::revocations;
@@ -62,7 +62,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
-    let has_record = revocations::read(&args.tls).is_some();
+    let (has_record, founded_at) = (has_record_of(&state, &args.tls), state.founded_at());
     let (admin, notes) = keep_revoked(&mut state, &args, is_of_this_release(&backup))?;
     let (revoked, names) = (state.revocations(), revocations::names_in(&state));
     let (version, state) = (state.version(), state.snapshot());
@@ -74,7 +74,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     if !has_record {
-        revocations::write(&args.tls, &revoked, names).context("cannot write the record of revocations")?;
+        revocations::write(&args.tls, &revoked, names, founded_at).context("cannot write the record of revocations")?;
     }
     let beside_keys = [rollback_marker, revocations::path_in(&args.tls)];
     give_to_owner_of(&args.tls, existing.added().chain(beside_keys))
@@ -121,6 +121,11 @@ fn is_of_this_release(backup: &[u8]) -> bool {
     backup.get(HEADING.len() + 32) == State::default().snapshot().first()
 }
 
+/// A new machine that has been started once has a record too, but of the network that it founded.
+fn has_record_of(state: &State, tls: &Path) -> bool {
+    revocations::read(tls).is_some_and(|(.., foundings)| state.founded_at().is_none_or(|it| foundings.contains(&it)))
+}
+
 /// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.
 fn keep_revoked(
     state: &mut State,
@@ -128,30 +133,27 @@ fn keep_revoked(
     needs_record: bool,
 ) -> anyhow::Result<(Option<String>, Vec<String>)> {
     let (path, mut notes) = (revocations::path_in(&args.tls), Vec::new());
-    let revoked = match revocations::read(&args.tls) {
-        Some((mut record, names)) => {
-            let was_revoked = |(name, entry): &(&str, &TokenEntry)| {
-                !needs_record && names.iter().any(|(it, time)| it == name && *time >= entry.created_at)
-            };
-            record.tokens.extend(state.tokens().filter(was_revoked).map(|(_, entry)| entry.token.hash));
-            record.without(&state.revocations())
-        }
-        None => {
-            let ends_all = args.new_admin_token.is_some() && !args.trust_backup;
-            ensure!(
-                ends_all || args.trust_backup || !needs_record,
-                "{} is missing or damaged, so whatever was revoked since the backup would work again. Copy that file from \
-                 another root. If none has it, give --new-admin-token FILE to revoke every token, or --trust-backup to keep them",
-                path.display()
-            );
-            let what = if ends_all { "certificates" } else { "tokens and certificates" };
-            notes.push(format!(
-                "there is no record of revocations: revoke again the {what} that were revoked since the backup"
-            ));
-            let tokens = state.tokens().filter(|_| ends_all).map(|(_, entry)| entry.token.hash).collect();
-            Revocations { tokens, ..Revocations::default() }
-        }
+    let (mut record, names, _) = revocations::read(&args.tls).unwrap_or_default();
+    let was_revoked = |(name, entry): &(&str, &TokenEntry)| {
+        !needs_record && names.iter().any(|(it, time)| it == name && *time >= entry.created_at)
     };
+    record.tokens.extend(state.tokens().filter(was_revoked).map(|(_, entry)| entry.token.hash));
+    if !has_record_of(state, &args.tls) {
+        let ends_all = args.new_admin_token.is_some() && !args.trust_backup;
+        ensure!(
+            ends_all || args.trust_backup || !needs_record,
+            "{} is missing, damaged or of a network that was founded anew, so whatever was revoked since the backup would \
+             work again. Copy that file from another root. If none has it, give --new-admin-token FILE to revoke every \
+             token, or --trust-backup to keep them",
+            path.display()
+        );
+        let what = if ends_all { "certificates" } else { "tokens and certificates" };
+        notes.push(format!(
+            "there is no record of revocations: revoke again the {what} that were revoked since the backup"
+        ));
+        record.tokens.extend(state.tokens().filter(|_| ends_all).map(|(_, entry)| entry.token.hash));
+    }
+    let revoked = record.without(&state.revocations());
     let is_admin = |entry: &TokenEntry| entry.token.role == TokenRole::Admin;
     ensure!(
         args.new_admin_token.is_some()
@@ -209,7 +211,7 @@ mod tests {
         change(&mut state, 9, revoke("leaver"));
 
         let tls = tempfile::tempdir().unwrap();
-        revocations::write(tls.path(), &Revocations::default(), revocations::names_in(&state)).unwrap();
+        revocations::write(tls.path(), &Default::default(), revocations::names_in(&state), state.founded_at()).unwrap();
         let (file, name, data) = Default::default();
         let args = RestoreArgs { file, name, data, tls: tls.path().into(), new_admin_token: None, trust_backup: false };
         keep_revoked(&mut backup, &args, false).unwrap();

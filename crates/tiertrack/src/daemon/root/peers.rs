@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -25,13 +26,15 @@ const REVOCATION_CHECK: Duration = Duration::from_secs(1);
 
 pub(super) struct Peers {
     dialer: Dialer,
+    /// See [`crate::pki::Identity::removals`].
+    removals: Arc<AtomicU64>,
     revoked: Arc<ArcSwap<BTreeSet<u64>>>,
     sent: Counter,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, revoked: Arc::default(), sent: Counter::default() }
+        Self { dialer, removals: Arc::default(), revoked: Arc::default(), sent: Counter::default() }
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -42,6 +45,7 @@ impl Peers {
         let follow_revocations = async {
             loop {
                 self.revoked.store(Arc::new(root.read(|state| state.revoked().collect()).await));
+                self.removals.store(self.dialer.identity.removals(), Ordering::Relaxed);
                 tokio::time::sleep(REVOCATION_CHECK).await;
             }
         };
@@ -67,7 +71,8 @@ impl Peers {
     }
 
     fn guard(&self, stream: Stream, serial: u64) -> Guarded {
-        Guarded { stream, serial, revoked: self.revoked.clone(), sent: self.sent.clone() }
+        let removals = (self.removals.clone(), self.removals.load(Ordering::Relaxed));
+        Guarded { stream, serial, removals, revoked: self.revoked.clone(), sent: self.sent.clone() }
     }
 }
 
@@ -85,10 +90,12 @@ impl Transport for Peers {
     }
 }
 
-/// A stream that fails from the moment that the certificate at its other end is revoked.
+/// A stream that fails from the moment that the certificate at its other end is revoked, or an authority is removed.
 struct Guarded {
     stream: Stream,
     serial: u64,
+    /// How many authorities have been removed, and how many had been when it was opened.
+    removals: (Arc<AtomicU64>, u64),
     revoked: Arc<ArcSwap<BTreeSet<u64>>>,
     sent: Counter,
 }
@@ -97,6 +104,9 @@ impl Guarded {
     fn open(&mut self) -> io::Result<Pin<&mut Stream>> {
         if self.revoked.load().contains(&self.serial) {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "its certificate is revoked"));
+        }
+        if self.removals.0.load(Ordering::Relaxed) != self.removals.1 {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "an authority has been removed"));
         }
         Ok(Pin::new(&mut self.stream))
     }

@@ -4,7 +4,7 @@
 //! its record with the state, and has whatever is missing revoked again.
 //!
 //! ```text
-//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes, certificates' serials, joins and names (postcard) |
+//! | "tiertrack revocations 1\n" | SHA-256 of the rest: 32 bytes | tokens' hashes, certificates' serials, joins, names and foundings (postcard) |
 //! ```
 
 use std::collections::BTreeSet;
@@ -30,6 +30,9 @@ const RETRY: Duration = Duration::from_secs(1);
 /// The names of revoked tokens, and when each was. Release 0.2.0 kept no more of them than that, in its audit log.
 pub(super) type Names = BTreeSet<(String, Time)>;
 
+/// When each network was founded whose revocations the record has followed. It says nothing of any other's.
+pub(super) type Foundings = BTreeSet<Time>;
+
 pub(super) fn names_in(state: &State) -> Names {
     state.audit().filter_map(|it| Some((it.what.strip_prefix("revoked token ")?.to_owned(), it.time))).collect()
 }
@@ -39,22 +42,29 @@ pub(super) fn path_in(tls: &Path) -> PathBuf {
 }
 
 /// `None` if it is missing or damaged.
-pub(super) fn read(tls: &Path) -> Option<(Revocations, Names)> {
+pub(super) fn read(tls: &Path) -> Option<(Revocations, Names, Foundings)> {
     let bytes = fs::read(path_in(tls)).ok()?;
     let (checksum, rest) = bytes.strip_prefix(HEADING)?.split_first_chunk::<32>()?;
     (digest(&SHA256, rest).as_ref() == checksum).then(|| postcard::from_bytes(rest).ok())?
 }
 
-pub(super) fn write(tls: &Path, revocations: &Revocations, mut names: Names) -> io::Result<()> {
-    names.extend(read(tls).into_iter().flat_map(|known| known.1));
-    let rest = postcard::to_stdvec(&(revocations, names)).expect("plain data");
+pub(super) fn write(
+    tls: &Path,
+    revocations: &Revocations,
+    mut names: Names,
+    founded_at: Option<Time>,
+) -> io::Result<()> {
+    let (known, mut known_names, mut foundings) = read(tls).unwrap_or_default();
+    names.append(&mut known_names);
+    foundings.extend(founded_at);
+    let rest = postcard::to_stdvec(&(known.with(revocations), names, foundings)).expect("plain data");
     files::replace(&path_in(tls), [HEADING, digest(&SHA256, &rest).as_ref(), &rest].concat(), Readers::Everyone)
 }
 
 pub(super) struct Record {
     tls: PathBuf,
-    /// What the file has, and how many revocations the state had when they were last compared.
-    known: Mutex<(Option<Revocations>, Option<usize>)>,
+    /// What the file has, and the state's founding and number of revocations when they were last compared.
+    known: Mutex<(Option<Revocations>, Option<(Time, usize)>)>,
 }
 
 impl Record {
@@ -75,17 +85,23 @@ impl Root {
     /// Brings the record up to date with this root's state. Returns whether it has more than that, or `None` if it cannot be written.
     pub(super) async fn record_revocations(&self) -> Option<bool> {
         let mut known = self.revocations.known.lock().await;
-        let Some(count) = self.glance(|state| state.is_founded().then(|| state.revocation_count())).await else {
+        let Some((founded_at, count)) =
+            self.glance(|state| Some((state.founded_at()?, state.revocation_count()))).await
+        else {
             return Some(false);
         };
-        if known.1 != Some(count) {
+        if known.1 != Some((founded_at, count)) {
             let all = self.read(|state| state.revocations()).await.with(&known.0.clone().unwrap_or_default());
-            if known.0.as_ref() != Some(&all) {
+            let has_founding = match known.1 {
+                Some((last, _)) => last == founded_at,
+                None => read(&self.revocations.tls).is_some_and(|file| file.2.contains(&founded_at)),
+            };
+            if known.0.as_ref() != Some(&all) || !has_founding {
                 let (tls, copy, names) = (self.revocations.tls.clone(), all.clone(), self.read(names_in).await);
-                let written = blocking(move || write(&tls, &copy, names)).await;
+                let written = blocking(move || write(&tls, &copy, names, Some(founded_at))).await;
                 written.inspect_err(|error| tracing::error!(%error, "cannot write the record of revocations")).ok()?;
             }
-            *known = (Some(all), Some(count));
+            *known = (Some(all), Some((founded_at, count)));
         }
         Some(known.0.as_ref().is_some_and(|known| known.count() > count))
     }
@@ -103,7 +119,7 @@ impl Root {
         let known = self.revocations.known.lock().await;
         let Some(all) = known.0.clone().filter(|_| !names.is_empty()) else { return };
         let tls = self.revocations.tls.clone();
-        if let Err(error) = blocking(move || write(&tls, &all, names)).await {
+        if let Err(error) = blocking(move || write(&tls, &all, names, None)).await {
             tracing::error!(%error, "cannot write the record of revocations");
         }
     }

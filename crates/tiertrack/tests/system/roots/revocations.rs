@@ -114,6 +114,38 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
 }
 
 #[test]
+fn the_record_of_a_network_that_was_founded_anew_does_not_pass_for_the_backups() {
+    let mut network = Network::start();
+    let leaver = create_admin(&network, "leaver");
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    network.api("r1").delete("/api/v1/tokens/leaver").unwrap();
+    let record = network.node("r1").tls.join("revocations");
+    let found_anew = |network: &mut Network| {
+        fs::remove_file(network.node("r1").tls.join("witness")).unwrap();
+        network.restart("r1");
+        network.await_ready("r1");
+        create_admin(network, "newcomer");
+        network.api("r1").delete("/api/v1/tokens/newcomer").unwrap();
+        network.wipe("r1");
+    };
+
+    // A machine that has kept its record has followed both networks.
+    network.wipe("r1");
+    found_anew(&mut network);
+    succeeded(restore(&network, &[]));
+
+    network.wipe("r1");
+    fs::remove_file(&record).unwrap();
+    found_anew(&mut network);
+    assert!(record.exists());
+    assert_refused(restore(&network, &[]), "Copy that file from another root");
+    succeeded(restore(&network, &["--new-admin-token", "new.token"]));
+    network.restart("r1");
+    network.await_ready("r1");
+    assert_eq!(status_for(&network, &leaver), 401);
+}
+
+#[test]
 fn a_machine_that_joined_after_the_backup_is_revoked_by_name_even_once_its_depot_is_retired() {
     let mut network = Network::start();
     let join = |network: &Network, folder: &str| {
