@@ -61,10 +61,13 @@ pub(super) fn write(
     files::replace(&path_in(tls), [HEADING, digest(&SHA256, &rest).as_ref(), &rest].concat(), Readers::Everyone)
 }
 
+/// When a state was founded, and how many revocations it has.
+type Compared = (Time, usize);
+
 pub(super) struct Record {
     tls: PathBuf,
-    /// What the file has, and the state's founding and number of revocations when they were last compared.
-    known: Mutex<(Option<Revocations>, Option<(Time, usize)>)>,
+    /// What the file has, and the state when they were last compared.
+    known: Mutex<(Option<Revocations>, Option<Compared>)>,
 }
 
 impl Record {
