@@ -1,5 +1,7 @@
 //! Runs one mapping over one message.
 
+use std::collections::HashSet;
+
 use serde_json::Value;
 
 use crate::{BadReading, Captures, Mapping, scalar};
@@ -40,12 +42,12 @@ pub enum Unusable {
 }
 
 impl Mapping {
-    /// `is_sensor` says whether a name is one of the depot's sensors.
+    /// `is_sensor` says whether a name is one of the depot's sensors, for a reading with this time or none.
     pub fn extract(
         &self,
         captures: &Captures,
         message: &[u8],
-        is_sensor: &dyn Fn(&str) -> bool,
+        is_sensor: &dyn Fn(&str, Option<i64>) -> bool,
     ) -> Result<Extraction, Unusable> {
         if message.len() > MAX_MESSAGE {
             return Err(Unusable::TooLarge);
@@ -63,6 +65,11 @@ impl Mapping {
         let (mut extraction, mut found) = (Extraction::default(), 0);
         for record in records.iter().filter(is_wanted) {
             let time = self.time_of(record);
+            // A `*` leaves a sensor to a value that names its field, wherever that stands in the list, or to an earlier `*`.
+            let named = self.values.iter().filter(|rule| !rule.path.is_wildcard());
+            let names =
+                named.filter_map(|rule| rule.sensor.fill(rule.path.fields(record).first()?.0, captures, record).ok());
+            let mut taken: HashSet<String> = names.collect();
             for rule in &self.values {
                 for (key, value) in rule.path.fields(record) {
                     found += 1;
@@ -70,7 +77,8 @@ impl Mapping {
                         return Err(Unusable::TooLarge);
                     }
                     match (rule.sensor.fill(key, captures, record), rule.decimal(value)) {
-                        (Ok(name), value) if rule.path.is_wildcard() && !is_sensor(&name) => {
+                        (Ok(name), _) if rule.path.is_wildcard() && !taken.insert(name.clone()) => {}
+                        (Ok(name), value) if rule.path.is_wildcard() && !is_sensor(&name, time.unwrap_or(None)) => {
                             let is_time = self.time.as_ref().is_some_and(|path| path.as_str() == key);
                             extraction.extras.extend((value.is_ok() && !is_time).then_some(name));
                         }

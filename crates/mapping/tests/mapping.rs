@@ -15,7 +15,7 @@ fn load(file: &str) -> Mappings {
 }
 
 /// Any name that ends like one of these is a sensor.
-fn is_sensor(name: &str) -> bool {
+fn is_sensor(name: &str, _: Option<i64>) -> bool {
     ["temperature", "contact", "door"].iter().any(|end| name.ends_with(end))
 }
 
@@ -161,7 +161,7 @@ proptest! {
         let definitions = parse_file(&file, &|_| true).unwrap_or_default();
         let (mappings, _) = Mappings::load(definitions.iter().map(|definition| &*definition.text));
         if let Route::Mapped(mapping, captures) = mappings.route(&topic) {
-            mapping.extract(&captures, message.as_bytes(), &|_| true).ok();
+            mapping.extract(&captures, message.as_bytes(), &|_, _| true).ok();
         }
     }
 }
@@ -213,4 +213,22 @@ fn a_message_that_is_very_deep_or_wide_is_refused() {
         assert_eq!(publish(&mappings, &topic, deep), Err(Unusable::NotJson));
     }
     assert_eq!(publish(&mappings, "b/c", json!({"list": vec![0; 60_000]})), Err(Unusable::TooLarge));
+}
+
+#[test]
+fn a_wildcard_leaves_a_sensor_to_the_value_that_names_it() {
+    let named = "{ path = 'temperature', sensor = '{device}/{key}', fahrenheit = true }";
+    let all = "{ path = '*', sensor = '{device}/{key}' }";
+    for values in [format!("{named}, {all}"), format!("{all}, {named}"), format!("{all}, {named}, {all}")] {
+        let mappings = load(&format!("[m]\ntopic = 'site/+device'\nvalues = [{values}]"));
+        let found = publish(&mappings, "site/a", json!([{"temperature": 39.2, "door": 1}, {"door": 0}])).unwrap();
+        let mut found = readings(&found);
+        found.sort_by_key(|reading| reading.0);
+        assert_eq!(found, [("a/door", None, 1.0), ("a/door", None, 0.0), ("a/temperature", None, 4.0)], "{values}");
+    }
+    // One field may still feed two sensors.
+    let mappings =
+        load(&format!("[m]\ntopic = 'site/+device'\nvalues = [{}, {all}]", named.replace("/{key}", "/c/{key}")));
+    let found = publish(&mappings, "site/a", json!({"temperature": 39.2})).unwrap();
+    assert_eq!(readings(&found), [("a/c/temperature", None, 4.0), ("a/temperature", None, 39.2)]);
 }

@@ -98,6 +98,8 @@ pub struct DepotEntry {
     /// As in its [`Layout`].
     #[serde(with = "crate::format::added")]
     pub(crate) moved: Vec<SensorNo>,
+    #[serde(with = "crate::format::added")]
+    pub read_elsewhere: BTreeMap<SensorNo, Time>,
 }
 
 impl DepotEntry {

@@ -83,8 +83,9 @@ impl<'a> Compiler<'a> {
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
         let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
-        let (applied, moved) = (self.catalog.applied, depot.moved.clone());
+        let (applied, moved, read_elsewhere) =
+            (self.catalog.applied, depot.moved.clone(), depot.read_elsewhere.clone());
         let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
-        Layout { fleet, mappings, ended, revived, applied, moved, ..layout }
+        Layout { fleet, mappings, ended, revived, applied, moved, read_elsewhere, ..layout }
     }
 }

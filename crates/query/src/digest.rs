@@ -29,6 +29,7 @@ impl Layout {
             labels: _,
             applied: _,
             moved: _,
+            read_elsewhere: _,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };

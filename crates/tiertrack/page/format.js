@@ -15,12 +15,13 @@ export const groupName = (group) =>
     .map((label) => label || "''")
     .join(" · ") || "all";
 
-/** Rounded outward, so that what is shown still holds the truth. */
+/** Rounded outward, so that what is shown still holds the truth. A value is "exact" only if all its digits are shown. */
 export function interval({ low, high }) {
   if (low === null) return "no readings";
-  if (low === high) return "exact";
+  if (low === high && Math.abs(Number(low.toFixed(3)) - low) < 1e-9) return "exact";
   const scale = high - low >= 20 ? 1 : 1000;
-  return `${number(Math.floor(low * scale + 1e-6) / scale)} to ${number(Math.ceil(high * scale - 1e-6) / scale)}`;
+  // Adding zero keeps "−0" from being shown.
+  return `${number(Math.floor(low * scale + 1e-6) / scale)} to ${number(Math.ceil(high * scale - 1e-6) / scale + 0)}`;
 }
 
 /** With no more digits than the interval can support. */

@@ -16,6 +16,8 @@ use crate::{Now, YEAR_2000};
 
 /// Why a reading from the future is rejected.
 pub const EARLY: &str = "more than a minute ahead of the depot's clock";
+/// Why a moved sensor's reading from a broker is rejected.
+pub const READ_ELSEWHERE: &str = "not newer than what may have counted at the depot that this sensor has come from";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incoming<'a> {
@@ -155,6 +157,12 @@ impl<L: Log> Depot<L> {
     pub fn note_early(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
         let sample = || format!("{name:.100} read {} at {time}", decimal(value));
         self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
+    }
+
+    /// Records the rejection of a reading that is no newer than [`tiertrack_query::Layout::read_elsewhere`].
+    pub fn note_read_elsewhere(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
+        let sample = || format!("{name:.100} read {} at {time}", decimal(value));
+        self.rejections.note(self.clock.at(now), Reason::OutOfOrder, None, READ_ELSEWHERE, sample);
     }
 
     /// Records a field that came beside the readings, and names no sensor.

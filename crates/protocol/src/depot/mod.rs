@@ -50,7 +50,7 @@ use self::counting_history::CountingHistory;
 use self::fleet_history::FleetHistory;
 use self::full_disk::Unsaved;
 use self::incarnations::{Incarnations, SavedIncarnations};
-pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
+pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, READ_ELSEWHERE, Receipt};
 use self::last_times::LastTimes;
 pub use self::log_order::{LogOrder, Pass};
 use self::numbering::Numbering;

@@ -79,7 +79,7 @@ fn try_message(Trial { dir, message, topic, webhook, depot }: Trial) -> anyhow::
         Some(text) => text.into_bytes(),
         None => io::read_to_string(io::stdin())?.into_bytes(),
     };
-    let batch = parse::mapped(mapping, &captures, &message, &|name| sensors.contains_key(name))?;
+    let batch = parse::mapped(mapping, &captures, &message, &|name, _| sensors.contains_key(name))?;
 
     let (mut rows, mut rejected) = (Vec::new(), 0);
     for (index, item) in batch.iter().enumerate() {

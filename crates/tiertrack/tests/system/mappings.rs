@@ -59,3 +59,17 @@ fn a_webhook_logs_an_uplink_once_and_ignores_other_events() {
     assert_eq!(unsigned.json(&chirpstack("up")).send().unwrap().status(), 401);
     network.await_source("d1", "shows the refusals", |source| source["rejecting"] == json!(["malformed"]));
 }
+
+#[test]
+fn a_retired_sensors_reading_is_rejected_in_a_line_with_others_and_in_a_webhook() {
+    let network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    fs::write(network.path("fleet/sensors.csv"), "sensor,depot,kind\nfridge/temperature,d1,temperature\n").unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+    network.await_source("d1", "has the fleet", |source| source["fleet"].as_u64() > Some(0));
+    let url = format!("{}/write?p={}", network.node("d1").http, network.token);
+    let line = "modbus fridge/temperature=4,freezer7/temperature=5,battery=90";
+    let reply = crate::common::bare_client().post(url).body(line).send().unwrap().text().unwrap();
+    assert!(reply.contains("this sensor is retired") && reply.contains("dropped=1"), "{reply}");
+    let receipt = network.api("d1").post("/api/v1/webhooks/lora", &chirpstack("up")).unwrap();
+    assert_eq!(receipt["rejected"].as_array().unwrap().len(), 1, "{receipt}");
+}

@@ -381,3 +381,16 @@ fn the_lists_stay_current_while_a_note_is_written_and_the_note_follows_its_row()
     assert_eq!(listed["excursions"][0]["acknowledged"]["note"], "the door was ajar");
     assert_eq!(page.errors, [""; 0]);
 }
+
+#[test]
+fn a_value_that_has_to_be_rounded_is_not_called_exact() {
+    let (network, mut page) = (Network::start(), Browser::start());
+    page.open(&format!("{}/#token={}", network.node("r1").http, network.token));
+    page.see(".live", "Live");
+    page.evaluate(
+        "import('/page/format.js').then(({ interval }) => window.shown = \
+         [0.9996, 0.0004, -0.0004, 0.996, 0.1 + 0.2, 987654321.123, 0].map(it => interval({ low: it, high: it })).join())",
+    );
+    let shown = crate::common::eventually("it has run", || page.evaluate("window.shown").as_str().map(str::to_owned));
+    assert_eq!(shown, "0.999 to 1,0 to 0.001,−0.001 to 0,exact,exact,exact,exact");
+}

@@ -122,6 +122,7 @@ impl State {
                 let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;
                 if !diff.is_empty() && !self.is_replaying_older {
                     self.catalog.note_applied(self.restore_id, time);
+                    self.note_readings_elsewhere(&diff, time);
                 }
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
                 // The entries of release 0.2.0 lack that field, and must be the same when they are replayed.

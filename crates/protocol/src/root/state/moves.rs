@@ -9,12 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, HubId, Time, Version};
+use tiertrack_query::{DepotId, FleetDiff, HubId, SensorNo, Time, Version};
 
 use super::State;
 use crate::message::{self, Arrival, RootToHub};
 use crate::time::Mono;
-use crate::timing::MOVES_RETRY;
+use crate::timing::{MOVES_RETRY, READING_AHEAD};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Moves {
@@ -85,6 +85,40 @@ impl State {
         }
         self.registry.moves.asked = Some((hub, self.now));
         self.tell(hub, RootToHub::Moves(fleet, moves.into()));
+    }
+
+    /// Call when a fleet has been applied. A sensor's new depot may share a broker with its old ones, and be sent what they have counted.
+    pub(super) fn note_readings_elsewhere(&mut self, diff: &FleetDiff, now: Time) {
+        let arrived = diff.sensors_moved.iter().map(|it| &it.0).chain(&diff.sensors_brought_back);
+        let (arrived, mut lasts) = (BTreeSet::from_iter(arrived), BTreeMap::<&String, Time>::new());
+        let mut places = Vec::new();
+        for (id, entry) in self.catalog.depots.iter().enumerate() {
+            let mut numbers = BTreeMap::<&String, Vec<SensorNo>>::new();
+            for (no, sensor) in (0..=SensorNo::MAX).zip(&entry.sensors) {
+                arrived.get(&sensor.name).into_iter().for_each(|&name| numbers.entry(name).or_default().push(no));
+            }
+            let sensor = |no: SensorNo| &entry.sensors[usize::from(no)];
+            let mut past = None;
+            for (name, numbers) in numbers {
+                if let Some(&no) = numbers.iter().find(|&&no| sensor(no).retired.is_none()) {
+                    places.push((id, no, name));
+                    continue;
+                }
+                let Some(depot) = self.depots.get(id) else { continue };
+                let past =
+                    past.get_or_insert_with(|| depot.chronicle.ending_at(depot.reported.cursor, &depot.reported.lasts));
+                for era in past.0.iter().filter(|era| sensor(numbers[0]).added <= era.version) {
+                    let last = numbers.iter().filter_map(|no| era.lasts.get(no)).max().unwrap_or(&era.newest);
+                    lasts.entry(name).and_modify(|known| *known = *last.max(known)).or_insert(*last);
+                }
+            }
+        }
+        for (id, no, name) in places {
+            if let Some(&last) = lasts.get(name).filter(|&&last| last >= 0) {
+                // A depot whose clock was far ahead must not shut the sensor out at another.
+                self.catalog.depots[id].read_elsewhere.insert(no, last.min(now + READING_AHEAD));
+            }
+        }
     }
 
     fn unstored_moves(&self) -> message::Moves {

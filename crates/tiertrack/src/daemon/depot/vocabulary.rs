@@ -1,9 +1,9 @@
 //! What it takes to parse a message for this depot. It is made anew from each config, and shared with the front thread.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tiertrack_mapping::Mappings;
-use tiertrack_query::{Applied, Layout, Version};
+use tiertrack_query::{Applied, Layout, Time, Version};
 
 #[derive(Default)]
 pub struct Vocabulary {
@@ -12,6 +12,10 @@ pub struct Vocabulary {
     pub fleet: Version,
     pub applied: Option<Applied>,
     pub working: BTreeSet<String>,
+    /// Those that have been here, and are not now, each with its last number in the log.
+    pub retired: BTreeMap<String, usize>,
+    /// See [`Layout::read_elsewhere`].
+    pub read_elsewhere: BTreeMap<String, Time>,
     /// Those that have been here, and that the fleet has at other depots.
     pub moved: BTreeSet<String>,
     /// Those that restored roots have forgotten still count as sensors here, so that their readings do not pass for unused fields.
@@ -20,6 +24,8 @@ pub struct Vocabulary {
     pub mappings: Mappings,
     /// Only for MQTT: the sensors whose readings wait for the fleet to be applied again.
     pub waiting: BTreeSet<String>,
+    /// Only for MQTT: the time up to which a retired sensor's readings may have been meant for this depot.
+    pub left_at: BTreeMap<String, Time>,
 }
 
 impl Vocabulary {
@@ -28,18 +34,23 @@ impl Vocabulary {
         let latest: HashMap<_, _> = in_log.sensors.iter().map(|sensor| (&sensor.name, sensor)).collect();
         let forgotten = latest.into_values().filter(|sensor| sensor.retired == Some(sensor.added));
         let working = layout.sensors.iter().filter(|sensor| sensor.retired.is_none());
+        let working = BTreeSet::from_iter(working.map(|sensor| sensor.name.clone()));
+        let retired = in_log.sensors.iter().enumerate().filter(|(_, sensor)| !working.contains(&sensor.name));
+        let name_of = |no| Some(layout.sensors.get(usize::from(no))?.name.clone());
         let (mappings, problems) = Mappings::load(layout.mappings.iter().map(|text| &**text));
         problems.iter().for_each(|problem| tracing::error!("a mapping cannot be used: {problem:.300}"));
         Vocabulary {
             restore_id,
             fleet: layout.fleet,
             applied: layout.applied,
-            moved: layout
-                .moved
+            moved: layout.moved.iter().filter_map(|&no| name_of(no)).collect(),
+            retired: retired.map(|(no, sensor)| (sensor.name.clone(), no)).collect(),
+            read_elsewhere: layout
+                .read_elsewhere
                 .iter()
-                .filter_map(|&no| Some(layout.sensors.get(usize::from(no))?.name.clone()))
+                .filter_map(|(&no, &time)| Some((name_of(no)?, time)))
                 .collect(),
-            working: working.map(|sensor| sensor.name.clone()).collect(),
+            working,
             forgotten: forgotten.map(|sensor| sensor.name.clone()).collect(),
             mapping_texts: layout.mappings.iter().map(|text| text.to_string()).collect(),
             mappings,
@@ -48,14 +59,22 @@ impl Vocabulary {
     }
 
     /// With these mappings in place of its own.
-    pub fn for_mqtt(&self, waiting: &BTreeSet<String>, mappings: &[String]) -> Vocabulary {
+    pub fn for_mqtt(
+        &self,
+        waiting: &BTreeSet<String>,
+        mappings: &[String],
+        left_at: BTreeMap<String, Time>,
+    ) -> Vocabulary {
         Vocabulary {
             working: self.working.clone(),
+            retired: self.retired.clone(),
+            read_elsewhere: self.read_elsewhere.clone(),
             moved: self.moved.clone(),
             forgotten: self.forgotten.clone(),
             mapping_texts: self.mapping_texts.clone(),
             mappings: Mappings::load(mappings.iter().map(String::as_str)).0,
             waiting: waiting.clone(),
+            left_at,
             ..*self
         }
     }
@@ -67,5 +86,15 @@ impl Vocabulary {
 
     pub fn is_sensor(&self, name: &str) -> bool {
         self.working.contains(name) || self.forgotten.contains(name) || self.waiting.contains(name)
+    }
+
+    pub fn is_or_was_sensor(&self, name: &str) -> bool {
+        self.is_sensor(name) || self.retired.contains_key(name)
+    }
+
+    /// For MQTT. A broker that is shared goes on sending a moved sensor's readings, and a device goes on sending a field that
+    /// has been retired. Those are no errors, but one that had been waiting for this depot is lost, and must be rejected.
+    pub fn is_meant(&self, name: &str, time: Option<Time>) -> bool {
+        self.is_sensor(name) || self.left_at.get(name).is_some_and(|&left_at| time.unwrap_or(Time::MAX) <= left_at)
     }
 }

@@ -920,6 +920,117 @@ fn so_it_does_if_the_sensor_is_left_where_the_backup_had_it_and_is_moved_later()
     assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"], false), [1, 2]);
 }
 
+/// Changes the depot of `fridge/temperature`, or retires it.
+fn place_the_fridge(network: &Network, depot: Option<&str>) {
+    let line = depot.map_or(String::new(), |depot| format!("fridge/temperature,{depot},temperature\n"));
+    fs::write(network.path("fleet/sensors.csv"), format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{line}")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+}
+
+/// `d1` has the fridge, and both depots read it from one broker.
+fn share_a_broker() -> (Network, Mosquitto) {
+    let write = |folder: &std::path::Path| {
+        write_mapped_fleet(folder);
+        fs::write(folder.join("mappings.toml"), "[all]\npreset = 'zigbee2mqtt'").unwrap();
+    };
+    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let broker = Mosquitto::start(&mut network, false);
+    let option = network.node("d1").command.last().unwrap().clone();
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    network.await_ready("d2");
+    until("d2 has subscribed", || network.metrics("d2").contains("tiertrack_depot_mqtt_connected 1"));
+    (network, broker)
+}
+
+/// Waits until the depot has dealt with so many messages and reported, and returns its source and its dead letters.
+fn after_messages(network: &Network, depot: &str, count: usize) -> (serde_json::Value, Vec<serde_json::Value>) {
+    network.await_ready(depot);
+    until("they are dealt with", || network.metrics(depot).contains(&format!("mqtt_messages_total {count}\n")));
+    let time = now();
+    let source = network.await_source(depot, "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
+    (source, serde_json::from_value(network.api(depot).get("/api/v1/mqtt/unusable").unwrap()).unwrap())
+}
+
+/// Two readings wait for `d1` while the fridge leaves it. It hears of that before it has its broker again.
+fn queue_while_the_fridge_leaves(to: Option<&str>) -> (Network, Mosquitto) {
+    let (mut network, mut broker) = share_a_broker();
+    let option = network.node_mut("d1").command.pop().unwrap();
+    network.restart("d1");
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1, "battery": 90, "last_seen": now()}));
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
+    after_messages(&network, "d2", 2);
+    place_the_fridge(&network, to);
+    await_new_fleet(&network);
+    network.node_mut("d1").command.push(option);
+    network.restart("d1");
+    (network, broker)
+}
+
+/// Waits until both depots have a later fleet than the first.
+fn await_new_fleet(network: &Network) {
+    let has_it = |source: &serde_json::Value| source["fleet"].as_u64() > Some(0);
+    ["d1", "d2"].into_iter().for_each(|depot| drop(network.await_source(depot, "has the fleet", has_it)));
+}
+
+#[test]
+fn readings_that_were_queued_for_a_sensor_that_has_left_are_not_dropped_in_silence() {
+    for to in [Some("d2"), None] {
+        let (network, _broker) = queue_while_the_fridge_leaves(to);
+        let (source, dead_letters) = after_messages(&network, "d1", 2);
+        assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 2), "{to:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "they do not count")]
+fn known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected() {
+    let (network, _broker) = queue_while_the_fridge_leaves(Some("d2"));
+    assert_eq!(after_messages(&network, "d1", 2).0["readings"], 2, "they do not count");
+}
+
+#[test]
+fn what_has_counted_at_a_sensors_old_depot_does_not_count_again_from_the_queue_of_its_new_one() {
+    let (mut network, mut broker) = share_a_broker();
+    network.kill("d2");
+    let start = now() - 60_000;
+    let mut publish = |n: i64| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": start + n}));
+    (0..3).for_each(&mut publish);
+    assert_eq!(after_messages(&network, "d1", 3).0["readings"], 3);
+    // This one is late, but no depot has it.
+    network.kill("d1");
+    publish(3);
+    place_the_fridge(&network, Some("d2"));
+    let option = network.node_mut("d2").command.pop().unwrap();
+    network.restart("d2");
+    network.await_source("d2", "has the fleet", |source| source["fleet"].as_u64() > Some(0));
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    let (source, dead_letters) = after_messages(&network, "d2", 4);
+    assert_eq!(
+        (&source["readings"], &source["rejecting"], dead_letters.len()),
+        (&json!(1), &json!(["out_of_order"]), 3)
+    );
+}
+
+#[test]
+fn a_mapping_whose_topic_is_wide_does_not_swallow_the_depots_own_json() {
+    for ignore in ["", "ignore = ['readings/#']"] {
+        let mut network = Network::start();
+        let values = r#"values = [{ path = "*", sensor = "{key}" }]"#;
+        fs::write(network.path("fleet/mappings.toml"), format!("[m]\ntopic = '+/+'\n{ignore}\n{values}")).unwrap();
+        apply(&network);
+        let mut broker = Mosquitto::start(&mut network, false);
+        broker.publish("readings/t1", json!({"time": T, "value": 1}));
+        broker.publish("readings/gateway", json!([reading("t1", T + 1, 2)]));
+        broker.publish("other/t1", json!({"time": T + 2, "value": 3}));
+        broker.publish("readings/lamp", json!({"battery": 90}));
+        broker.publish("dock/probe", json!({"t1": 4}));
+        assert!(after_messages(&network, "d1", 5).1.is_empty());
+        assert_eq!(logged_values(&network), [1, 2, 4], "{ignore}");
+    }
+}
+
 #[test]
 fn another_topic_that_was_queued_for_a_mapping_is_no_reading_once_that_has_changed() {
     let mut network = Network::start();

@@ -41,7 +41,8 @@ pub async fn write(
 ) -> Result<Response, ApiError> {
     let now = api.task.time_for_readings().await?;
     let vocabulary = api.task.vocabulary();
-    let parse = move |body: &[u8]| parse::line_protocol(body, precision, now, &|name| vocabulary.is_sensor(name));
+    let parse =
+        move |body: &[u8]| parse::line_protocol(body, precision, now, &|name| vocabulary.is_or_was_sensor(name));
     let (batch, account) = body::read_batch(&api, request, parse).await?;
     let (receipt, _) = api.task.ingest(batch, account).await?;
     let Some((index, reason)) = receipt.rejected.first() else { return Ok(StatusCode::NO_CONTENT.into_response()) };

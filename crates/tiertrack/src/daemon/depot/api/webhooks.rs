@@ -33,7 +33,14 @@ pub async fn receive(
         api.task.note_malformed(why.to_owned(), format!("a post to the webhook {name:.100}")).await;
         return Err(ApiError::new(StatusCode::NOT_FOUND, why));
     };
-    let parse = move |body: &[u8]| parse::mapped(&mapping, &Vec::new(), body, &|name| vocabulary.is_sensor(name));
+    let parse = move |body: &[u8]| {
+        let batch = parse::mapped(&mapping, &Vec::new(), body, &|name, _| vocabulary.is_sensor(name))?;
+        // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
+        if batch.iter().len() > 0 {
+            return Ok(batch);
+        }
+        parse::mapped(&mapping, &Vec::new(), body, &|name, _| vocabulary.is_or_was_sensor(name))
+    };
     let (batch, account) = body::read_batch(&api, request, parse).await?;
     log_batch(&api, batch, account).await
 }

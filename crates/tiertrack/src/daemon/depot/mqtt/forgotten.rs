@@ -6,9 +6,10 @@
 //! A sensor that the restore has given back may be waiting like that at the depot that it had moved to, and both may hear one
 //! broker. So its readings wait here too. The next fleet has it at one depot at most, and the other then gives them up.
 //!
-//! It also remembers what earlier filters were for, since the broker may still have messages that they brought.
+//! It also remembers what earlier filters were for, since the broker may still have messages that they brought. For the same
+//! reason it remembers when each retired sensor left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -67,6 +68,10 @@ struct Record {
     /// Every filter that has been the depot's own, and every one that it has asked for.
     own_filters: BTreeSet<String>,
     filters: BTreeSet<String>,
+    /// Each retired sensor's last number, and when the depot heard that it had left. That is `Time::MAX` until the broker's queue
+    /// has been taken, since a reading in it may have no time.
+    #[serde(default)]
+    departures: BTreeMap<String, (usize, Time)>,
 }
 
 impl Record {
@@ -134,6 +139,18 @@ impl Record {
         record
     }
 
+    /// `present` is the depot's date, or `Time::MAX` while the broker may have a queue.
+    fn note_departures(&mut self, old: Option<&Record>, retired: &BTreeMap<String, usize>, present: Time) {
+        for (name, &no) in retired {
+            let known = old.and_then(|old| old.departures.get(name)).filter(|it| it.0 == no && it.1 < Time::MAX);
+            self.departures.insert(name.clone(), known.copied().unwrap_or((no, present)));
+        }
+    }
+
+    fn left_at(&self) -> BTreeMap<String, Time> {
+        self.departures.iter().map(|(name, &(_, time))| (name.clone(), time)).collect()
+    }
+
     fn all_mappings(&self) -> Vec<String> {
         match self.are_former_newer {
             true => [&self.former_mappings[..], &self.mappings].concat(),
@@ -155,6 +172,7 @@ pub struct Forgotten {
     own_filters: Vec<String>,
     record: Option<Record>,
     is_saved: bool,
+    may_have_queue: bool,
     /// The depot's own vocabulary, and the one for MQTT that was made from it.
     vocabularies: (Arc<Vocabulary>, Arc<Vocabulary>),
 }
@@ -166,7 +184,7 @@ impl Forgotten {
             let (json, checksum) = file.split_last_chunk()?;
             serde_json::from_slice(json).ok().filter(|_| crc32fast::hash(json).to_le_bytes() == *checksum)
         });
-        Forgotten { path, own_filters, record, is_saved: true, vocabularies: Default::default() }
+        Forgotten { path, own_filters, record, is_saved: true, may_have_queue: true, vocabularies: Default::default() }
     }
 
     /// Whether a filter has brought this topic only for a mapping's sake.
@@ -180,12 +198,24 @@ impl Forgotten {
         self.is_saved &= !self.record.as_mut().is_some_and(|record| record.filters.insert(filter.to_owned()));
     }
 
+    /// Says whether the broker may still have messages that it kept while the depot was away.
+    pub fn set_queue(&mut self, may_have_queue: bool) {
+        if std::mem::replace(&mut self.may_have_queue, may_have_queue) && !may_have_queue {
+            let is_undecided = |record: &Record| record.departures.values().any(|it| it.1 == Time::MAX);
+            if self.record.as_ref().is_some_and(is_undecided) {
+                self.vocabularies.0 = Arc::default();
+            }
+        }
+    }
+
     /// Catches up with the depot's config, and returns what to read messages with.
     pub async fn vocabulary(&mut self, task: &Handle) -> Arc<Vocabulary> {
         let (own, now, was_saved) = (task.vocabulary(), task.log_time(), self.is_saved);
         if !Arc::ptr_eq(&own, &self.vocabularies.0) || self.record.as_ref().is_some_and(|it| it.has_expired(now)) {
             let mut record = Record::after(self.record.as_ref(), &own, now);
-            let wider = own.for_mqtt(&(&record.waiting | &record.returned), &record.all_mappings());
+            let present = if self.may_have_queue { Time::MAX } else { task.date() };
+            record.note_departures(self.record.as_ref(), &own.retired, present);
+            let wider = own.for_mqtt(&(&record.waiting | &record.returned), &record.all_mappings(), record.left_at());
             record.own_filters.extend(self.own_filters.clone());
             record.filters.extend(joined(self.own_filters.iter().cloned().chain(wider.mappings.filters())));
             self.is_saved &= self.record.as_ref() == Some(&record);
@@ -299,6 +329,23 @@ mod tests {
         // The depot never had that folder's mapping, and those roots are then restored.
         let restored = after_all(&[&own, &old, &applied((3, 0), (2, 60), "a", "first")]);
         assert!(!restored.are_former_newer && restored.former_mappings.contains(&"own".into()));
+    }
+
+    #[test]
+    fn a_retired_sensors_readings_are_meant_for_the_depot_only_until_it_has_heard_and_has_taken_the_queue() {
+        let mut record = Record::default();
+        let mut meant_after = |no, present| {
+            record.note_departures(Some(&record.clone()), &[("gone".to_owned(), no)].into(), present);
+            let vocabulary = Vocabulary::default().for_mqtt(&BTreeSet::new(), &[], record.left_at());
+            assert!(!vocabulary.is_meant("battery", Some(0)));
+            [Some(50), Some(51), None].map(|time| vocabulary.is_meant("gone", time))
+        };
+        assert_eq!(meant_after(0, Time::MAX), [true; 3]);
+        for present in [50, 90, Time::MAX] {
+            assert_eq!(meant_after(0, present), [true, false, false]);
+        }
+        // It has come back and left again.
+        assert_eq!(meant_after(1, 90), [true, true, false]);
     }
 
     #[test]

@@ -53,6 +53,8 @@ const SPOOL_RETRY: Duration = Duration::from_secs(5);
 const RETAINED_WITHIN: Duration = Duration::from_secs(2);
 /// A broker begins to send what it has kept within this of a connection.
 const QUEUE_WITHIN: Duration = Duration::from_millis(250);
+/// A broker does not mark the end of what it has kept. That is taken to have come within this of a connection.
+const QUEUE_LASTS: Duration = Duration::from_secs(60);
 /// Messages that have already arrived share one sync, up to this many and about `MAX_PACKET` bytes.
 const MAX_GROUP: usize = 256;
 /// While it may not take messages, it reads this many bytes of them, so as to see whether the broker hangs up.
@@ -109,6 +111,7 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
         }
         last_complaint = complaint;
+        store.forgotten.set_queue(true);
         drop(store.take_unrepeated(held).await);
         let is_alone = outlasts_retry(bystander).await;
         let must_give_way = takeovers.ended(Instant::now(), is_alone && error.is::<HungUp>());
@@ -145,7 +148,7 @@ async fn session(
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
-    let queue_is_in_at = Instant::now() + QUEUE_WITHIN;
+    let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
     let (mut replies, mut spool_at, mut quiet_at) = (Vec::new(), Instant::now(), Instant::now() + RETAINED_WITHIN);
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
@@ -200,6 +203,7 @@ async fn session(
             } else if Instant::now() >= quiet_at {
                 subscriptions.retained_are_taken();
             }
+            store.forgotten.set_queue(Instant::now() < queue_ends_at);
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {

@@ -8,7 +8,7 @@ use anyhow::Context;
 use rumqttc::{Publish, QoS};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
-use tiertrack_protocol::depot::{EARLY, Incoming};
+use tiertrack_protocol::depot::{EARLY, Incoming, READ_ELSEWHERE};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
 
@@ -82,7 +82,7 @@ impl Store {
             {
                 trouble.get_or_insert_with(|| "it was queued for a mapping that has since changed or gone".to_owned());
             }
-            match trouble.take().map_or_else(|| read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
+            match trouble.take().map_or_else(|| self.read(message, &vocabulary).map_err(|bad| bad.to_string()), Err) {
                 Ok(items) if sources.len() + items.iter().len() > MAX_BATCH => {
                     malformed.push((trouble.insert(BadBody::TooMany.to_string()).clone(), excerpt()));
                 }
@@ -96,6 +96,16 @@ impl Store {
         }
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
+        }
+        // The depot that a sensor has come from may hear the same broker.
+        let is_old = |it: Incoming| vocabulary.read_elsewhere.get(it.sensor).is_some_and(|&last| it.time <= last);
+        let mut old = indexes_of(&batch, is_old);
+        old.retain(|&index| !batch.is_undated(index));
+        if !old.is_empty() {
+            for &index in &old {
+                messages[sources[index]].1.get_or_insert_with(|| READ_ELSEWHERE.to_owned());
+            }
+            task.note_read_elsewhere(batch_of(&take_out(&mut batch, &mut sources, &old))?).await;
         }
         let mut undated = Vec::from_iter((0..sources.len()).filter(|&it| batch.is_undated(it)).map(|it| sources[it]));
         undated.dedup();
@@ -217,12 +227,40 @@ impl Store {
         let brings_it = |filters: &[String]| filters.iter().any(|filter| includes(filter, &topic));
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(..) => false,
-            Route::Ignored => true,
+            Route::Ignored => self.own_json(message, |_| true).is_none(),
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
                 !brings_it(&self.topics) && (self.has_all_topics || brings_it(&all()))
             }
         }
+    }
+
+    /// Reads a message with the mapping for its topic, or else as a depot's own JSON.
+    fn read(&self, message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
+        let topic = String::from_utf8_lossy(&message.topic);
+        match vocabulary.mappings.route(&topic) {
+            Route::Mapped(mapping, captures) => {
+                let batch =
+                    parse::mapped(mapping, &captures, &message.payload, &|name, time| vocabulary.is_meant(name, time))?;
+                // A `*` takes `time` and `value` for fields that are not used.
+                if batch.iter().len() == 0 && !batch.extras.is_empty() {
+                    return Ok(self.own_json(message, |name| vocabulary.is_or_was_sensor(name)).unwrap_or(batch));
+                }
+                // A retained message may be years old, so it must not be dated now.
+                let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
+                Ok(if is_of_unknown_age { Batch::default() } else { batch })
+            }
+            Route::Ignored => Ok(self.own_json(message, |_| true).unwrap_or_default()),
+            Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
+        }
+    }
+
+    /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading of such a sensor.
+    fn own_json(&self, message: &Publish, is_sensor: impl Fn(&str) -> bool) -> Option<Batch> {
+        let topic = String::from_utf8_lossy(&message.topic);
+        self.topics.iter().find(|filter| includes(filter, &topic))?;
+        let batch = parse::json(&message.payload, topic.rsplit('/').next()).ok();
+        batch.filter(|batch| batch.iter().flatten().any(|reading| is_sensor(reading.sensor)))
     }
 
     /// Takes what a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
@@ -232,7 +270,7 @@ impl Store {
         for messages in groups.iter_mut().rev() {
             messages.reverse();
             messages.retain(|(message, _)| {
-                let batch = read(message, &vocabulary).unwrap_or_default();
+                let batch = self.read(message, &vocabulary).unwrap_or_default();
                 let sensors = || batch.iter().flatten().map(|reading| reading.sensor);
                 let is_taken = message.qos == QoS::AtMostOnce || sensors().any(|name| overtaken.contains(name));
                 overtaken.extend(sensors().filter(|_| is_taken).map(str::to_owned));
@@ -553,19 +591,4 @@ fn take_out(batch: &mut Batch, sources: &mut Vec<usize>, indexes: &[usize]) -> V
     batch.remove(indexes);
     *sources = sources.iter().enumerate().filter(|it| !is_taken(it.0)).map(|it| *it.1).collect();
     taken
-}
-
-/// Reads a message with the mapping for its topic, or else as a depot's own JSON.
-fn read(message: &Publish, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
-    let topic = String::from_utf8_lossy(&message.topic);
-    match vocabulary.mappings.route(&topic) {
-        Route::Mapped(mapping, captures) => {
-            let batch = parse::mapped(mapping, &captures, &message.payload, &|name| vocabulary.is_sensor(name))?;
-            // A retained message may be years old, so it must not be dated now.
-            let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
-            Ok(if is_of_unknown_age { Batch::default() } else { batch })
-        }
-        Route::Ignored => Ok(Batch::default()),
-        Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
-    }
 }

@@ -2,6 +2,7 @@
 
 use tiertrack_mapping::{Captures, Extracted, Mapping};
 use tiertrack_protocol::depot::Incoming;
+use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Flaw, decimal, excerpt};
 
@@ -9,7 +10,7 @@ pub fn mapped(
     mapping: &Mapping,
     captures: &Captures,
     message: &[u8],
-    is_sensor: &dyn Fn(&str) -> bool,
+    is_sensor: &dyn Fn(&str, Option<Time>) -> bool,
 ) -> Result<Batch, BadBody> {
     let (extraction, mut batch) = (mapping.extract(captures, message, is_sensor)?, Batch::default());
     extraction.extras.iter().for_each(|name| batch.note_extra(name));

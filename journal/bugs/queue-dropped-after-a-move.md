@@ -1,0 +1,25 @@
+# A depot's queue was dropped in silence if its sensor had been moved or retired
+
+**How it showed.** A tester stopped a depot, published 200 readings to its broker, moved their sensor and started the depot. It acknowledged them all. None counted, and there was no dead letter and no alarm.
+A line of line protocol with a retired sensor beside a working one got 204.
+
+**Cause.** A `*` took every name that was not working for an unused field, such as `battery`.
+
+**Fix.** Such readings are rejected. That cannot go on for ever, since a shared broker keeps sending a moved sensor's readings, and a device keeps sending a field that has been retired. So the file `mqtt-fleet` has the time
+at which the depot heard that each sensor had left, and only readings up to then are rejected. A queued reading may have no time, so that time is not fixed until the depot has had its broker for a minute.
+Line protocol rejects a retired name always, and a webhook does if the message has no other reading.
+
+**Tests.** `readings_that_were_queued_for_a_sensor_that_has_left_are_not_dropped_in_silence`, `a_retired_sensors_reading_is_rejected_in_a_line_with_others_and_in_a_webhook` and
+`a_retired_sensors_readings_are_meant_for_the_depot_only_until_it_has_heard_and_has_taken_the_queue`.
+
+**Cost.** On a shared broker, `rejecting` can be raised once for readings that count at the new depot. So it can in the first minute after an upgrade, or with a new disk, for sensors that left long ago.
+Telegraf must be told to leave out a field that is retired.
+
+## What is left
+
+The readings do not count: `known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected`. Two ways were thought through, and neither was built.
+
+- To log them under the retired sensor. A batch is logged under the fleet that is in force, and rows, `latest` and excursions rest on a retired sensor logging nothing more.
+- To put off the new fleet until the queue is taken. A broker does not mark the end of its queue, so the depot would be stale for as long as it had to guess. On a shared broker it would also log all that the new depot had counted since the move.
+
+A reading without a time that is over a minute deep in the queue is still only listed as unused.
