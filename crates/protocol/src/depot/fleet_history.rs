@@ -31,6 +31,12 @@ impl FleetHistory {
         self.0.last().map_or(-1, |&(_, until)| until)
     }
 
+    /// The last log time before `version` was in force, or else a later one if that has been forgotten. It says which.
+    pub fn before(&self, version: Version) -> Option<(Time, bool)> {
+        let exact = self.0.iter().rfind(|it| it.0 < version).map(|it| (it.1, true));
+        exact.or(self.0.first().map(|it| (it.1, false)))
+    }
+
     /// Roots that were restored from a backup know nothing of versions after their `present` one.
     pub fn at(&self, time: Time, present: Version) -> Version {
         self.0.iter().find(|&&(_, until)| time <= until).map_or(present, |&(version, _)| version.min(present))

@@ -21,6 +21,7 @@ use std::collections::{HashMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip};
 
+use super::fleet_history::FleetHistory;
 use crate::Cursor;
 use crate::message::Offer;
 
@@ -209,6 +210,18 @@ impl Incarnations {
             Incarnations { all, restore_id, ..Incarnations::default() }.follow(layout, restore_id, Time::MAX)?;
         noted.all.iter_mut().for_each(|it| it.guess = Guess::default());
         Some(noted)
+    }
+
+    /// Dates the ends of those in such a note, which has the time of only its last changes of fleet. Before those, a sensor is taken
+    /// to have ended with its last reading. One with a period may have worked for long after that, and gets the latest time that it can.
+    pub fn with_older_ends(mut self, layout: &Layout, fleets: &FleetHistory, tip: &Tip) -> Incarnations {
+        for (sensor, &no) in layout.sensors.iter().zip(&self.in_log) {
+            let Some((change, is_exact)) = sensor.retired.and_then(|version| fleets.before(version)) else { continue };
+            let last = tip.last.get(usize::from(no)).copied().flatten().map(|it| it.logged_at);
+            let end = last.filter(|_| !is_exact && sensor.profile().period.is_none()).unwrap_or(change);
+            self.all[usize::from(no)].ended = Some(end).max(last);
+        }
+        self
     }
 
     /// Takes in a layout that is in force after `time`. `None` if the log's numbers have run out.
@@ -426,6 +439,29 @@ mod tests {
         assert_eq!(restored.claims(&anew, Cursor::START, &tip), [Claim::Ended { sensor: 1, ended: 90 }]);
         assert_eq!(restored.unplaced(49, &tip), [true, false, true, true]);
         assert_eq!(restored.unplaced(50, &tip), [false; 4]);
+    }
+
+    /// When a note of release 0.2.0 has a sensor end that last read at 15. It was retired at 16, and the fleet changed at these times since.
+    fn older_end(period: Option<Time>, later_changes: &[Time]) -> Option<Time> {
+        let profile = Some(Box::new(Profile { period, ..Profile::default() }));
+        let sensors = vec![Sensor { name: "a".into(), added: 0, retired: Some(1), profile }];
+        let (layout, mut fleets) = (Layout { sensors, ..Layout::default() }, FleetHistory::default());
+        (0..).zip([&[16], later_changes].concat()).for_each(|(version, time)| fleets.end(version, time, time - 1));
+        let tip = Tip { last: vec![Some(Logged { logged_at: 15, time: 15, value: 0 })], ..Tip::default() };
+        let noted = Incarnations::by_position(&[], &layout, 1).unwrap().with_older_ends(&layout, &fleets, &tip);
+        noted.follow(&layout, 1, 90).unwrap().all[0].ended
+    }
+
+    #[test]
+    fn a_sensor_that_was_retired_under_the_last_release_does_not_end_at_the_upgrade() {
+        assert_eq!([None, Some(900_000)].map(|period| older_end(period, &[])), [Some(16); 2]);
+        assert_eq!([None, Some(900_000)].map(|period| older_end(period, &[40])), [Some(15), Some(40)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "its run goes on")]
+    fn known_issue_the_last_release_forgot_when_a_sensor_ended_if_the_fleet_changed_again() {
+        assert!(older_end(Some(900_000), &[40]) == Some(16), "its run goes on");
     }
 
     /// A depot with so many other sensors, each with labels of its own, and first one of this kind.

@@ -42,7 +42,7 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Mark, Millis, SensorNo, Time, is_gone};
+use tiertrack_query::{Floor, Layout, Log, Mark, Millis, SensorNo, Time, Tip, is_gone};
 
 use self::archive::Archiver;
 use self::counted::Counted;
@@ -112,9 +112,10 @@ struct SavedConfig {
 }
 
 impl SavedConfig {
-    fn numbering(&self) -> io::Result<Numbering> {
+    fn numbering(&self, tip: &Tip) -> io::Result<Numbering> {
         let incarnations = match self.incarnations.is_empty() {
-            true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id),
+            true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id)
+                .map(|it| it.with_older_ends(&self.config.layout, &self.fleets, tip)),
             false => self.incarnations.load(&self.config.layout),
         };
         Ok(Numbering::new(&self.config.layout, incarnations)?.with_period_changes(self.period_changes.clone()))
@@ -208,7 +209,7 @@ impl<L: Log> Depot<L> {
     pub fn new(config: Config, log: L, now: Now) -> io::Result<Depot<L>> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
-        let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
+        let numbering = note.as_ref().map(|note| note.numbering(log.tip())).transpose()?.unwrap_or_default();
         let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
         let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
         let clock = LogClock::new(now, log.last_time());
@@ -898,7 +899,7 @@ impl<L: Log> Depot<L> {
 
 /// The layout in a log's note, with sensors numbered as they are in the log.
 pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
-    Ok(read_note(bytes)?.numbering()?.layout)
+    Ok(read_note(bytes)?.numbering(&Tip::default())?.layout)
 }
 
 /// The order in which to show the log that has this note.

@@ -7,7 +7,7 @@ use crate::sim::rewinds::Step::{
     ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew,
 };
 use crate::sim::rewinds::{Rewinds, Step, run_seed, run_seed_with_columns};
-use crate::sim::roster::Node;
+use crate::sim::roster::{Node, REGIONS};
 
 const HUBS: [Node; 2] = [Node::Hub(0), Node::Hub(1)];
 
@@ -73,6 +73,34 @@ fn no_window_of_a_retired_group_settles_after_a_restore_until_its_depot_has_been
     rewinds.come_to_rest().unwrap();
     let last = settled(&mut rewinds);
     assert_eq!(early.iter().find(|row| !last.contains(row)), None);
+}
+
+/// Its catch-up takes several steps. The second region has another depot, and the third has none.
+#[test]
+fn no_window_settles_without_a_sensor_that_restored_roots_took_back_while_its_depot_catches_up() {
+    for region in [1, 2] {
+        let mut rewinds = play(&[Backup, RelabelDepot { depot: 0, region }]);
+        for _ in 0..900 {
+            rewinds.world.run_for(9000).and_then(|()| rewinds.run_for(1000)).unwrap();
+        }
+        rewinds.after(Fault(Action::Kill { node: Node::Depot(0) }), 0).unwrap();
+        rewinds.after(Restore(0), 90_000).unwrap();
+        let covered_to = |rewinds: &Rewinds| rewinds.world.control.state.cursor(0).time;
+        let backup = covered_to(&rewinds);
+        rewinds.after(Fault(Action::Start { node: Node::Depot(0) }), 0).unwrap();
+        while covered_to(&rewinds) == backup {
+            rewinds.run_for(50).unwrap();
+        }
+        let (from, answers) = (covered_to(&rewinds), rewinds.answers().unwrap().answers);
+        let rows = answers.into_iter().find(|it| it.query == "windows").unwrap().rows;
+        let owed = rows.iter().filter(|row| (Some(from)..Some(backup + 8_000_000)).contains(&row.window));
+        let owed = Vec::from_iter(owed.filter(|row| row.group["region"] == REGIONS[region]));
+        let kinds = &rewinds.fleet.sensors;
+        let is_fed = |kind: &String| kinds.iter().any(|it| it.depot == "d0" && it.labels[0] == *kind);
+        assert!(!owed.is_empty(), "it has caught up in one step");
+        let wrong = owed.iter().find(|row| is_fed(&row.group["kind"]) && (row.settled || row.covered_to != Some(from)));
+        assert!(wrong.is_none(), "{wrong:?}");
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Sp
 
 use super::snapshot::ReadSnapshot;
 use crate::answers::{Answer, Answers, Row, Source};
-use crate::root::state::derived::index::Group;
+use crate::root::state::derived::index::{Group, SensorVersions};
 use crate::root::state::remnants::Remnant;
 use crate::root::state::rows::Coverage;
 use crate::time::Duration;
@@ -254,7 +254,14 @@ impl<'a> View<'a> {
 
     /// Whether all of a group's sensors are retired, and their depots know it.
     fn has_retired(&self, group: &Group) -> bool {
-        group.versions.retired != Version::MAX && self.summary(group).fleet >= group.versions.retired
+        group.versions.retired != Version::MAX
+            && self.summary(group).fleet >= group.versions.retired
+            && (group.versions.ended < 0 || group.changed.iter().all(|&(id, own)| self.is_past_ends(id, own)))
+    }
+
+    /// Whether a depot has reported all that it logged for the sensors that restored roots have taken back.
+    fn is_past_ends(&self, id: DepotId, own: SensorVersions) -> bool {
+        own.ended < 0 || own.ended < self.depots[id as usize].time
     }
 
     /// The depots, in order, that can add nothing more to a row, since they know that their sensors in it are retired. Those
@@ -267,7 +274,8 @@ impl<'a> View<'a> {
                 && !depot.released
                 && window.is_none_or(|start| start >= self.snapshot.timeline.time_of(retired))
         };
-        group.changed.iter().filter(|(id, versions)| has_left(*id, versions.retired)).map(|(id, _)| *id).collect()
+        let left = group.changed.iter().filter(|&&(id, own)| has_left(id, own.retired) && self.is_past_ends(id, own));
+        left.map(|(id, _)| *id).collect()
     }
 
     /// The remnants that stand for their depots in a row.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tiertrack_query::{
-    Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Version,
+    Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Time, Version,
 };
 
 use crate::root::TokenEntry;
@@ -77,19 +77,22 @@ pub(crate) struct Group {
 pub(crate) struct SensorVersions {
     pub added: Version,
     pub retired: Version,
+    /// The last log time at which one that was taken back after a restore was working, or -1. No version dates that.
+    pub ended: Time,
 }
 
 impl Default for SensorVersions {
     fn default() -> SensorVersions {
-        SensorVersions { added: Version::MAX, retired: 0 }
+        SensorVersions { added: Version::MAX, retired: 0, ended: -1 }
     }
 }
 
 impl SensorVersions {
-    const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX };
+    const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1 };
 
     fn and(self, other: SensorVersions) -> SensorVersions {
-        SensorVersions { added: self.added.min(other.added), retired: self.retired.max(other.retired) }
+        let (added, retired) = (self.added.min(other.added), self.retired.max(other.retired));
+        SensorVersions { added, retired, ended: self.ended.max(other.ended) }
     }
 }
 
@@ -279,10 +282,11 @@ fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feed
         catalog.queries.range(first..).filter(|it| is_per_depot(it.1)).map(|it| *it.0).collect();
     let add = |mut feeders: Feeders, (depot, outline): (usize, &Arc<Outline>)| {
         for no in outline.measures().filter(|&no| outline.feeds(no).last().is_some_and(|cell| cell.query >= first)) {
-            let sensors = outline.sensors(no).iter().map(|&no| &catalog.depots[depot].sensors[usize::from(no)]);
-            let each = sensors.map(|it| SensorVersions {
+            let sensors = outline.sensors(no).iter().map(|no| (no, &catalog.depots[depot].sensors[usize::from(*no)]));
+            let each = sensors.map(|(no, it)| SensorVersions {
                 added: it.added,
                 retired: it.retired.map_or(Version::MAX, |it| it.min(catalog.fleet_version)),
+                ended: catalog.depots[depot].ended.get(no).copied().unwrap_or(-1),
             });
             let own = each.fold(SensorVersions::default(), SensorVersions::and);
             for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
