@@ -17,6 +17,8 @@
   than that after them. It now adds its own readings in the listed range to the mark: see `a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them`.
 - A log that forgets readings may take them again from a gateway, so a backup revived one only if it had a later reading of that sensor. Its last ones stayed in doubt. A depot now names the first readings that it
   counts after such damage, as in a tally, and the root keeps each sensor's first (`protocol/src/firsts.rs`). A lost reading that is older than that was not taken again, and counts.
+- A tester found that a restart after the damage had been reported ended the lists, since the next process did not know that they were wanted. Each start now goes on with them from the cursor, until 20,000 readings
+  have counted since the damage: see `a_backup_brings_back_its_last_readings_though_the_depot_restarted_before_their_sensor_read_again`.
 - Only the last era's losses were made good, so a backup brought back nothing once an empty disk had stood in for a while. It now goes by the last era that it has a part in, and asks the later ones
   as it would of any reading: see `a_backup_brings_back_readings_that_were_lost_before_an_earlier_reset`.
 
@@ -24,7 +26,7 @@
 `nothing_that_follows_the_return_of_a_backup_counts_a_revived_reading_twice` and `a_backup_does_not_take_a_damaged_logs_short_mark_for_all_that_counted`.
 
 **Cost.** Up to 64 ranges for each depot in the roots' state, and in the welcome of a reset. That depot reads its log from the first revived reading on, a few times. The firsts take up to 30 kB more for
-each era that had damage, and the depot sends a tally after it even if it restarted at once.
+each era that had damage, and the depot sends a tally after it even if it restarted at once, and at each further start in the next 20,000 readings.
 
 **What is left.**
 
@@ -32,7 +34,6 @@ each era that had damage, and the depot sends a tally after it even if it restar
   see `a_backup_that_ends_with_a_lost_reading_brings_it_back`. After such damage the firsts must reach back to it, and have the sensor. They do not if the lists were cut short, or if
   the depot logged over 10,000 readings and started again in the same outage. The reading then needs a later one of its sensor in the backup. The test is
   `known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start`.
-  A tester found that a quick restart after the damage has been reported also ends the lists, since the next process does not know that they are wanted. No fix for that has been tried.
 - A loss from before the last reset of the backup's own line is left alone, since that reset may have revived it. So are all losses once there have been 32, and those before a gap in the backup's own log.
 - After damage that left a mark short, and began in covered time, as many of the backup's last readings as were lost are in doubt. They have counted, so `lost` lists a millisecond for nothing.
 - A backup that has all that was covered causes no reset, and so is not told.

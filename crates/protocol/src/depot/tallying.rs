@@ -65,6 +65,10 @@ impl Tallying {
             let has_room = log.tip().mark.count - after <= MOST_TALLIED as u64 / 2;
             (self.left, self.since) = (MOST_TALLIED, cursor.time.max(wall));
             self.after = if has_room { after } else { inherited };
+        } else if let Some(covered) = covered_soon_after_damage(&search, cursor)? {
+            let has_room = log.tip().mark.count.saturating_sub(covered) <= MOST_TALLIED as u64 / 2;
+            (self.left, self.since) = (MOST_TALLIED, cursor.time.max(wall));
+            self.after = if has_room { covered.min(inherited) } else { inherited };
         }
         Ok(())
     }
@@ -99,6 +103,19 @@ impl Tallying {
         times.sort_unstable();
         Ok(times)
     }
+}
+
+/// How many of the log's readings the cursor covers, if it lists damage that made the log forget some, and too few have counted since
+/// to fill a tally. Some sensor may have yet to read, so the lists that an earlier start began have to go on.
+fn covered_soon_after_damage(search: &Search, cursor: Cursor) -> io::Result<Option<u64>> {
+    let listed = cursor.losses.ranges().next_back().filter(|range| range.1 > cursor.floor.logged_at);
+    let Some(((from, to), mark)) = listed.zip(cursor.mark).filter(|_| cursor.losses.damaged_files > 0) else {
+        return Ok(None);
+    };
+    let is_cut = search.log.cut_ends().iter().any(|cut| (from..=to).contains(&cut.to));
+    let has_forgotten = is_cut || cursor.losses.short_at.is_some();
+    let is_soon = has_forgotten && mark.count.saturating_sub(search.near(to)?.1.mark.count) < MOST_TALLIED as u64;
+    Ok(is_soon.then_some(mark.count))
 }
 
 #[cfg(test)]
