@@ -10,5 +10,7 @@
 
 **Cost.** A group with such messages asks the depot's task once more how far it can judge.
 
+**No alarm** told of the messages that waited. They now raise `rejecting` as they go to the spool: see `a_message_without_a_time_that_waits_behind_one_dated_by_a_fast_clock_raises_an_alarm`.
+
 **What is left.** That sensor is still shut out, as by [any reading that a fast clock let in](clocks-that-cannot-be-told-apart.md). No fix is possible: a true time would be older than its last, and any later one is known to be an hour wrong.
 The test is `known_issue_a_message_that_a_fast_depot_dated_shuts_out_its_sensor`.

@@ -165,6 +165,13 @@ impl<L: Log> Depot<L> {
         self.rejections.note(self.clock.at(now), Reason::OutOfOrder, None, READ_ELSEWHERE, sample);
     }
 
+    /// Records that a reading without a time is being kept out of the log, since it has to be dated after one from a fast clock.
+    pub fn note_shut_out(&mut self, now: Now, name: &str) {
+        let why =
+            "this sensor's last reading is ahead of the depot's clock, so those without times wait; give it a new name";
+        self.rejections.note(self.clock.at(now), Reason::WrongClock, None, why, || name.to_owned());
+    }
+
     /// Records a field that came beside the readings, and names no sensor.
     pub fn note_unused_field(&mut self, now: Now, name: &str) {
         self.rejections.note_unused_field(self.clock.at(now), name);

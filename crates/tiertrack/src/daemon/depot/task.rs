@@ -292,6 +292,11 @@ impl Handle {
         self.call(move |task| names.iter().for_each(|name| task.depot.note_waiting(clock::now(), name))).await;
     }
 
+    /// See [`Depot::note_shut_out`].
+    pub async fn note_shut_out(&self, names: Vec<String>) {
+        self.call(move |task| names.iter().for_each(|name| task.depot.note_shut_out(clock::now(), name))).await;
+    }
+
     /// See [`Depot::note_early`].
     pub async fn note_early(&self, batch: Batch) {
         self.call(move |task| {

@@ -722,6 +722,13 @@ fn messages_without_times_that_follow_one_dated_by_a_fast_clock_hold_up_no_other
 }
 
 #[test]
+fn a_message_without_a_time_that_waits_behind_one_dated_by_a_fast_clock_raises_an_alarm() {
+    let (network, mut broker) = date_by_a_fast_clock();
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
+    network.await_source("d1", "says that it waits", |source| source["rejecting"].to_string().contains("clock"));
+}
+
+#[test]
 #[should_panic(expected = "it is not logged")]
 fn known_issue_a_message_that_a_fast_depot_dated_shuts_out_its_sensor() {
     let (network, mut broker) = date_by_a_fast_clock();

@@ -132,7 +132,11 @@ impl Store {
         }
         let mut batch = self.date_for_good(batch, &sources, &messages, limit, is_spooled).await?;
         let indexes = self.early_readings(&batch, limit, &vocabulary, true)?;
-        early.extend(take_out(&mut batch, &mut sources, &indexes));
+        let shut_out = take_out(&mut batch, &mut sources, &indexes);
+        if !shut_out.is_empty() {
+            task.note_shut_out(shut_out.iter().map(|it| it.reading().sensor.to_owned()).collect()).await;
+        }
+        early.extend(shut_out);
         let waiting = self.waiting_readings(&batch, &vocabulary, &held).await;
         early.extend(take_out(&mut batch, &mut sources, &waiting));
         if !sources.is_empty() || !batch.extras.is_empty() {
