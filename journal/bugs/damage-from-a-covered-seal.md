@@ -17,8 +17,13 @@ until the root knows the time. The test is `a_cut_runs_to_the_present_though_the
 The cut now ends at the root's time if that is later, by up to 25 hours, and the log goes on from there. If the welcome has no time, the depot holds out for it for 18 s.
 The test is `a_cut_runs_to_the_present_though_the_depot_boots_with_a_slow_clock`. Such a depot thus follows a root that is ahead at once, where another takes 12 s.
 
-**What is left.** A reading that comes before the root's time ends the cut too, by the depot's own clock. A depot cannot know that its clock is slow, and to refuse readings until it has a hub
-would lose more in an outage. Keeping the cut open past readings would take a new record in the log, which has not been tried.
-The test is `known_issue_a_cut_ends_early_if_a_depot_with_a_slow_clock_takes_a_reading_before_it_has_a_hub`.
+**A reading that came before the root's time** still ended the cut by the depot's own clock. The file `length` now has the last log time too, and is put aside as `length.former` for as long as a cut is open.
+The depot starts its log time from there, as it would have from the undamaged log, so the cut ends after all that was lost. A clock that is over a minute behind that does not fit the log, and the depot waits for a hub.
+The file is synced with a batch of readings once in 5 s, and 5 s are allowed for if the machine has rebooted since. The tests are `a_lost_end_is_listed_in_full_though_a_slow_clock_dates_the_next_reading`,
+`an_open_cut_reaches_past_all_that_was_lost_after_a_power_cut` and `an_open_cut_reaches_past_all_that_was_lost_though_starts_are_interrupted`.
 
-**Cost.** Damage that took only seals off the end now lists a range too, since nothing shows that it took no more.
+**What is left.** If `length` is gone too, as it is from a folder of 0.2.0, nothing on the disk shows how far the log had got. The depot is then just like one with a true clock that lost less, and that one has to
+take readings: to refuse them until it has a hub would lose more in an outage. Nor can the range be widened later, since it would take in the log times of readings that were acknowledged and must count.
+The test is `known_issue_a_cut_ends_early_by_a_slow_clock_if_the_note_of_the_logs_length_is_gone_too`.
+
+**Cost.** Damage that took only seals off the end now lists a range too, since nothing shows that it took no more. There is one more sync in every 5 s in which readings come.

@@ -1,38 +1,77 @@
 //! How long the last segment is, noted in a file of its own.
 //!
 //! A segment that has been cut short at a frame is a valid older log, and so is its mirror. Only something else can show that
-//! there was more. The note is written over after each frame is synced, so it never claims too much. It is not synced itself.
+//! there was more. The note is written over after each frame is synced, so it never claims too much. It is seldom synced itself.
 //!
-//! A copy of a live folder may take the note later than the segment. So the note names its own file, and says nothing in another.
+//! A copy of a live folder may take the note later than the segment. So the note names its own file, and gives no length in another.
+//!
+//! It also has the last log time. The stretch that is listed for a lost end must run that far, and a slow clock would end it sooner.
 
 use std::io;
+
+use tiertrack_query::{Millis, Time};
 
 use crate::segment::{Head, MAX_FILE, Segment};
 use crate::{Disk, DiskFile, Fault, cut, folder, frame, mirror};
 
 const NAME: &str = "length";
+/// Its name from the start of a recovery, which may shorten the segment, for as long as a cut is open.
+const FORMER: &str = "length.former";
+/// No reading is logged longer than this after the time that a power cut would leave in the note. A reboot takes longer, so
+/// allowing for that does not put the log ahead of a true clock.
+const MOST_UNSYNCED: Millis = 5000;
 
 pub struct Length {
     file: Box<dyn DiskFile>,
     identity: u64,
+    machine_boot: u64,
+    synced_to: Option<Time>,
 }
 
 impl Length {
     pub fn open(disk: &dyn Disk) -> io::Result<Length> {
-        Ok(Length { file: disk.open(NAME)?, identity: disk.identity(NAME)? })
+        let file = disk.open(NAME)?;
+        drop(disk.sync());
+        Ok(Length { file, identity: disk.identity(NAME)?, machine_boot: machine_boot(disk), synced_to: None })
     }
 
-    pub fn note(&mut self, number: u64, bytes: usize) {
-        let payload = [self.identity, number, bytes as u64].map(u64::to_le_bytes);
+    pub fn note(&mut self, number: u64, bytes: usize, time: Time) {
+        let payload = [self.identity, number, bytes as u64, time as u64, self.machine_boot].map(u64::to_le_bytes);
         drop(self.file.write(0, &frame::begin_file(payload.as_flattened())));
+    }
+
+    /// Call once a batch of readings has been noted.
+    pub fn sync_if_due(&mut self, time: Time) {
+        if self.synced_to.is_none_or(|synced| time - synced > MOST_UNSYNCED) {
+            drop(self.file.sync());
+            self.synced_to = Some(time);
+        }
     }
 }
 
+fn machine_boot(disk: &dyn Disk) -> u64 {
+    disk.machine_boot().map_or(0, |boot| crc32fast::hash(boot.as_bytes()).into())
+}
+
+fn words(disk: &dyn Disk, name: &str) -> Option<[u64; 5]> {
+    let file = disk.read(name, MAX_FILE).ok()?;
+    let words: [[u8; 8]; 5] = frame::first(name, &file).ok()?.0.as_chunks().0.try_into().ok()?;
+    Some(words.map(u64::from_le_bytes))
+}
+
 fn read(disk: &dyn Disk) -> Option<(u64, u64)> {
-    let file = disk.read(NAME, MAX_FILE).ok()?;
-    let words: [[u8; 8]; 3] = frame::first(NAME, &file).ok()?.0.as_chunks().0.try_into().ok()?;
-    let [identity, number, bytes] = words.map(u64::from_le_bytes);
+    let [identity, number, bytes, ..] = words(disk, NAME)?;
     (disk.identity(NAME).ok()? == identity).then_some((number, bytes))
+}
+
+/// The latest log time that a reading can have had before the recovery, if that was noted.
+pub fn former_end(disk: &dyn Disk) -> Option<Time> {
+    let [.., time, boot] = words(disk, FORMER)?;
+    Some((time as Time).saturating_add(if boot == machine_boot(disk) { 0 } else { MOST_UNSYNCED }))
+}
+
+pub fn forget_former(disk: &dyn Disk) {
+    drop(disk.remove(FORMER));
 }
 
 /// Fails unless the segment has good frames as far as was noted.
@@ -46,7 +85,9 @@ pub fn verify(disk: &dyn Disk) -> io::Result<()> {
 /// Begins a cut if neither the `last` segment nor what its mirror makes of it is as long as was noted. Call before either is changed.
 /// Returns the number and the length that were noted.
 pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)>> {
-    let Some((number, bytes)) = read(disk) else { return Ok(None) };
+    let Some((number, bytes)) = read(disk) else {
+        return if words(disk, NAME).is_some() { put_aside(disk).map(|()| None) } else { Ok(None) };
+    };
     let name = folder::segment_name(number);
     let file = disk.read(&name, MAX_FILE).unwrap_or_default();
     let reaches = |file: &[u8]| file.len() as u64 >= bytes;
@@ -58,5 +99,12 @@ pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)
         folder::mark_damaged(disk, &name)?;
     }
     // Recovery may shorten the segment, and lists what that costs.
-    disk.remove(NAME).and_then(|()| disk.sync()).map(|()| Some((number, bytes)))
+    put_aside(disk).map(|()| Some((number, bytes)))
+}
+
+/// Of two notes, the one with the later time stays. On a full disk, even a new name may find no room.
+fn put_aside(disk: &dyn Disk) -> io::Result<()> {
+    let time_in = |name| words(disk, name).map(|[.., time, _]| time as Time);
+    let is_renamed = time_in(NAME) > time_in(FORMER) && disk.rename(NAME, FORMER).is_ok();
+    if is_renamed { disk.sync() } else { disk.remove(NAME).and_then(|()| disk.sync()) }
 }

@@ -16,7 +16,7 @@ use tiertrack_query::{Gap, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, 
 use crate::checkpoint::Checkpoint;
 use crate::cut::Cuts;
 use crate::disk::is_out_of_room;
-use crate::length::Length;
+use crate::length::{self, Length};
 use crate::lookup::{self, Index, Lookup};
 use crate::mirror::{self, Mirror};
 use crate::recent::{Kept, Recent};
@@ -55,6 +55,8 @@ pub struct DiskLog {
     knows_its_gaps: bool,
     damaged_files: u16,
     cuts: Cuts,
+    /// How far the log may have got before the damage that opened a cut.
+    former_end: Option<Time>,
     /// There is one once the log is [guarded](DiskLog::guarded).
     reserve: Option<Reserve>,
     /// Likewise.
@@ -172,7 +174,7 @@ impl DiskLog {
 
     fn note_length(&mut self) {
         if let Some((length, active)) = self.length.as_mut().zip(self.active.as_ref()) {
-            length.note(self.synced.segments.end - 1, active.end);
+            length.note(self.synced.segments.end - 1, active.end, self.synced.end.last_time.unwrap_or(-1));
         }
     }
 
@@ -215,6 +217,10 @@ impl DiskLog {
         }
         // This comes last, since a cut begins where the segment ends. With no segment it is left from a log that is gone.
         log.sealed = sealed::find(&*log.synced.disk)?;
+        match log.cuts.open {
+            Some(_) => log.former_end = length::former_end(&*log.synced.disk),
+            None => length::forget_former(&*log.synced.disk),
+        }
         let last_time = &mut log.synced.end.last_time;
         *last_time = last_time.and((*last_time).max(log.sealed));
         Ok(log)
@@ -251,6 +257,7 @@ impl DiskLog {
             knows_its_gaps: false,
             damaged_files: 0,
             cuts: Cuts::default(),
+            former_end: None,
             reserve: None,
             length: None,
             has_run_out: false,
@@ -458,9 +465,10 @@ impl Log for DiskLog {
         drop(self.fill_reserve());
         written?;
 
-        self.note_length();
-        self.sealed.take_if(|_| sealed::remove(&*disk).is_ok());
         self.synced.end = end;
+        self.note_length();
+        self.length.iter_mut().filter(|_| !readings.is_empty()).for_each(|length| length.sync_if_due(logged_at));
+        self.sealed.take_if(|_| sealed::remove(&*disk).is_ok());
         self.cuts.end(&*disk, logged_at - 1);
         if !keep {
             self.recent = Recent::starting_after(Some(logged_at));
@@ -619,6 +627,10 @@ impl Log for DiskLog {
 
     fn has_open_cut(&self) -> bool {
         self.cuts.open.is_some()
+    }
+
+    fn open_cut_reaches(&self) -> Option<Time> {
+        self.cuts.open.and(self.former_end)
     }
 
     fn add_cut(&mut self, time: Time) -> io::Result<()> {

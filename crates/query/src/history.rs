@@ -182,6 +182,11 @@ pub trait Log {
         false
     }
 
+    /// The latest log time of any reading that was lost in that stretch, if it is known. Nothing should be logged by then.
+    fn open_cut_reaches(&self) -> Option<Time> {
+        None
+    }
+
     /// The sensors and times of readings that newer ones of another disk have overtaken, in order. A run ends with such a one.
     fn overtaken(&self) -> Vec<(SensorNo, Time)> {
         Vec::new()

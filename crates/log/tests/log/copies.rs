@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::Arc;
 
 use fastrand::Rng;
-use tiertrack_log::{DiskLog, Scrub};
+use tiertrack_log::{DiskLog, SEGMENT_BYTES, Scrub};
 use tiertrack_query::{Log, Logged, Remnant};
 
 use crate::faulty_disk::FaultyDisk;
@@ -98,6 +99,43 @@ fn a_log_that_is_shortened_with_its_mirror_lists_the_loss() {
         assert_eq!(Vec::from_iter(log.cut_ends().iter().map(|cut| (cut.after, cut.to))), [(9, 49)]);
         assert_eq!(log.damaged_files(), 1);
     }
+}
+
+/// Nine batches, and then one a second for a minute. Damage takes that minute off the segment and its mirror.
+fn lose_the_last_minute(after: impl FnOnce(&FaultyDisk) -> FaultyDisk) -> BTreeMap<String, Vec<u8>> {
+    let disk = FaultyDisk::default();
+    drop(sample(&disk, 9));
+    let length = disk.files()[SEGMENT].len();
+    let mut log = DiskLog::recovering(Arc::new(disk.clone()), SEGMENT_BYTES).unwrap().guarded();
+    (1..=60).for_each(|second| append(&mut log, second * 1000, 7).unwrap());
+    let mut files = after(&disk).files();
+    for name in [SEGMENT, MIRROR] {
+        files.get_mut(name).into_iter().for_each(|file| file.truncate(length));
+    }
+    files
+}
+
+#[test]
+fn an_open_cut_reaches_past_all_that_was_lost_though_starts_are_interrupted() {
+    let files = lose_the_last_minute(FaultyDisk::clone);
+    for step in 0..60 {
+        let disk = FaultyDisk::holding(files.clone());
+        disk.state().failing = step..usize::MAX;
+        drop(open(&disk));
+        disk.state().failing = 0..0;
+        drop(open(&disk).unwrap());
+        let mut log = open(&disk).unwrap();
+        assert_eq!(log.open_cut_reaches(), Some(60_000), "{step}");
+        append(&mut log, 60_001, 8).unwrap();
+        assert_eq!((log.open_cut_reaches(), open(&disk).unwrap().open_cut_reaches()), (None, None));
+    }
+}
+
+#[test]
+fn an_open_cut_reaches_past_all_that_was_lost_after_a_power_cut() {
+    let disk = FaultyDisk::holding(lose_the_last_minute(FaultyDisk::with_only_what_is_synced));
+    disk.state().machine_boot = Some("the next".into());
+    assert!((60_000..=65_000).contains(&open(&disk).unwrap().open_cut_reaches().unwrap()));
 }
 
 #[test]

@@ -93,6 +93,14 @@ impl FaultyDisk {
         state.names.iter().map(|(name, &inode)| (name.clone(), state.inodes[inode].cached.clone())).collect()
     }
 
+    /// The least that a power cut could leave now.
+    pub fn with_only_what_is_synced(&self) -> FaultyDisk {
+        let state = self.state();
+        FaultyDisk::holding(
+            state.durable_names.iter().map(|(name, &it)| (name.clone(), state.inodes[it].durable.clone())),
+        )
+    }
+
     /// One of the disks that a power cut could leave now.
     pub fn after_power_cut(&self, rng: &mut Rng) -> FaultyDisk {
         let state = self.state();

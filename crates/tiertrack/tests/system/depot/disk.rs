@@ -169,6 +169,48 @@ fn a_dump_tells_of_damage_to_the_start_of_the_log_and_verify_of_an_end_that_was_
     assert!(succeeded(offline(&network, "verify")).contains("its end was once lost"));
 }
 
+/// Damage takes the last reading of an outage off the segment and its mirror. The depot then boots with a clock that has stood
+/// still since before that, and takes another reading before it has a hub.
+fn lose_a_reading_and_boot_slow(spares_length: bool) {
+    let mut network = Network::start();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let (first, data) = (network.log("d1", "t1", 1.0), network.node("d1").data.clone());
+    let kept = fs::metadata(data.join("0000000000.log")).unwrap().len() as usize;
+    until("some time has passed", || now() > first + 6000);
+    let lost = network.log("d1", "t1", 2.0);
+    network.kill("d1");
+    for file in ["0000000000.log", "0000000000.mirror"].map(|name| data.join(name)) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[kept..].fill(0xAA);
+        bytes.extend([0xAA; 30]);
+        fs::write(file, bytes).unwrap();
+    }
+    if !spares_length {
+        fs::remove_file(data.join("length")).unwrap();
+    }
+    network.restart_with_clock("d1", first - now() - 30_000);
+    network.await_ready("d1");
+    let receipt = network.api("d1").post(READINGS, &json!([reading("t1", first + 1000, 3)])).unwrap();
+    assert_eq!(receipt["accepted"], 1);
+    network.restart("h1");
+    let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() > Some(lost + 3000));
+    assert_eq!(source["readings"], 2, "{source}");
+    let is_listed = |range: &Value| range[0].as_i64() <= Some(lost) && Some(lost) <= range[1].as_i64();
+    assert!(source["lost"].as_array().unwrap().iter().any(is_listed), "the range ends before the loss does");
+}
+
+#[test]
+fn a_lost_end_is_listed_in_full_though_a_slow_clock_dates_the_next_reading() {
+    lose_a_reading_and_boot_slow(true);
+}
+
+/// Nothing is left to show how far the log had got.
+#[test]
+#[should_panic(expected = "the range ends before the loss does")]
+fn known_issue_a_cut_ends_early_by_a_slow_clock_if_the_note_of_the_logs_length_is_gone_too() {
+    lose_a_reading_and_boot_slow(false);
+}
+
 #[test]
 fn a_depot_does_not_start_on_anothers_folder() {
     let mut network = Network::start();
