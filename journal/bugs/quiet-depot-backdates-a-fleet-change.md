@@ -12,11 +12,12 @@ would be, and the date is on disk before anything rests on it. An old copy does 
 **Tests.** `a_period_confirms_a_run_at_a_quiet_depot_that_has_yet_to_hear_of_an_edit` and `a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel`.
 `an_old_copy_confirms_no_run_that_a_relabel_has_cut_short` holds the exception.
 
-**Where there is no seal.** The change is still dated by the last write if the seal fails, if damage has left an open cut at the end of the log, or if the clock has leapt by over 25 hours and the root
-cannot yet tell the time.
+**Where there is no seal,** found by reading. The change was still dated by the last write if the seal failed, if damage had left an open cut at the end of the log, or if the clock had leapt by over 25 hours
+and the root could not tell the time. The seal is now made in memory then, and lasts once the note that dates the change is saved. Until then, no report goes past what a restart would find.
+A clock that has leapt is used, since the same welcome commits the depot to it. The three tests begin `a_period_confirms_a_run_though_the_depot_hears_of_an_edit`.
 
-**What is left,** found by reading. An old copy that reads another sensor keeps the old fleet for all of them, so a period can confirm a run that the other disk had cut short. That used to take a reading
-after the run's `for` was up, and now one before will do too. The missed excursion was worse, and needed no old copy. To drop such a confirmation the depot would have to tell, for each sensor, whether its run
-began before the other disk reported the change. That has not been tried. The test is `known_issue_an_old_copy_that_reads_another_sensor_confirms_a_run_that_a_relabel_has_cut_short`.
+**An old copy that read another sensor** kept the old fleet for all of them, so a period could confirm a run that the other disk had cut short. That was found by reading, and the first fix had made it likelier.
+Such a copy now notes that a sensor ended by the cursor, if the cursor has its retirement, is a place in this log, and covers its last reading (`end_sensors_at`). No period confirms a run of it from there on.
+The test is `an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_short`.
 
 **Cost.** At most one more write for each change of the fleet. A run that reaches its `for` after an edit, but before the depot hears of that, is listed, as it already was at a depot that kept reading.

@@ -200,9 +200,11 @@ impl LogClock {
         } else if now.mono - *self.doubt_since.get_or_insert(now.mono) < DEPOT_CLOCK_WAIT {
             return;
         }
+        // It is the log that is behind if the wall clock is about where the root is, though too far off to spare it the wait.
+        let is_seconded = lead.abs() < ROOT_TIME_DELAY;
         if log > latest {
             self.excess = Duration::between(latest, log).min(DEPOT_CLOCK_WAIT / Self::SLEW);
-        } else if supported || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
+        } else if supported || is_seconded || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
             self.offset += Duration::between(log, earliest).max(Duration::ZERO);
         } else {
             tracing::error!(log, root, "the root's clock is over a day ahead of this depot's; correct one of them");
@@ -241,6 +243,11 @@ mod tests {
         assert_eq!(error_after_a_minute(0, HOUR), HOUR);
         assert_eq!(error_after_a_minute(0, 9000 * HOUR), 0);
         assert!((-3000..-2000).contains(&error_after_a_minute(0, -HOUR)));
+    }
+
+    #[test]
+    fn log_time_that_is_days_behind_follows_a_root_that_its_wall_clock_nearly_agrees_with() {
+        assert!((48 * HOUR..=48 * HOUR + 7000).contains(&error_after_a_minute(48 * HOUR + 7000, 48 * HOUR)));
     }
 
     /// Whether a depot that was down this long takes readings at once, and its error on first hearing the root and later.

@@ -11,6 +11,8 @@ pub struct Disk {
     pub is_nearly_full: bool,
     /// It has no room for a remnant, whatever else fits.
     pub refuses_remnants: bool,
+    /// The same for a seal.
+    pub refuses_seals: bool,
     /// For want of room it has refused its last note, or the first seal of an empty log.
     pub has_refused: bool,
     /// Whether it keeps room in reserve, and whether the next write may use that.
@@ -70,6 +72,9 @@ impl Disk {
 
 impl Log for Disk {
     fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
+        if self.refuses_seals && readings.is_empty() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.write(|disk| {
             disk.unacknowledged = (disk.failed && !readings.is_empty()).then(|| (logged_at, readings.to_vec()));
             disk.cut_ended_at = std::mem::take(&mut disk.has_open_cut).then_some(logged_at).or(disk.cut_ended_at);

@@ -96,6 +96,7 @@ impl<L: Log> Depot<L> {
         let bytes = postcard::to_stdvec(&(NOTE_VERSION, note)).expect("a note can be serialised");
         self.write(true, |log| log.save_note(&bytes))?;
         self.unsaved = Unsaved::Nothing;
+        self.unwritten_seal.take_if(|it| it.1 <= note.fleets.last_change());
         Ok(())
     }
 

@@ -154,6 +154,9 @@ pub struct Depot<L> {
     offer_round: (u32, Option<crate::Digest>),
     /// Nothing more may be logged at or before this.
     sealed: Time,
+    /// What `sealed` was before it was raised with no write, and what it was raised to. The next seal makes that last, and so does a
+    /// note that dates a change of the fleet by it.
+    unwritten_seal: Option<(Time, Time)>,
     /// The last log time of earlier boots, or of readings that were logged again.
     inherited: Time,
     /// The log's mark at this start, if it had readings.
@@ -212,7 +215,9 @@ impl<L: Log> Depot<L> {
         let numbering = note.as_ref().map(|note| note.numbering(log.tip())).transpose()?.unwrap_or_default();
         let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
         let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
-        let clock = LogClock::new(now, log.last_time());
+        // The next batch ends an open cut, so a slow clock must not date that before the readings that were lost.
+        let lost_to = log.open_cut_reaches().unwrap_or(-1);
+        let clock = LogClock::new(now, log.last_time().map(|last| last.max(lost_to)));
         let fall_back_at = now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT };
         let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
         note.iter().for_each(|note| parents.recall_homes(&note.homes));
@@ -224,7 +229,12 @@ impl<L: Log> Depot<L> {
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock,
             untold_start: Some((clock.at(now), now.mono)),
-            sealed: log.last_time().map_or(-1, |last| last + SEAL_LEASE).max(fleet_changed_at).max(settled_to),
+            sealed: log
+                .last_time()
+                .map_or(-1, |last| (last + SEAL_LEASE).max(lost_to))
+                .max(fleet_changed_at)
+                .max(settled_to),
+            unwritten_seal: None,
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
             doubted: None,
@@ -558,7 +568,9 @@ impl<L: Log> Depot<L> {
         if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
             return Ok(());
         }
-        let numbering = Arc::new(self.renumber(now, &config.layout, welcome.restore_id, false)?);
+        let mut numbering = self.renumber(now, &config.layout, welcome.restore_id, false)?;
+        self.end_sensors_at(cursor, &mut numbering);
+        let numbering = Arc::new(numbering);
         if cursor.is_at_floor() {
             self.settle(&welcome, cursor.floor, &config, &numbering)?;
         }
@@ -676,12 +688,13 @@ impl<L: Log> Depot<L> {
             session.postpone(now.mono);
             return Ok(());
         }
+        let mut sealed = self.sealed;
         if let Err(error) = sealing {
             // On a full disk, what is already logged can still be reported. Another hub would be of no help.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
-            let is_reported = self.sealed <= session.reported();
-            let must_wait =
-                is_reported || (to < self.sealed + MAY_BE_STALE && self.leans_on_earlier_boot(self.sealed)?);
+            let reported = session.reported();
+            sealed = self.firmly_sealed();
+            let must_wait = sealed <= reported || (to < sealed + MAY_BE_STALE && self.leans_on_earlier_boot(sealed)?);
             if let Some(session) = self.session.as_mut().filter(|_| must_wait) {
                 tracing::error!(%error, "cannot seal the log");
                 self.fault = Some(error.to_string());
@@ -707,7 +720,7 @@ impl<L: Log> Depot<L> {
         }
         let counted = Counted::new(&self.log, &self.numbering.layout, from, &self.history);
         let limit =
-            counted.limit(to.min(self.sealed).min(counted.end_of_range(loss.min(session.furthest()))), self.confirmed);
+            counted.limit(to.min(sealed).min(counted.end_of_range(loss.min(session.furthest()))), self.confirmed);
         if limit <= from.time {
             session.await_beat(now.mono);
             return Ok(());
@@ -810,15 +823,48 @@ impl<L: Log> Depot<L> {
         // Another disk has reported the change, so an old copy that has read nothing since has no run left to confirm.
         let has_read = self.log.tip().last.iter().flatten().any(|last| last.logged_at > cursor.time);
         let is_over = cursor.fleet > layout.fleet && !has_read;
-        // Only the root's time may end a cut, or confirm a clock that has leapt.
-        let may_seal = self.log.last_time().is_some() && !self.log.has_open_cut() && !self.clock.is_tentative();
-        if has_period
-            && !is_over
-            && may_seal
-            && let Err(error) = self.seal(self.clock.at(now) - 1)
+        if !has_period || is_over || self.log.last_time().is_none() {
+            return;
+        }
+        // The welcome is about to commit it to this clock anyway.
+        self.clock.commit();
+        let time = self.clock.at(now) - 1;
+        // A write would end an open cut, which has to wait until the cursor has been looked for.
+        if !self.log.has_open_cut()
+            && let Err(error) = self.seal(time)
         {
             // The change is taken all the same, since it may be what makes room.
             tracing::error!(%error, "cannot seal the log before a change of the fleet");
+        }
+        if time > self.sealed {
+            let firm = self.unwritten_seal.map_or(self.sealed, |it| it.0);
+            (self.sealed, self.unwritten_seal) = (time, Some((firm, time)));
+        }
+    }
+
+    /// How far the log is sealed for a process that starts after a crash.
+    fn firmly_sealed(&self) -> Time {
+        let last = self.log.last_time().unwrap_or(-1);
+        self.unwritten_seal.filter(|it| last < it.1).map_or(self.sealed, |it| it.0.max(last))
+    }
+
+    /// Another disk has reported the retirement of these sensors, and this one has all that counted. So those that have not read since
+    /// ended by the cursor, however long this disk has kept the old fleet for the others.
+    fn end_sensors_at(&self, cursor: Cursor, numbering: &mut Numbering) {
+        let is_ended_there = |&no: &usize| {
+            numbering.layout.sensors[no].is_retired_by(cursor.fleet)
+                && self.numbering.incarnations.all.get(no).is_some_and(|it| it.ended.is_none())
+        };
+        let sensors = Vec::from_iter((0..numbering.layout.sensors.len()).filter(is_ended_there));
+        if sensors.is_empty() || cursor.mark.is_none() || !self.has_place(cursor).unwrap_or(false) {
+            return;
+        }
+        let end = self.history.settlement(cursor.floor).map_or(cursor.time, |it| it.logged_by(cursor.time));
+        for no in sensors {
+            if self.log.tip().last.get(no).copied().flatten().is_some_and(|last| last.logged_at <= end) {
+                let ended = &mut Arc::make_mut(&mut numbering.incarnations).all[no].ended;
+                *ended = ended.map(|ended| ended.min(end));
+            }
         }
     }
 

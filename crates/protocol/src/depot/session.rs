@@ -29,6 +29,7 @@ use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
 use crate::trail::{MOST_SUMMED, hash};
+use crate::validate::has_few_windows;
 use crate::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
@@ -243,6 +244,17 @@ impl Session {
         is_backlog(&self.numbering.layout, &DepotReport { entries, excursions, ..DepotReport::default() }, since)
     }
 
+    /// Takes a step further towards `to`, by about so many entries at `most`.
+    fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
+        let (rest, measures) = (self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout.measures);
+        for (key, span) in rest.entries {
+            merge_into(&mut step.entries, key, measures[key.id as usize].rule, span);
+        }
+        (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
+        step.excursions.extend(rest.excursions);
+        Ok(())
+    }
+
     /// Moves towards `to`, but not past `limit`.
     pub fn report(
         &mut self,
@@ -253,8 +265,9 @@ impl Session {
         (boot, first_mark): (u64, Option<Mark>),
         (fleets, rejecting): (&FleetHistory, Reasons),
     ) -> io::Result<DepotReport> {
-        let log = &Counted::new(disk, &self.numbering.layout, self.cursor, history).with_lasts_of(&self.evaluator);
-        let (old, measures) = (self.cursor, &self.numbering.layout.measures);
+        let layout = self.numbering.layout.clone();
+        let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
+        let (old, measures) = (self.cursor, &layout.measures);
         let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
@@ -274,12 +287,13 @@ impl Session {
         let may_grow = has_more && room > 0 && self.is_backlog && self.is_backlog_step(&step, old.time);
         if is_last_step || (has_more && is_again) || may_grow {
             let most = if is_last_step || is_again { LAST_STEP_ENTRIES } else { room };
-            let rest = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
-            rest.entries
-                .into_iter()
-                .for_each(|(key, span)| merge_into(&mut step.entries, key, measures[key.id as usize].rule, span));
-            (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
-            step.excursions.extend(rest.excursions);
+            self.extend(&mut step, log, to.min(limit), most)?;
+        }
+        // Readings are days ahead of their log times if the clock stood still and was put right in one outage. No hub takes a
+        // cursor with so many windows open, so the step goes on to where they have ended.
+        while self.evaluator.time() < to.min(limit) && !has_few_windows(self.evaluator.open(old.fleet).keys().copied())
+        {
+            self.extend(&mut step, log, to.min(limit), LAST_STEP_ENTRIES)?;
         }
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
@@ -318,10 +332,15 @@ impl Session {
         let layout = &self.numbering.layout;
         let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
             let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
-            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(fleet_at(event.at))
+            let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
+            // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
+            let is_cut_short = event.at >= old.time
+                && !layout.ended.contains_key(&event.sensor)
+                && own_end().is_some_and(|ended| ended <= log.log.logged_by(old.time));
+            let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
+            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
                 && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
             // The root has its end from one disk, and an old copy goes on until it hears of that.
-            let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
             let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
                 && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
             let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;

@@ -1,11 +1,11 @@
 //! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
 
-use tiertrack_query::{Millis, Profile, Reading, Time};
+use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 
 use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::sim::action::Action;
-use crate::sim::clock::EPOCH;
+use crate::sim::clock::{DAY, EPOCH};
 use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
@@ -118,6 +118,57 @@ fn a_period_confirms_a_run_at_a_quiet_depot_that_has_yet_to_hear_of_an_edit() {
     }
 }
 
+/// A door opens at a depot that is cut off, and is relabelled before the depot hears of that, with this done to the depot meanwhile.
+fn demand_an_open_door_despite(trouble: impl Fn(&mut World), relief: impl Fn(&mut World)) {
+    let mut world = with_an_image(Some(60_000), true);
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 2000)]);
+    let opened = EPOCH + world.now;
+    read(&mut world, 0, WARM, 15_000);
+    play(&mut world, &[(RELABEL, 2000)]);
+    trouble(&mut world);
+    play(&mut world, &[(MEND, 30_000)]);
+    relief(&mut world);
+    world.run_for(30_000).unwrap();
+    let listed = listed(&world);
+    assert!(matches!(listed[..], [(start, Some(_), true)] if start == opened), "it is never listed: {listed:?}");
+}
+
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_after_damage_to_the_end_of_its_log() {
+    demand_an_open_door_despite(|world| world.sites[1].disk().has_open_cut = true, |_| ());
+}
+
+/// Nothing may be reported on the strength of a seal that a restart would forget.
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_when_it_cannot_seal_its_log() {
+    for (is_full, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let trouble = |world: &mut World| {
+            let disk = world.sites[1].disk();
+            (disk.refuses_seals, disk.full, disk.has_reserve) = (true, is_full, false);
+        };
+        demand_an_open_door_despite(trouble, |world| {
+            let (covered, disk) = (world.control.state.cursor(1).time, world.sites[1].disk());
+            assert!(!is_full || Some(covered - 1200) <= disk.last_time(), "a seal in memory is reported");
+            (disk.refuses_seals, disk.full) = (false, false);
+            play(world, &[(Action::Reboot { depot: 1, error: 0 }, 0)][..usize::from(restarts)]);
+        });
+    }
+}
+
+/// The depot boots two days on, and no other node has a clock that could confirm that.
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_lacks_the_time() {
+    let trouble = |world: &mut World| {
+        play(world, &[(Action::Kill { node: Node::Depot(1) }, 0)]);
+        play(world, &[Node::Hub(0), Node::Root(0)].map(|node| (Action::BootYearsOut { node, error: -EPOCH }, 0)));
+        play(world, &[(Action::Reboot { depot: 1, error: 2 * DAY }, 0)]);
+    };
+    demand_an_open_door_despite(trouble, |world| {
+        play(world, &[Node::Hub(0), Node::Root(0)].map(|node| (Action::SetClock { node, error: 0 }, 30_000)));
+    });
+}
+
 #[test]
 fn a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel() {
     for has_read in [false, true] {
@@ -138,8 +189,7 @@ fn an_old_copy_confirms_no_run_that_a_relabel_has_cut_short() {
 }
 
 #[test]
-#[should_panic(expected = "a run that was cut short is listed")]
-fn known_issue_an_old_copy_that_reads_another_sensor_confirms_a_run_that_a_relabel_has_cut_short() {
+fn an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_short() {
     let mut world = with_an_image(Some(60_000), true);
     put_rule(&mut world, 19_000);
     world.run_for(10_000).unwrap();

@@ -236,14 +236,21 @@ fn known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outag
     assert!(put_back(&mut world, start) == 12_000, "a reading on the disk does not count");
 }
 
-/// Only the start that reports the damage names what it counts.
+/// The other sensor's readings are covered before the restart, or are not, or both.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_its_last_readings_if_the_depot_restarted_before_their_sensor_read_again() {
-    let (mut world, start) = forget_a_backups_last_readings(&[]);
-    play(&mut world, &[(MEND, 30_000), (REBOOT, 10_000)]);
-    send(&mut world, start + 4);
-    assert!(put_back(&mut world, start) == 4, "a reading on the disk does not count");
+fn a_backup_brings_back_its_last_readings_though_the_depot_restarted_before_their_sensor_read_again() {
+    for (sent, (covered, uncovered)) in
+        [&[4][..], &[3, 4]].into_iter().flat_map(|it| [(it, (0, 0)), (it, (1, 0)), (it, (1, 1))])
+    {
+        let (mut world, start) = forget_a_backups_last_readings(&[]);
+        play(&mut world, &[(MEND, 30_000)]);
+        (0..covered).for_each(|_| _ = send_of(&mut world, 1, start + 5).unwrap());
+        play(&mut world, &[(REBOOT, 10_000), (CUT, 0)]);
+        (0..uncovered).for_each(|_| _ = send_of(&mut world, 1, start + 6).unwrap());
+        play(&mut world, &[(MEND, 0), (REBOOT, 10_000)]);
+        sent.iter().for_each(|number| _ = send(&mut world, start + number).unwrap());
+        assert_eq!(put_back(&mut world, start), 4 + covered + uncovered, "{sent:?} {covered} {uncovered}");
+    }
 }
 
 /// A root that is still asking its hubs for the time, since one is off, has none to give them for their depots.
@@ -279,15 +286,6 @@ fn a_cut_runs_to_the_present_though_the_depot_boots_with_a_slow_clock() {
     world.run_for(60_000).unwrap();
     assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at - 1000), "the range ends before the loss does");
     assert!(world.control.state.cursor(1).time > booted_at + 50_000);
-}
-
-#[test]
-#[should_panic(expected = "the range ends before the loss does")]
-fn known_issue_a_cut_ends_early_if_a_depot_with_a_slow_clock_takes_a_reading_before_it_has_a_hub() {
-    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
-    let booted_at = boot_slow_with_an_open_cut(&mut world);
-    send(&mut world, booted_at - 50_000).unwrap();
-    assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at - 1000), "the range ends before the loss does");
 }
 
 /// Release 0.2.0 could leave batches in two segments, and read them from both.
