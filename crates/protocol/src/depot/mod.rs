@@ -559,7 +559,8 @@ impl<L: Log> Depot<L> {
         self.refused_by.clear();
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        if own.is_some_and(|own| own.layout.fleet != config.layout.fleet) {
+        // Restored roots may have given its fleet's version to another.
+        if own.is_some_and(|own| own.layout.fleet != config.layout.fleet || self.restore_id() != welcome.restore_id) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_old_fleet(now, cursor);

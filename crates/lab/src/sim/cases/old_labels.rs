@@ -2,10 +2,12 @@
 
 use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 
+use super::calm;
 use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::sim::action::Action;
-use crate::sim::clock::{DAY, EPOCH};
+use crate::sim::clock::{DAY, EPOCH, YEAR};
+use crate::sim::plan::Plan;
 use crate::sim::roster::Node;
 use crate::sim::trial::come_to_rest;
 use crate::sim::world::World;
@@ -156,17 +158,39 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_when_it_cannot_seal
     }
 }
 
-/// The depot boots two days on, and no other node has a clock that could confirm that.
+/// The depot boots two days on. The root boots with no time, and waits for a hub that is off. It does so again when the depot has
+/// held out for as long as it will.
 #[test]
 fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_lacks_the_time() {
-    let trouble = |world: &mut World| {
-        play(world, &[(Action::Kill { node: Node::Depot(1) }, 0)]);
-        play(world, &[Node::Hub(0), Node::Root(0)].map(|node| (Action::BootYearsOut { node, error: -EPOCH }, 0)));
-        play(world, &[(Action::Reboot { depot: 1, error: 2 * DAY }, 0)]);
-    };
-    demand_an_open_door_despite(trouble, |world| {
-        play(world, &[Node::Hub(0), Node::Root(0)].map(|node| (Action::SetClock { node, error: 0 }, 30_000)));
-    });
+    let mut plan = Plan { true_clocks: false, ..calm(2, 2) };
+    plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period: Some(60_000), ..Profile::default() })];
+    let mut world = hushed(plan);
+    world.has_own_checker = true;
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
+    read(&mut world, 0, WARM, 100);
+    let boot_root = Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR };
+    play(&mut world, &[Node::Depot(1), Node::Hub(1)].map(|node| (Action::Kill { node }, 0)));
+    play(
+        &mut world,
+        &[(RELABEL, 10_000), (MEND, 0), (boot_root, 0), (Action::Reboot { depot: 1, error: 2 * DAY }, 8000)],
+    );
+    play(&mut world, &[(CUT, 30_000), (boot_root, 0), (MEND, 90_000)]);
+    assert!(world.control.state.cursor(1).time > EPOCH + DAY, "the depot has heard the time after all");
+    assert_eq!(listed(&world).len(), 1, "it is never listed");
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel() {
+    let mut world = with_an_image(Some(60_000), true);
+    world.has_own_checker = true;
+    play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot: 1, sensor: 1 }, 20_000), (CUT, 2000)]);
+    read(&mut world, 0, WARM, 15_000);
+    let fleet = world.control.state.cursor(1).fleet;
+    play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
+    assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(listed(&world).len(), 1, "it is never listed");
 }
 
 #[test]
