@@ -158,7 +158,7 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_when_it_cannot_seal
     }
 }
 
-/// The depot boots two days on. The root boots with no time, and waits for a hub that is off. It does so again when the depot has
+/// The depot boots two days on. The root boots with no time beside a hub, and waits for a hub that is off. It does so again when the depot has
 /// held out for as long as it will.
 #[test]
 fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_lacks_the_time() {
@@ -169,13 +169,19 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_la
     put_rule(&mut world, 5000);
     play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
     read(&mut world, 0, WARM, 100);
-    let boot_root = Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR };
+    let boot_root_and_hub = |world: &mut World| {
+        let (root, node) = (Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR }, Node::Hub(0));
+        play(world, &[(Action::Kill { node }, 0), (root, 0), (Action::Start { node }, 0), (MEND, 0)]);
+    };
     play(&mut world, &[Node::Depot(1), Node::Hub(1)].map(|node| (Action::Kill { node }, 0)));
+    play(&mut world, &[(RELABEL, 10_000)]);
+    boot_root_and_hub(&mut world);
     play(
         &mut world,
-        &[(RELABEL, 10_000), (MEND, 0), (boot_root, 0), (Action::Reboot { depot: 1, error: 2 * DAY }, 8000)],
+        &[(Action::Reboot { depot: 1, error: 2 * DAY }, 8000), (CUT, 0), (Action::Kill { node: Node::Hub(0) }, 30_000)],
     );
-    play(&mut world, &[(CUT, 30_000), (boot_root, 0), (MEND, 90_000)]);
+    boot_root_and_hub(&mut world);
+    world.run_for(90_000).unwrap();
     assert!(world.control.state.cursor(1).time > EPOCH + DAY, "the depot has heard the time after all");
     assert_eq!(listed(&world).len(), 1, "it is never listed");
 }
