@@ -19,6 +19,9 @@ A clock that has leapt is used, since the same welcome commits the depot to it. 
 **After a restore,** a tester found, the roots could give the version of the depot's fleet to another, and the depot then made no seal. It now makes one whenever it meets restored roots.
 The test is `a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel`.
 
+**A depot that was brought back** sealed its old fleet to that moment, so a period confirmed a run over the time that it had been retired. A tester found that, and the first fix had caused it.
+The seal is now made when the depot hears of its retirement. The test is `a_period_confirms_a_run_only_if_it_had_lasted_when_its_depot_heard_that_it_was_retired`.
+
 **An old copy that read another sensor** kept the old fleet for all of them, so a period could confirm a run that the other disk had cut short. That was found by reading, and the first fix had made it likelier.
 Such a copy now notes that a sensor ended by the cursor, if the cursor has its retirement, is a place in this log, and covers its last reading (`end_sensors_at`). No period confirms a run of it from there on.
 The test is `an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_short`.

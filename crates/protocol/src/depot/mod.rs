@@ -414,7 +414,7 @@ impl<L: Log> Depot<L> {
                 self.parents.refused();
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
-            HubToDepot::Retired => self.retire(now.mono, conn)?,
+            HubToDepot::Retired => self.retire(now, conn)?,
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
                 let config = self.digest();
@@ -563,7 +563,7 @@ impl<L: Log> Depot<L> {
         if own.is_some_and(|own| own.layout.fleet != config.layout.fleet || self.restore_id() != welcome.restore_id) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
-            self.seal_old_fleet(now, cursor);
+            self.seal_old_fleet(now, Some(cursor));
         }
         let was_declined = self.declined_by.take() == Some(welcome.restore_id);
         if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
@@ -818,13 +818,15 @@ impl<L: Log> Depot<L> {
 
     /// A change of the fleet is dated by the last seal, and a depot that is cut off makes none. But a period goes on confirming
     /// runs while nothing is logged, so the old fleet is sealed to the present, as a report would have done.
-    fn seal_old_fleet(&mut self, now: Now, cursor: Cursor) {
+    fn seal_old_fleet(&mut self, now: Now, cursor: Option<Cursor>) {
         let layout = &self.numbering.layout;
         let has_period = layout.sensors.iter().any(|it| it.retired.is_none() && it.profile().period.is_some());
         // Another disk has reported the change, so an old copy that has read nothing since has no run left to confirm.
-        let has_read = self.log.tip().last.iter().flatten().any(|last| last.logged_at > cursor.time);
-        let is_over = cursor.fleet > layout.fleet && !has_read;
-        if !has_period || is_over || self.log.last_time().is_none() {
+        let has_read = |time| self.log.tip().last.iter().flatten().any(|last| last.logged_at > time);
+        let is_over = cursor.is_some_and(|cursor| cursor.fleet > layout.fleet && !has_read(cursor.time));
+        // The fleet of a depot that is being brought back ended when it heard of its retirement.
+        let is_retired = self.config().is_some_and(|config| config.is_retired());
+        if !has_period || is_over || is_retired || self.log.last_time().is_none() {
             return;
         }
         // The welcome is about to commit it to this clock anyway.

@@ -15,10 +15,11 @@ use super::counting_history::CountingHistory;
 use super::{Depot, Settlement};
 use crate::message::{DepotToHub, Need};
 use crate::time::Mono;
-use crate::{Conn, Cursor, DepotConfig, Era, Past};
+use crate::{Conn, Cursor, DepotConfig, Era, Now, Past};
 
 impl<L: Log> Depot<L> {
-    pub(super) fn retire(&mut self, mono: Mono, conn: Conn) -> io::Result<()> {
+    pub(super) fn retire(&mut self, now: Now, conn: Conn) -> io::Result<()> {
+        let mono = now.mono;
         if let Some(own) = self.session.as_ref().map(|session| session.conn).filter(|&own| own != conn) {
             // A welcome from another hub may be the newer news, unless that hub has lost the root, as it does if it was retired
             // too. A hub says this once on a link, so the depot comes again to ask.
@@ -30,6 +31,10 @@ impl<L: Log> Depot<L> {
         }
         if let Some(time) = self.log.tip().last.iter().flatten().map(|last| last.logged_at).max() {
             self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
+        }
+        // No welcome follows, so a clock that has leapt need not be believed.
+        if !self.clock.is_tentative() {
+            self.seal_old_fleet(now, None);
         }
         let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired()) else { return Ok(()) };
         tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");

@@ -29,7 +29,6 @@ use crate::rejections::{Reasons, Rejections};
 use crate::time::{Duration, Mono};
 use crate::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
 use crate::trail::{MOST_SUMMED, hash};
-use crate::validate::has_few_windows;
 use crate::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
@@ -244,6 +243,12 @@ impl Session {
         is_backlog(&self.numbering.layout, &DepotReport { entries, excursions, ..DepotReport::default() }, since)
     }
 
+    /// How many values are open in windows that begin over an hour after the evaluator's time.
+    fn windows_far_ahead(&self) -> usize {
+        let far = Some(self.evaluator.time() + LONG_BACKLOG);
+        self.evaluator.open(self.cursor.fleet).keys().filter(|key| key.window > far).count()
+    }
+
     /// Takes a step further towards `to`, by about so many entries at `most`.
     fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
         let (rest, measures) = (self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout.measures);
@@ -289,10 +294,9 @@ impl Session {
             let most = if is_last_step || is_again { LAST_STEP_ENTRIES } else { room };
             self.extend(&mut step, log, to.min(limit), most)?;
         }
-        // Readings are days ahead of their log times if the clock stood still and was put right in one outage. No hub takes a
-        // cursor with so many windows open, so the step goes on to where they have ended.
-        while self.evaluator.time() < to.min(limit) && !has_few_windows(self.evaluator.open(old.fleet).keys().copied())
-        {
+        // Readings are far ahead of their log times if the clock stood still and was put right in one outage. So many open windows
+        // would hold up a hub's other depots, or be refused. The step goes on to where they have ended, and they go as a backlog.
+        while self.evaluator.time() < to.min(limit) && self.windows_far_ahead() > MOST_OLD {
             self.extend(&mut step, log, to.min(limit), LAST_STEP_ENTRIES)?;
         }
         for (key, span) in step.entries {

@@ -63,18 +63,17 @@ fn a_clock_that_stood_still_rejects_no_reading() {
     assert!(is_rejected(&mut world, HOUR) && error_of_date(&world).abs() < 2000);
 }
 
-/// The readings are then two days ahead of their log times, which leaves more windows open there than a hub would take.
-#[test]
-fn a_backlog_counts_though_its_depots_clock_stood_still_for_days_and_was_put_right_in_the_outage() {
+/// The readings are then this far ahead of their log times. No cursor may fall there, where all their windows are open.
+fn put_a_clock_right_in_an_outage(lag: Millis) {
     let questions = [("q0".into(), count(10_000))].into();
     let mut world = hushed(Plan { true_clocks: false, retention: 30 * DAY, questions, ..calm(1, 2) });
     world.has_own_checker = true;
     let (off_at, before) = (EPOCH + world.now, world.control.state.cursor(0).readings);
     world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
-    world.now += 2 * DAY;
+    world.now += lag;
     after(&mut world, Action::Heal, 0);
     after(&mut world, Action::cut(DEPOT, None), 0);
-    after(&mut world, Action::Reboot { depot: 0, error: -2 * DAY + 30_000 }, 60_000);
+    after(&mut world, Action::Reboot { depot: 0, error: 30_000 - lag }, 60_000);
     after(&mut world, Action::SetClock { node: DEPOT, error: 0 }, 0);
     let (sensor, mut sent) = (world.oracle.roster.depots[0].sensors[0].name.clone(), 0);
     let mut send = |world: &mut World, times: &[Time]| {
@@ -83,13 +82,28 @@ fn a_backlog_counts_though_its_depots_clock_stood_still_for_days_and_was_put_rig
         sent += site.process.as_mut().unwrap().ingest(site.clock.now(world.now), batch).unwrap().accepted as u64;
         world.run_for(10_000).unwrap();
     };
-    send(&mut world, &Vec::from_iter((off_at..off_at + 2 * DAY).step_by(10_000)));
+    send(&mut world, &Vec::from_iter((off_at..off_at + lag).step_by(10_000)));
     for _ in 0..80 {
         let time = EPOCH + world.now;
         send(&mut world, &[time]);
     }
-    after(&mut world, Action::Mend { node: DEPOT }, 300_000);
-    assert_eq!((sent, world.control.state.cursor(0).readings - before), (17_360, 17_360));
+    after(&mut world, Action::Mend { node: DEPOT }, 0);
+    for _ in 0..3000 {
+        world.run_for(100).unwrap();
+        let cursor = world.control.state.cursor(0);
+        assert!(cursor.newest < cursor.time + HOUR, "its history goes up as open windows");
+    }
+    assert_eq!([sent, world.control.state.cursor(0).readings - before], [lag as u64 / 10_000 + 80; 2]);
+}
+
+#[test]
+fn a_backlog_counts_though_its_depots_clock_stood_still_for_days_and_was_put_right_in_the_outage() {
+    put_a_clock_right_in_an_outage(2 * DAY);
+}
+
+#[test]
+fn a_backlog_goes_up_as_one_though_its_depots_clock_stood_still_for_hours() {
+    put_a_clock_right_in_an_outage(12 * HOUR);
 }
 
 #[test]
