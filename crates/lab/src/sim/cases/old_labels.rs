@@ -178,7 +178,7 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_la
     boot_root_and_hub(&mut world);
     play(
         &mut world,
-        &[(Action::Reboot { depot: 1, error: 2 * DAY }, 8000), (CUT, 0), (Action::Kill { node: Node::Hub(0) }, 30_000)],
+        &[(Action::Reboot { depot: 1, error: 2 * DAY }, 3000), (CUT, 0), (Action::Kill { node: Node::Hub(0) }, 30_000)],
     );
     boot_root_and_hub(&mut world);
     world.run_for(90_000).unwrap();
