@@ -22,6 +22,9 @@ The tests are `a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retir
 
 That has a cost. A sensor that is moved away from a dead depot has a gap in its report until that is retired. After any move, its record is doubted until the old depot's next piece is stored.
 
+**A tester of that fix** found that the report ignored the new doubt, and that it even hid a loss at the new depot. Two readings inside one doubted stretch were taken for late uploads, and the wait between them was on record.
+That no longer holds where the doubt is another depot's. The test is `readings_at_one_depot_do_not_excuse_a_report_from_doubting_another`.
+
 ## What is left
 
 The archive knows when the roots moved a sensor, and not when its depot heard. So once a depot is retired, or is accounted for past the move, the doubt ends at the sensor's next reading elsewhere.

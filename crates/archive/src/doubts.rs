@@ -17,6 +17,8 @@ pub struct Doubts {
     pub missing: Ranges,
     /// Nor does any for what the sensor's last depot logged after this. It is not archived yet, or is missing.
     pub reach: i64,
+    /// Where one depot is in doubt while the sensor has readings at another. Those were not late uploads, and excuse nothing.
+    pub beside_others: Ranges,
 }
 
 impl Doubts {
@@ -80,8 +82,10 @@ impl Selection {
                 reach = Some(reach.map_or(known_to, |other| other.min(known_to)));
             }
         }
+        let mut beside_others = Ranges::default();
         for (came, at, left) in recorded_stays(arrivals) {
             let Some((depot, coverage)) = self.coverage_of(sensor).find(|it| segment(it.0) == *at) else { continue };
+            let is_last = left.is_none();
             let left = match left {
                 None if came > end => continue,
                 // Readings elsewhere do not end it, since a depot that the sensor has left may have gone on taking some.
@@ -98,8 +102,12 @@ impl Selection {
             };
             let stay = Ranges::of(start.max(came), end.min(left));
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&stay.without(&coverage.all())));
+            let others = stays.iter().filter(|it| *it.0 != depot).map(|(_, stay)| (stay.0 - 1, stay.1));
+            let others = Ranges::from_iter(Ranges::from_iter(others).span());
+            let owed = if is_last { Ranges::of(start.max(came), end) } else { stay };
+            beside_others = beside_others.union(&owed.without(&coverage.kept).within(&others));
         }
-        Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1) }
+        Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1), beside_others }
     }
 }
 

@@ -38,8 +38,11 @@ async fn a_depot_casts_no_doubt_on_a_sensor_that_is_reading_at_another() {
     archive.store("h1", uploads).await.unwrap();
     // Its first depot has not archived the hour before the move.
     let missing = Ranges::of(START + 2 * HOUR, START + 3 * HOUR + 60_000);
-    let (lost, lost_if_late) = Default::default();
-    assert_eq!(doubts(&archive, 0..6).await, Doubts { lost, lost_if_late, missing, reach: START + 6 * HOUR });
+    let (lost, lost_if_late, beside_others) = Default::default();
+    assert_eq!(
+        doubts(&archive, 0..6).await,
+        Doubts { lost, lost_if_late, missing, beside_others, reach: START + 6 * HOUR }
+    );
 }
 
 /// The sensor left `d1` after two hours. Its new depot has stored none of its readings.
@@ -169,8 +172,8 @@ async fn a_stay_that_a_restore_has_undone_is_a_doubt_until_it_is_archived_though
 }
 
 fn none_to(hour: i64) -> Doubts {
-    let (lost, lost_if_late, missing) = Default::default();
-    Doubts { lost, lost_if_late, missing, reach: START + hour * HOUR }
+    let (lost, lost_if_late, missing, beside_others) = Default::default();
+    Doubts { lost, lost_if_late, missing, beside_others, reach: START + hour * HOUR }
 }
 
 #[tokio::test]

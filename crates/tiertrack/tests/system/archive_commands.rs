@@ -9,7 +9,7 @@ use axum::extract::Query;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tiertrack_archive::{Archive, Compactor, Encoder, Location, Piece, Point, Ranges, Upload};
+use tiertrack_archive::{Archive, Arrival, Compactor, Encoder, Location, Moves, Piece, Point, Ranges, Upload};
 
 use crate::common::{Browser, RUNTIME, S3, succeeded, tiertrack, write_fleet};
 
@@ -161,4 +161,18 @@ fn a_report_reads_the_period_and_the_kind_however_their_columns_are_spelt() {
     };
     assert_eq!(report("kind,Period", "temperature,1m"), [true, true]);
     assert_eq!([report("kind,period", ","), report("Kind,period", "door,")], [[false, true], [false, false]]);
+}
+
+/// The sensor came from `d2`, which has archived nothing and may not have heard of that.
+#[test]
+fn readings_at_one_depot_do_not_excuse_a_report_from_doubting_another() {
+    let scratch = tempfile::tempdir().unwrap();
+    let url = filled(scratch.path());
+    let arrivals = [("d2", 0), ("d1", START - 600 * MINUTE)];
+    let arrivals = arrivals.map(|(depot, time)| Arrival { sensor: "t1".into(), depot: depot.into(), time }).into();
+    let archive = Archive::open(&url.parse().unwrap()).unwrap();
+    RUNTIME.block_on(archive.store_moves(&Moves { arrivals, ..Moves::default() })).unwrap();
+    let args = ["report", "--sensor", "t1", "--gap", "3h", "--archive", &url];
+    let page = succeeded(tiertrack([&args[..], &DAY].concat()));
+    assert!(page.contains(">0.00%") && page.contains("log was lost"), "{page}");
 }

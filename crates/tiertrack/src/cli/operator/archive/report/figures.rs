@@ -62,6 +62,8 @@ pub struct Figures {
     last: Option<Point>,
     /// The stretches `(after, to)` in which the archive may lack readings, in order.
     unknown: Vec<(Time, Time)>,
+    /// Those parts of them that are another depot's than that of the readings there.
+    beside_others: Vec<(Time, Time)>,
 }
 
 impl Figures {
@@ -82,7 +84,17 @@ impl Figures {
             rate_sum: 0.0,
             last: None,
             unknown: unknown.iter().collect(),
+            beside_others: Vec::new(),
         }
+    }
+
+    pub fn beside_others(self, stretches: &Ranges) -> Figures {
+        Figures { beside_others: stretches.iter().collect(), ..self }
+    }
+
+    fn is_beside_others(&self, last: Time, next: Time) -> bool {
+        let stretch = self.beside_others.get(self.beside_others.partition_point(|&(_, to)| to <= last));
+        stretch.is_some_and(|&(after, _)| after < next)
     }
 
     /// Readings must be in order of time, and not after the period. The last one before it stands as it starts.
@@ -154,7 +166,10 @@ impl Figures {
             }
         }
         if until < time {
-            self.gaps.push(until..time);
+            // Such a doubt spans any number of readings, and is one gap.
+            let is_beside_others = self.is_beside_others(until, time);
+            let earlier = self.gaps.pop_if(|gap| gap.end == until && is_beside_others);
+            self.gaps.push(earlier.map_or(until, |gap| gap.start)..time);
         }
         until < time
     }
@@ -164,7 +179,9 @@ impl Figures {
         match self.unknown.get(self.unknown.partition_point(|&(_, to)| to <= last)) {
             _ if next - last > self.longest_wait => last,
             // Both were logged at another time than their own, so what became of this stretch of the log says nothing.
-            Some(&(after, to)) if is_reading && after < last && next <= to => next,
+            Some(&(after, to)) if is_reading && after < last && next <= to && !self.is_beside_others(last, next) => {
+                next
+            }
             Some(&(after, _)) => after.clamp(last, next),
             None => next,
         }

@@ -141,9 +141,10 @@ async fn section(
         first.extend(points);
     }
     let usual = sensor.period.or_else(|| usual_wait(&first[..first.len().min(READINGS_TO_GUESS_FROM)]));
-    let Doubts { lost, lost_if_late, missing, reach } = selection.doubts(&name);
+    let Doubts { lost, lost_if_late, missing, reach, beside_others } = selection.doubts(&name);
     let missing = missing.union(&Ranges::of(reach, Time::MAX));
-    let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)), &lost.union(&missing));
+    let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)), &lost.union(&missing))
+        .beside_others(&beside_others);
     first.into_iter().for_each(|point| figures.add(point));
     while let Some(points) = readings.try_next().await? {
         points.into_iter().for_each(|point| figures.add(point));
