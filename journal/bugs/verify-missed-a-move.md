@@ -9,3 +9,5 @@
 **Test.** `a_move_that_is_missing_is_found_by_verifying`.
 
 **Cost.** A second object for each move. One that is removed together with its receipt still leaves no trace.
+
+A tester of the fix found that a foreign file in those folders was taken for a receipt, or given one. Only names that are times now count.

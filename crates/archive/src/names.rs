@@ -73,6 +73,11 @@ pub(crate) fn receipt(of: &Path) -> Path {
     Path::from(RECEIPTS).parts().chain(of.parts()).collect()
 }
 
+/// Whether it is named as an arrival, a retirement or a receipt is. Whatever else is in their folders is not ours.
+pub(crate) fn is_dated(path: &Path) -> bool {
+    path.filename().is_some_and(|name| name.len() >= 13 && name.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
 /// Its time, and the segment of its depot.
 pub(crate) fn parse_arrival(path: &Path) -> Option<(i64, String)> {
     let [_, _, depot, time] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };

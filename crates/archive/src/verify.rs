@@ -76,7 +76,8 @@ impl Archive {
         findings.objects += markers.len() as u64;
         findings.problems.extend(needed.difference(&markers).map(|marker| Problem::Unmarked(marker.to_string())));
         // A receipt is written after its object, so it is looked for first.
-        let receipts = self.list(RECEIPTS).await?;
+        let mut receipts = self.list(RECEIPTS).await?;
+        receipts.retain(|meta| crate::names::is_dated(&meta.location));
         let moves = self.list(MOVES).await?.into_iter().chain(self.list(RETIRED).await?);
         let moves = BTreeSet::from_iter(moves.map(|meta| meta.location));
         let gone =

@@ -82,7 +82,13 @@ impl Archive {
         let writes = stream::iter(paths.difference(&stored)).map(|path| self.put(path, name(path)));
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
         let written = BTreeSet::from_iter(self.list(RECEIPTS).await?.into_iter().map(|meta| meta.location));
-        let receipts = Vec::from_iter(paths.iter().map(receipt).filter(|path| !written.contains(path)));
+        let receipts = Vec::from_iter(
+            paths
+                .iter()
+                .filter(|path| crate::names::is_dated(path))
+                .map(receipt)
+                .filter(|path| !written.contains(path)),
+        );
         let writes = stream::iter(&receipts).map(|path| self.put(path, Bytes::new()));
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
         Ok(stored.iter().any(|path| parse_arrival(path).is_some()))

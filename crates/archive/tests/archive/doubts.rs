@@ -326,6 +326,7 @@ async fn known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is
 async fn a_move_that_is_missing_is_found_by_verifying() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_a_move(folder.path(), 2).await;
+    std::fs::write(folder.path().join("receipts/.DS_Store"), "").unwrap();
     assert_eq!(crate::problems(&archive, &[]).await, [""; 0]);
     std::fs::remove_dir_all(folder.path().join("moves/a/d2")).unwrap();
     assert_eq!(crate::problems(&archive, &[]).await, [format!("Unmarked(\"moves/a/d2/{}\")", START + 2 * HOUR)]);
