@@ -26,9 +26,9 @@ const MOST_CAUSES: usize = 50_000;
 /// What a row's alarm stands for once the row has been inside its limit but could not clear, and once it is past it again.
 const EASED: Cause = 0;
 const RETURNED: Cause = 1;
-/// And once it has gone from one limit to the other, without being seen between them.
-const FELL: Cause = 2;
-const ROSE: Cause = 3;
+/// And once it has gone from one limit to the other, without being seen between them. These take turns, so each is news.
+const CROSSED: Cause = 2;
+const CROSSED_AGAIN: Cause = 3;
 
 /// Remembers only the troubles whose sign disagreed with their alarm in the last round.
 #[derive(Default)]
@@ -88,9 +88,11 @@ impl Judge {
                 Sign::Present { reason, patience } if has_eased => (reason, [RETURNED].into(), Some(patience)),
                 Sign::Present { reason, patience }
                     if let Some((was, is)) = standing.and_then(|it| is_above(&it.reason).zip(is_above(&reason)))
-                        && was != is =>
+                        && was != is
+                        && matches!(trouble, Trouble::Breached(_)) =>
                 {
-                    (reason, [if is { ROSE } else { FELL }].into(), Some(patience))
+                    let has_crossed = standing.is_some_and(|it| it.causes.contains(&CROSSED));
+                    (reason, [if has_crossed { CROSSED_AGAIN } else { CROSSED }].into(), Some(patience))
                 }
                 Sign::Eased if !has_eased && let Some(episode) = standing => {
                     (episode.reason.clone(), [EASED].into(), Some(PROOF))
@@ -139,7 +141,7 @@ impl Judge {
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::answers::Answers;
-    use tiertrack_protocol::root::{Episode, RowName};
+    use tiertrack_protocol::root::{Breach, Episode, RowName};
 
     use super::*;
 
@@ -227,6 +229,38 @@ mod tests {
             record.latest[&trouble].alert.noticed_at
         });
         assert_eq!(alerts, [None, None, Some(2000), Some(2000), Some(4000)]);
+    }
+
+    #[test]
+    fn an_interval_that_touches_each_limit_in_turn_is_one_warning() {
+        let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+        let trouble = Trouble::PossiblyBreached(RowName { query: "q".into(), group: BTreeMap::new() });
+        for (second, side) in [(0, "above"), (1, "below"), (2, "above")] {
+            let sign = Sign::Present { reason: format!("it was 4 to 6, with an alarm {side} 5"), patience: 0 };
+            let of = [(trouble.clone(), sign)].into();
+            record.apply(judge.weigh(&record, Signs { time: second * 1000, of, waiting: Vec::new() }));
+            assert_eq!(record.latest[&trouble].alert.noticed_at, None);
+        }
+    }
+
+    /// Windows are judged so while one of their depots is away.
+    #[test]
+    #[should_panic(expected = "nobody is paged")]
+    fn known_issue_an_overdue_window_past_the_other_limit_pages_nobody_if_it_adjoins_a_breach() {
+        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let mut record = AlarmRecord::default();
+        for (window, side) in [(0, "above"), (10, "below")] {
+            let reason = format!("it was 9, with an alarm {side} 5");
+            let breach =
+                Breach { trouble: trouble.clone(), reason, windows: std::iter::once(window..window + 10).collect() };
+            record.apply(Verdicts {
+                time: window + 25,
+                breaches: vec![breach],
+                has_alerts: true,
+                ..Verdicts::default()
+            });
+        }
+        assert!(record.latest[&trouble].alert.noticed_at.is_some(), "nobody is paged");
     }
 
     #[test]
