@@ -1,5 +1,8 @@
 //! From a row to its units, and from a unit to its history.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 
 use crate::common::{Network, now, refusal, write_fleet};
@@ -48,4 +51,26 @@ fn a_history_keeps_the_extremes_of_each_stretch() {
     assert_eq!(network.api("r1").get(&url).unwrap(), json!({"depot": "d1", "points": points, "unreachable": []}));
     network.kill("d1");
     assert_eq!(network.api("r1").get(&url).unwrap()["unreachable"], json!(["d1"]));
+}
+
+/// The hub is silent, so the question waits out all of its time. The roots' pause holds up the check of the token.
+#[test]
+fn a_pause_of_the_roots_does_not_add_to_a_drill_downs_time() {
+    let network = Network::start_with(write_fleet, &["--roots", "3", "--no-sensors"]);
+    network.await_value("total", network.log("d1", "t1", 9.5));
+    let client = network.api("r1");
+    ["h1", "h2", "r2", "r3"].into_iter().for_each(|node| network.pause(node));
+    let asker = thread::spawn(move || {
+        let started = Instant::now();
+        (client.get("/api/v1/history?sensor=t1"), started.elapsed())
+    });
+    thread::sleep(Duration::from_millis(900));
+    ["r2", "r3"].into_iter().for_each(|root| network.resume(root));
+    let (reply, took) = asker.join().unwrap();
+    // A busy machine may be late to reply, and may keep the root from being sure in time.
+    assert!(took < Duration::from_millis(7700), "it took {took:?}");
+    match reply {
+        Ok(history) => assert_eq!(history["unreachable"], json!(["d1"])),
+        refused => assert_eq!(refusal(refused), 503),
+    }
 }

@@ -69,7 +69,7 @@ fn a_flood_of_drill_downs_stays_within_the_limit_and_makes_nobody_stale() {
         for root in &mut world.control.roots {
             let (now, sessions) = (root.clock.now(world.now), root.sessions.as_mut().unwrap());
             sessions.inquiry_results(now, &world.control.state);
-            sessions.inquire(now, &world.control.state, ids.next().unwrap(), &inquiry).ok();
+            sessions.inquire(now, &world.control.state, ids.next().unwrap(), &inquiry, Duration::ZERO).ok();
         }
         world.run_for(100).unwrap();
         assert!(world.shown.0.sources.iter().all(|source| !source.stale));

@@ -347,11 +347,19 @@ impl Sessions {
     }
 
     /// Puts a question to the depots. Its result comes out of [`Sessions::inquiry_results`], under `id`, which is random.
-    pub fn inquire(&mut self, now: Now, state: &State, id: u64, inquiry: &Inquiry) -> Result<(), InquiryError> {
+    /// It comes sooner by the time that the rest of the request has `spent`.
+    pub fn inquire(
+        &mut self,
+        now: Now,
+        state: &State,
+        id: u64,
+        inquiry: &Inquiry,
+        spent: Duration,
+    ) -> Result<(), InquiryError> {
         if self.inquiries.len() >= MOST_INQUIRIES {
             return Err(InquiryError::Busy);
         }
-        let pending = PendingInquiry::new(state, inquiry, now.mono + INQUIRY_TIMEOUT + ANSWER)?;
+        let pending = PendingInquiry::new(state, inquiry, now.mono + INQUIRY_TIMEOUT + ANSWER - spent)?;
         self.inquiries.insert(id, pending);
         self.ask_hubs(now, state);
         Ok(())

@@ -211,10 +211,10 @@ impl Root {
         }
     }
 
-    /// Puts a question to the depots.
-    pub async fn inquire(&self, inquiry: Inquiry) -> Result<InquiryResult, ApiError> {
+    /// Puts a question to the depots. Its time limit runs from `since`.
+    pub async fn inquire(&self, inquiry: Inquiry, since: Instant) -> Result<InquiryResult, ApiError> {
         let (asker, findings) = oneshot::channel();
-        self.inquirers.send((inquiry, asker)).await.map_err(ApiError::internal)?;
+        self.inquirers.send((inquiry, since, asker)).await.map_err(ApiError::internal)?;
         findings.await.map_err(ApiError::internal)?.map_err(|error| match error {
             InquiryError::NotFound(_) => ApiError::not_found(error),
             InquiryError::Invalid(_) => ApiError::bad_request(error),

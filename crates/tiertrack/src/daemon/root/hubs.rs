@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{Fuse, FusedFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::root::{Applied, Forward, Receipt, Sessions, State};
+use tiertrack_protocol::time;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -32,9 +33,11 @@ const MOST_HELPERS: usize = 6;
 const ENROLMENTS_AT_ONCE: usize = 8;
 /// The leader answers as soon as it has queued what was forwarded, so this is time for the largest batch to get there.
 const FORWARD_PATIENCE: Duration = Duration::from_secs(3);
+/// Of a drill-down's time, this is kept for noticing that the rest is up, and for sending the reply.
+const TIME_TO_REPLY: Duration = Duration::from_millis(250);
 
-/// A question for the depots, and who is waiting for the answer.
-pub(super) type Inquirer = (Inquiry, oneshot::Sender<Result<InquiryResult, InquiryError>>);
+/// A question for the depots, when its request came, and who is waiting for the answer.
+pub(super) type Inquirer = (Inquiry, Instant, oneshot::Sender<Result<InquiryResult, InquiryError>>);
 
 pub(super) struct Hubs {
     pub root: Root,
@@ -97,9 +100,10 @@ impl Hubs {
                 Some(Ok((conn, replies))) = enrolments.join_next() => {
                     self.read(|state| sessions.enrolled(clock::now(), state, conn, replies));
                 }
-                Some((inquiry, asker)) = self.inquirers.recv() => {
+                Some((inquiry, since, asker)) = self.inquirers.recv() => {
                     let id = rand::random();
-                    match self.read(|state| sessions.inquire(clock::now(), state, id, &inquiry)) {
+                    let spent = time::Duration::from_millis((since.elapsed() + TIME_TO_REPLY).as_millis() as i64);
+                    match self.read(|state| sessions.inquire(clock::now(), state, id, &inquiry, spent)) {
                         Ok(()) => drop(waiting.insert(id, asker)),
                         Err(error) => drop(asker.send(Err(error))),
                     }

@@ -57,9 +57,13 @@ pub(super) async fn trend(
 /// The sensors that are in a row now.
 #[utoipa::path(get, path = "/api/v1/units", operation_id = "get_units", params(Row),
     responses((status = 200, body = Units), (status = "default", body = Refusal)))]
-pub(super) async fn units(State(root): State<Root>, _: Viewer, Query(row): Query<Row>) -> Result<Response, ApiError> {
+pub(super) async fn units(
+    State(root): State<Root>,
+    viewer: Viewer,
+    Query(row): Query<Row>,
+) -> Result<Response, ApiError> {
     let group = parse(row.group.as_deref().unwrap_or("{}").as_bytes())?;
-    root.inquire(Inquiry::Units { query: row.query, group }).await.map(respond)
+    root.inquire(Inquiry::Units { query: row.query, group }, viewer.since).await.map(respond)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -73,10 +77,10 @@ pub(super) struct OfDepot {
     responses((status = 200, body = Units), (status = "default", body = Refusal)))]
 pub(super) async fn latest(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Query(OfDepot { depot }): Query<OfDepot>,
 ) -> Result<Response, ApiError> {
-    root.inquire(Inquiry::Latest { depot }).await.map(respond)
+    root.inquire(Inquiry::Latest { depot }, viewer.since).await.map(respond)
 }
 
 /// One sensor's readings, folded into equal stretches.
@@ -84,12 +88,12 @@ pub(super) async fn latest(
     responses((status = 200, body = History), (status = "default", body = Refusal)))]
 pub(super) async fn history(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Query(Stretch { sensor, from, to, points }): Query<Stretch>,
 ) -> Result<Response, ApiError> {
     let to = to.unwrap_or_else(|| root.time());
     let from = from.unwrap_or(to.saturating_sub(3_600_000));
-    root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }).await.map(respond)
+    root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }, viewer.since).await.map(respond)
 }
 
 /// What a depot has refused since it started, and the names that it has heard and does not know.
@@ -97,10 +101,10 @@ pub(super) async fn history(
     responses((status = 200, body = Rejections), (status = "default", body = Refusal)))]
 pub(super) async fn rejections(
     State(root): State<Root>,
-    _: Viewer,
+    viewer: Viewer,
     Query(Site { depot }): Query<Site>,
 ) -> Result<Response, ApiError> {
-    root.inquire(Inquiry::Rejections { depot }).await.map(respond)
+    root.inquire(Inquiry::Rejections { depot }, viewer.since).await.map(respond)
 }
 
 fn respond(findings: InquiryResult) -> Response {
