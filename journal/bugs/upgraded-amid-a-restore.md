@@ -20,5 +20,13 @@ and its note has a list where it had one range.
 | Log the others again after the range, with no reset | Only a settlement can move readings in log time, and marks, floors and the archive all find it by its reset's floor |
 | Leave out only that sensor's readings in the range | `lost` promises that truth leaves out all that was logged in it |
 
+**It needs no upgrade after the restore.** Another tester upgraded a depot while it was cut off, and only then restored the roots: 13 of its 43 covered readings counted. A note gets its labels from the first
+welcome after the upgrade, so all that matters is that this one comes from restored roots. While the depot is away nobody can tell it, and the restore then destroys the only copy.
+
+A retired depot gets no welcome though it is connected, so the roots could send it its labels with the word that it is retired. That was tried on the catalog and the note, without the messages. It works if the fleet
+has kept its columns. But the roots give no text for a column that has been dropped, and a depot may be retired for months. With `kind` dropped meanwhile, the restored roots took the sensor back with an empty `kind`,
+so its readings would have counted in the wrong row, with nothing listed. The roots do not record when a column was dropped, so they cannot tell when it is safe. It was left out.
+`known_issue_a_depot_that_has_had_no_welcome_since_its_upgrade_loses_a_newer_sensors_readings_in_a_restore` shows both cases.
+
 The guide now says to let a depot become current before its upgrade. `known_issue_a_depot_that_is_upgraded_amid_a_restore_loses_what_it_logged_beside_a_newer_sensor` and
 `known_issue_a_sensor_that_cannot_be_placed_costs_others_their_readings_if_it_read_often` show it.

@@ -63,8 +63,13 @@ impl<L: Log> Depot<L> {
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
             let fleets = if before.is_put_off() { renewed.fleets } else { old.fleets.clone() };
-            if *note == (SavedConfig { config: renewed.config, homes: renewed.homes, calendar, fleets, ..old.clone() })
-            {
+            let mut undated =
+                SavedConfig { config: renewed.config, homes: renewed.homes, calendar, fleets, ..old.clone() };
+            // A restart that finds the note of release 0.2.0 is like a later upgrade.
+            if note.incarnations.load(&note.config.layout).is_some_and(|new| new.only_fills_in(in_force)) {
+                (undated.names, undated.incarnations) = (renewed.names, renewed.incarnations);
+            }
+            if *note == undated {
                 self.unsaved = before.max(Unsaved::Undated);
             } else if before < Unsaved::Dated
                 && note.config.layout.fleet > old.config.layout.fleet

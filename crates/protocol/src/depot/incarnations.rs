@@ -312,6 +312,23 @@ impl Incarnations {
         }
     }
 
+    /// Whether these are the `old` ones, but for what a note of release 0.2.0 lacks: labels, their lineage, and the times of ends.
+    pub fn only_fills_in(mut self, old: &Incarnations) -> bool {
+        for (new, old) in self.all.iter_mut().zip(&old.all) {
+            if old.labels.is_none() {
+                new.labels = None;
+                new.guess.digest.take_if(|_| old.guess.digest.is_none());
+            }
+            if old.ended == Some(Time::MAX) {
+                new.ended = new.ended.and(old.ended);
+            }
+        }
+        if old.lineage.is_empty() {
+            self.lineage.clone_from(&old.lineage);
+        }
+        self == *old
+    }
+
     pub fn has_had_other_roots(&self) -> bool {
         !self.former_lists.is_empty()
     }
@@ -502,6 +519,29 @@ mod tests {
         assert!(counts(&mut noted, &anew, Cursor { time: 95, ..Cursor::START }, 110));
     }
 
+    #[test]
+    fn only_the_first_labels_of_the_same_sensors_fill_in_a_note_of_the_last_release() {
+        for others in [0, 6000] {
+            let door = layout_of("door", others);
+            let older = Layout { labels: Default::default(), ..door.clone() };
+            let noted = Incarnations::by_position(&[], &older, 1).unwrap();
+            let fills_in = |old: &Incarnations, layout: &Layout, restore_id| {
+                old.clone().follow(layout, restore_id, 90).unwrap().only_fills_in(old)
+            };
+            let mut retired = door.clone();
+            retired.sensors[0].retired = Some(1);
+            assert!(fills_in(&noted, &door, 1));
+            assert!(fills_in(
+                &Incarnations::by_position(&[], &Layout { labels: older.labels, ..retired.clone() }, 1).unwrap(),
+                &retired,
+                1
+            ));
+            assert!(!fills_in(&noted, &door, 2) && !fills_in(&noted, &retired, 1));
+            assert!(!fills_in(&noted, &layout_of("door", others + 1), 1));
+            assert!(!fills_in(&noted.follow(&door, 1, 90).unwrap(), &layout_of("temperature", others), 1));
+        }
+    }
+
     /// The backup lacks the sensor, and the restored roots are given it again with the labels that it had.
     #[test]
     #[should_panic(expected = "its readings are listed as lost")]
@@ -511,6 +551,17 @@ mod tests {
         let mut noted =
             Incarnations::by_position(&[], &Layout { labels: Default::default(), ..door.clone() }, 1).unwrap();
         assert!(counts(&mut noted, &door, backup, 90), "its readings are listed as lost");
+    }
+
+    /// It is away or retired, so no welcome tells it its labels. Then a backup from before its second sensor is restored.
+    #[test]
+    #[should_panic(expected = "its readings are listed as lost")]
+    fn known_issue_a_depot_that_has_had_no_welcome_since_its_upgrade_loses_a_newer_sensors_readings_in_a_restore() {
+        let older = Layout { labels: Default::default(), ..layout_of("door", 1) };
+        let restored = Incarnations::by_position(&[], &older, 1).unwrap().follow(&layout_of("door", 0), 2, 90).unwrap();
+        let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 }); 2], ..Tip::default() };
+        let is_offered = !restored.claims(&layout_of("door", 0), COVERED, &tip).is_empty();
+        assert!(is_offered || restored.unplaced(COVERED.time, &tip) == [false; 2], "its readings are listed as lost");
     }
 
     /// A sensor was added between the backup and the upgrade. Afterwards a column was added, and then corrected.

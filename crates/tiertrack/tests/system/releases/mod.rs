@@ -159,6 +159,37 @@ fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
     }
 }
 
+/// Release 0.2.0 kept no room in reserve, so the note cannot be written in the new format.
+#[test]
+fn a_depot_that_is_upgraded_on_a_full_disk_becomes_current() {
+    let sample = samples_folder().join("0.2.0");
+    let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
+    let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
+    HUBS.into_iter().chain(DEPOTS).for_each(|node| network.kill(node));
+    for node in ["r1", "d1"] {
+        network.wipe(node);
+        copy(&sample.join(node), &network.node(node).data);
+    }
+    fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();
+    network.token = expected.token;
+    let error = expected.time + 5000 - now();
+    ["r1", "d1"].into_iter().for_each(|node| network.restart_with_clock(node, error));
+    network.await_ready("d1");
+    network.limit_file_size("d1", Some(0));
+    HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
+    let time = now() + error + 5000;
+    network.await_source("d1", "is current", |source| source["covered_to"].as_i64() > Some(time));
+
+    // It starts again on the note that it had before.
+    network.restart_with_clock("d1", error);
+    network.await_ready("d1");
+    let batch = json!([{ "sensor": "door1", "time": now() + error - 2000, "value": 0 }]);
+    let logged_at = network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64();
+    let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= logged_at);
+    assert_eq!(source["readings"], expected.logs[0].1 + 1);
+    assert_eq!(source["reset_at"], expected.answers["sources"][0]["reset_at"]);
+}
+
 /// Release 0.1.0 showed this row as 0, and its backup does not say whether any door was read in that window.
 #[test]
 #[should_panic(expected = "a zero is exported as empty")]
