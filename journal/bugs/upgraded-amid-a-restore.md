@@ -24,8 +24,9 @@ and its note has a list where it had one range.
 welcome after the upgrade, so all that matters is that this one comes from restored roots. While the depot is away nobody can tell it, and the restore then destroys the only copy.
 
 A retired depot gets no welcome though it is connected, so the roots could send it its labels with the word that it is retired. That was tried on the catalog and the note, without the messages. It works if the fleet
-has kept its columns. But the roots give no text for a column that has been dropped, and a depot may be retired for months. With `kind` dropped meanwhile, the restored roots took the sensor back with an empty `kind`,
-so its readings would have counted in the wrong row, with nothing listed. The roots do not record when a column was dropped, so they cannot tell when it is safe. It was left out.
+has kept its columns. But a layout has no text for a column that has been dropped, and a depot may be retired for months. With `kind` dropped meanwhile, the restored roots took the sensor back with an empty `kind`,
+so its readings would have counted in the wrong row, with nothing listed. This release keeps the texts of the columns that it drops, and those could be sent too. But 0.2.0 kept neither the texts nor
+that there had been such a column, so the roots cannot tell when it is safe. It was left out.
 `known_issue_a_depot_that_has_had_no_welcome_since_its_upgrade_loses_a_newer_sensors_readings_in_a_restore` shows both cases.
 
 The guide now says to let a depot become current before its upgrade. `known_issue_a_depot_that_is_upgraded_amid_a_restore_loses_what_it_logged_beside_a_newer_sensor` and
