@@ -128,3 +128,21 @@ Two things were not explained:
 - `reparent` with seed 601 was not run again. It restarts no depot, so tallies are an unlikely cause there.
 - Both runs in the table failed the check that no depot is stale for another's backlog, as did a run of 1501fcd. The restore brings back some depots' backlogs, and also makes every depot catch up, and some were stale for a
   few seconds at a time, 30 s or more later, under `throttled`. The check blames a backlog unless ingress was near the limit before it began. We did not find out how much the backlogs added. The run with tallies also had a log that was not trimmed.
+
+## From 0.2.0 to nearly all the fixes
+
+Last we compared 1501fcd with 74d9529, in the same way and with the same seeds as at first. These were release builds without debug information. Neither had a violation. These are medians of three:
+
+| Run | Commit | Share, % | Steady share, % | Worst minute, % | Lag p99, ms | Recovery, ms | Steady uplink, B/s | Depot, MB | Hub, MB | Root, MB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `calm` | 1501fcd | 0.505 | 0.302 | 0.776 | 2,569 |  | 109.2 | 16.5 | 31.5 | 172 |
+|  | 74d9529 | 0.509 | 0.297 | 0.795 | 2,563 |  | 105.2 | 19.0 | 38.4 | 191 |
+| `reparent` | 1501fcd | 0.527 | 0.328 | 0.775 | 2,572 | 701 | 112.4 | 16.5 | 37.9 | 176 |
+|  | 74d9529 | 0.538 | 0.328 | 0.806 | 2,559 | 909 | 113.1 | 18.8 | 49.0 | 184 |
+| `storm` | 1501fcd | 0.542 | 0.308 | 0.790 | 2,570 | 1,220 | 121.0 | 17.9 | 31.4 | 177 |
+|  | 74d9529 | 0.551 | 0.309 | 0.802 | 2,568 | 1,253 | 124.5 | 20.3 | 38.4 | 188 |
+
+A depot takes up to 15% more memory, a hub up to 29% and the root up to 11%. Share rose by up to 2% of itself. A whole turn took 6% more processor time, which is within the range of the earlier commit.
+Recovery in `reparent` ranged from 691 to 1,328 ms before and from 761 to 1,078 ms after, so three runs cannot tell them apart.
+
+Both missed `calm`'s targets for share and uplink with the start included, in every run. With seed 602, 1501fcd also missed `reparent`'s recovery and `storm`'s catch-up. 74d9529 missed nothing else.
