@@ -207,7 +207,7 @@ fn a_period_confirms_a_run_only_if_it_had_lasted_when_its_depot_heard_that_it_wa
         put_rule(&mut world, 30_000);
         play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
         read(&mut world, 0, WARM, open_for);
-        play(&mut world, &[(Action::Retire { node }, 1000), (MEND, 90_000)]);
+        play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000)]);
         assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
         play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);
         play(&mut world, &[(Action::BringBack { node }, 60_000)]);
