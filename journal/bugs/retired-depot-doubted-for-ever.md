@@ -23,7 +23,8 @@ The tests are `a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retir
 That has a cost. A sensor that is moved away from a dead depot has a gap in its report until that is retired. After any move, its record is doubted until the old depot's next piece is stored.
 
 **A tester of that fix** found that the report ignored the new doubt, and that it even hid a loss at the new depot. Two readings inside one doubted stretch were taken for late uploads, and the wait between them was on record.
-That no longer holds where the doubt is another depot's. The test is `readings_at_one_depot_do_not_excuse_a_report_from_doubting_another`.
+That no longer holds where the doubt is another depot's. `record` with no `--to` also named the new depot, up to the year 9999, and now stops where the archive does.
+The test is `readings_at_one_depot_do_not_excuse_a_report_from_doubting_another`.
 
 ## What is left
 
@@ -33,3 +34,6 @@ That is too soon if a gateway fell back to it later, and it was then retired, lo
 For a depot that never comes back with its disk, nothing can tell whether it took such readings. To doubt its whole outage would leave a gap for good in the record of every sensor that was moved from a dead depot.
 For one that stops halfway, each piece would have to say which fleet it was logged under. Fleets are numbered afresh after a restore and pieces have a released format, so that was not built.
 The test is `known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is_archived_past_that`.
+
+A tester also found that a depot which was retired and brought back still counts as retired, for the sensors that it had before. To count only retirements after the move would doubt it for ever, if a sensor was retired with it
+and added elsewhere later. The archive would have to keep returns too, which has not been built. The test is `known_issue_a_depot_that_was_retired_and_brought_back_is_not_doubted_for_a_move_that_it_never_heard_of`.

@@ -332,6 +332,16 @@ async fn a_move_that_is_missing_is_found_by_verifying() {
     assert_eq!(crate::problems(&archive, &[]).await, [format!("Unmarked(\"moves/a/d2/{}\")", START + 2 * HOUR)]);
 }
 
+/// The archive does not learn that a depot is back in the fleet with the sensors that it had.
+#[tokio::test]
+#[should_panic(expected = "the stay is left out")]
+async fn known_issue_a_depot_that_was_retired_and_brought_back_is_not_doubted_for_a_move_that_it_never_heard_of() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = archive_after_an_unheard_move(folder.path()).await;
+    store_retirement(&archive, "d1", 0).await;
+    assert!(!doubts(&archive, 2..8).await.missing.within(&hours(3, 6)).is_empty(), "the stay is left out");
+}
+
 const LONG: &str = "Холодильный склад Казань";
 
 #[tokio::test]

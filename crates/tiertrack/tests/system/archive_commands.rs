@@ -175,4 +175,7 @@ fn readings_at_one_depot_do_not_excuse_a_report_from_doubting_another() {
     let args = ["report", "--sensor", "t1", "--gap", "3h", "--archive", &url];
     let page = succeeded(tiertrack([&args[..], &DAY].concat()));
     assert!(page.contains(">0.00%") && page.contains("log was lost"), "{page}");
+
+    let remarks = String::from_utf8(tiertrack(["record", "t1", "--archive", &url]).stderr).unwrap();
+    assert!(remarks.contains("What d2 logged") && !remarks.contains("9999"), "{remarks}");
 }

@@ -54,6 +54,8 @@ pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()>
             eprintln!("Readings {} may have been uploaded late, in a stretch that is lost.", stretch((after, to)));
         }
         let period = Ranges::of(period.start - 1, period.end - 1);
+        let archived_to = selection.coverage_of(&sensor).map(|it| it.1.known_to()).max().unwrap_or(-1);
+        let missing = doubts.missing.within(&Ranges::of(-1, archived_to));
         for (depot, coverage) in selection.coverage_of(&sensor) {
             for lost in coverage.lost.within(&period).iter() {
                 eprintln!("What {depot} logged {} was lost before it could be archived.", stretch(lost));
@@ -68,7 +70,7 @@ pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()>
                     eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(rest))
                 }
                 Some(_) if all.is_empty() => eprintln!("What {depot} logged then is not archived yet, or is missing."),
-                Some((after, to)) => doubts.missing.within(&Ranges::of(after, to)).iter().for_each(|stay| {
+                Some((after, to)) => missing.within(&Ranges::of(after, to)).iter().for_each(|stay| {
                     eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(stay))
                 }),
                 None => {}
