@@ -13,7 +13,7 @@ pub enum Gap {
     /// After a lost disk, a reading was rejected though it is newer than all that its sensor has had covered:
     /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
     RejectedInDoubt,
-    /// A reading that counted from one disk is never archived, though the depot's present disk has it too:
+    /// A reading that counted from one disk is never archived, though the depot's present disk has it too, and lists it as lost:
     /// `known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it`
     UnarchivedThoughOnDisk,
     /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
@@ -34,7 +34,7 @@ pub enum Gap {
     /// A rule was kept for readings that came after its end, at a depot that had started twice in that outage:
     /// `known_issue_a_rule_outlasts_its_deletion_if_either_of_two_starts_can_have_had_the_fast_clock`
     RuleOutlastsItsEnd,
-    /// Restored roots heard of a lost disk only after they had counted from the next:
+    /// Restored roots heard of a lost disk only after they had counted from the next, and a hub had been away:
     /// `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`
     ResetShownLate,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:

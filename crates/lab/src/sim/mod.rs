@@ -203,3 +203,27 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
 fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
     choices[rng.usize(0..choices.len())]
 }
+
+/// The seeds that first showed some bugs. A change of timing can draw them anew, so each bug has a scripted case too.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_passes(first: u64) {
+        let (trace, shrink, forbid, tune, cores) = Default::default();
+        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, tune, cores }, first);
+        assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0], "seed {first}");
+    }
+
+    #[test]
+    fn the_seeds_that_left_out_a_reading_cut_an_excursion_welcomed_a_copy_and_showed_a_wrong_fleet_pass() {
+        [99_310_264, 99_317_500, 99_304_567, 99_306_768].into_iter().for_each(assert_passes);
+    }
+
+    /// The scripted case shows only the wait, which breaks no promise by itself.
+    #[test]
+    #[should_panic(expected = "a depot with a path is stale")]
+    fn known_issue_a_hubs_wait_to_dial_keeps_a_depot_stale_for_too_long() {
+        [99_311_538, 99_314_399].into_iter().for_each(assert_passes);
+    }
+}

@@ -9,6 +9,7 @@ use tiertrack_query::Millis;
 
 use super::clock::Instant;
 use super::gap::Gap;
+use super::net::Host;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
@@ -50,6 +51,11 @@ impl Progress {
 impl World {
     /// Notes which depots have a path to a working root, and through which hubs.
     pub fn survey_paths(&mut self) {
+        let running = || (0..self.plan.roots).map(Node::Root).filter(|&root| self.net.host(root) == Host::Up);
+        let is_away = |hub| running().any(|root| !self.net.is_clear(Node::Hub(hub), root));
+        if (0..self.relays.len()).any(is_away) {
+            self.oracle.truths.iter_mut().for_each(|truth| truth.has_missed_a_hub = true);
+        }
         let leader = self.control.leader.map(Node::Root);
         for depot in 0..self.sites.len() {
             // A depot that is not in the fleet is refused by every hub.

@@ -51,6 +51,10 @@ pub struct History {
     inherited: usize,
     /// What was damaged, each with whether its saved totals stood in for that.
     damaged: Vec<(Gap, bool)>,
+    /// How many resets and readings there had been when it was first damaged.
+    before_damage: Option<(usize, usize)>,
+    /// It was replaced before anything had happened that keeps a backup from bringing back all that was destroyed.
+    is_curable: bool,
     trimmed: Option<Gap>,
 }
 
@@ -118,6 +122,8 @@ pub struct DepotTruth {
     pub has_gone_back: bool,
     /// And they have counted nothing since.
     is_at_backup: bool,
+    /// Since then a hub has been down, or out of reach of a root.
+    pub has_missed_a_hub: bool,
     /// A query has been added that needs readings which saved totals do not stand in for.
     pub must_look_back: bool,
     /// How many of `resets` were not for a lost disk.
@@ -167,6 +173,7 @@ impl DepotTruth {
             missed: Vec::new(),
             has_gone_back: false,
             is_at_backup: false,
+            has_missed_a_hub: false,
             must_look_back: false,
             resets_for_gaps: 0,
             returns: 0,
@@ -181,6 +188,11 @@ impl DepotTruth {
     }
 
     pub fn replace_disk(&mut self, history: History) {
+        let is_plain = !self.has_gone_back && self.rivals == 0;
+        let disk = &mut self.disks[self.current];
+        disk.is_curable = disk.before_damage.is_some_and(|(resets, readings)| {
+            is_plain && self.resets.len() == resets && disk.logged.len() < readings + 10_000
+        });
         self.current = self.disks.len();
         self.disks.push(history);
     }
@@ -206,7 +218,9 @@ impl DepotTruth {
     }
 
     pub fn damaged(&mut self, gap: Gap, is_harmless: bool) {
-        self.disks[self.current].damaged.push((gap, is_harmless));
+        let disk = &mut self.disks[self.current];
+        disk.damaged.push((gap, is_harmless));
+        disk.before_damage.get_or_insert((self.resets.len(), disk.logged.len()));
     }
 
     pub fn trimmed(&mut self, gap: Gap) {
@@ -224,6 +238,7 @@ impl DepotTruth {
             reports,
             has_gone_back: true,
             is_at_backup: true,
+            has_missed_a_hub: false,
             newest_ever: std::mem::take(&mut self.newest_ever),
             gaps: std::mem::take(&mut self.gaps),
             starts: std::mem::take(&mut self.starts),
@@ -301,11 +316,10 @@ impl DepotTruth {
             if gaps.any(|gap| gap.holds(own.logged_at)) {
                 return Some(None);
             }
-            if self.was_damaged(own) {
+            if self.may_stay_damaged(own) {
                 return Some(Some(gap::Gap::DamageOutlastsBackup));
             }
-            let is_moved = own.logged_at != logged.logged_at;
-            let is_unknown = own.boot != logged.boot || disk.is_copy && (is_moved || is_in_doubt(own.logged_at));
+            let is_unknown = (own.boot != logged.boot || disk.is_copy) && is_in_doubt(own.logged_at);
             is_unknown.then_some(Some(gap::Gap::UnarchivedThoughOnDisk))
         };
         [self.counted.0, self.current].into_iter().chain(self.rival).filter_map(|no| excuse(&self.disks[no])).min()
@@ -335,8 +349,17 @@ impl DepotTruth {
 
     /// Whether damage has destroyed this reading on any disk.
     fn was_damaged(&self, logged: &Logged) -> bool {
+        self.disks_that_lost(logged).next().is_some()
+    }
+
+    /// And a backup that has it need not bring it back.
+    fn may_stay_damaged(&self, logged: &Logged) -> bool {
+        self.disks_that_lost(logged).any(|disk| !disk.is_curable)
+    }
+
+    fn disks_that_lost(&self, logged: &Logged) -> impl Iterator<Item = &History> {
         let is_hit = |disk: &&History| disk.damaged.iter().any(|it| it.0.holds(logged.logged_at));
-        self.disks.iter().filter(is_hit).any(|disk| disk.logged.contains(logged))
+        self.disks.iter().filter(is_hit).filter(|disk| disk.logged.contains(logged))
     }
 
     fn is_lost(&self, logged_at: Time) -> bool {
@@ -475,16 +498,16 @@ impl DepotTruth {
             let mut own = self.disk().logged.iter().take(self.counted.1).skip(self.disk().inherited);
             let is_repeated =
                 self.has_gone_back && self.current > 0 && own.all(|it| !self.counted_keys.contains(&it.key()));
-            let is_late = !self.is_estranged() && !is_repeated && self.has_forgotten_loss();
+            let are_all_shown = self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() + self.rivals;
+            let may_be_late = self.has_missed_a_hub && !are_all_shown && self.has_forgotten_loss();
+            let is_late = !self.is_estranged() && !is_repeated && may_be_late;
             self.gaps.extend(is_late.then_some(gap::Gap::ResetShownLate));
             let is_for_a_gap = !self.is_estranged() && !is_repeated && !is_late;
             // A copy may cause one reset as it comes, and one as it goes.
             if self.resets_for_returns < self.returns {
                 self.resets_for_returns = self.returns;
                 self.resets_for_gaps += 1;
-            } else if self.resets.len() - self.resets_for_gaps + 1 >= self.disks.len() + self.rivals
-                || is_for_a_gap && self.rivals == 0
-            {
+            } else if are_all_shown || is_for_a_gap && self.rivals == 0 {
                 ensure!(self.may_reset_for_a_gap(), "a reset without a lost disk: {source:?}");
                 self.gaps.extend((!self.may_reset_for_a_restore()).then_some(gap::Gap::ResetForDamage));
                 self.resets_for_gaps += 1;
@@ -627,7 +650,7 @@ impl DepotTruth {
                 self.listed.extend(self.is_lost(logged.logged_at).then_some(logged.key()));
             } else if !self.counted_keys.contains(&logged.key()) {
                 let is_listed = self.is_lost(first.logged_at.max(floor + 1)) || self.is_lost(first.logged_at);
-                if (is_listed || self.listed.contains(&logged.key())) && self.was_damaged(&first) {
+                if (is_listed || self.listed.contains(&logged.key())) && self.may_stay_damaged(&first) {
                     self.doubted.insert(logged.key());
                     self.gaps.insert(gap::Gap::DamageOutlastsBackup);
                     continue;

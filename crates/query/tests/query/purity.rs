@@ -161,6 +161,21 @@ fn history_that_was_logged_a_moment_ago_can_be_trimmed() {
     assert_eq!(evaluator.most_trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap(), Some(now + 49));
 }
 
+/// The second sensor's clock is far behind, so the readings' own times do not show where to trim.
+#[test]
+fn a_full_disk_can_trim_history_that_the_quick_search_passes_over() {
+    let (mut log, now) = (MemoryLog::new(), 3_600_000);
+    let both = |time, slow| [(0, time), (1, slow)].map(|(sensor, time)| Reading { sensor, time, value: 9_000 });
+    for minute in 0..50 {
+        log.append(now + minute, 1, &both(minute * 60_000, minute * 10_000)).unwrap();
+    }
+    log.append(now + 4_000, 1, &both(now + 4_000, 500_000)).unwrap();
+    let layout = layout(&fleet(&DEPOTS, &SENSORS), &[warm_for_a_minute()], 0);
+    let evaluator = Evaluator::at(&log, layout, Floor::NONE, now + 5_000).unwrap();
+    assert!(evaluator.trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap() < Some(now + 44));
+    assert_eq!(evaluator.most_trimmable(&log, 1, 1, Time::MAX, 60_000).unwrap(), Some(now + 44));
+}
+
 #[test]
 fn history_can_be_trimmed_though_a_long_window_has_begun_since_it_was_logged() {
     let (mut log, hour, day) = (MemoryLog::new(), 100 * 3_600_000, 86_400_000);

@@ -81,26 +81,36 @@ fn a_lone_root_never_believes_a_step_that_its_only_hub_has_not_made() {
     }
 }
 
-/// A root that is a day behind leads while no hub can overrule it, and passes its time to one that is years out. That one
-/// leads next, and the first comes back with a true clock.
-#[test]
-fn a_wrong_time_that_was_passed_from_leader_to_leader_ends_when_the_clocks_are_true() {
+/// A root that is a day behind leads while one hub is up, and may pass its time to one that is years out. That one leads next,
+/// and the first comes back with a true clock. Returns whether the wrong time was passed on.
+fn lead_with_wrong_clocks_in_turn(down_for: Millis) -> bool {
     let mut world = network(3, 2);
     let [first, second, third] = [0, 1, 2].map(Node::Root);
     for node in [Node::Hub(1), first, second, third] {
         after(&mut world, Action::Unplug { node }, 0);
     }
-    // After this the one hub's clock no longer fits the recorded time, and so breaks no tie.
-    world.run_for(70_000).unwrap();
+    world.run_for(down_for).unwrap();
     reboot(&mut world, first, -DAY + HOUR, 0);
     reboot(&mut world, second, 10 * YEAR, 0);
     make_lead(&mut world, 0);
     world.run_for(30_000).unwrap();
-    assert!(world.control.roots[1].time(world.now) < EPOCH - HOUR, "the wrong time was not passed on");
+    let was_passed_on = world.control.roots[1].time(world.now) < EPOCH - HOUR;
     make_lead(&mut world, 1);
     reboot(&mut world, first, 0, 0);
     after(&mut world, Action::Heal, 70_000);
     assert_true_time(&mut world);
+    was_passed_on
+}
+
+/// After so long the one hub's clock no longer fits the recorded time, and so breaks no tie.
+#[test]
+fn a_wrong_time_that_was_passed_from_leader_to_leader_ends_when_the_clocks_are_true() {
+    assert!(lead_with_wrong_clocks_in_turn(70_000), "the wrong time was not passed on");
+}
+
+#[test]
+fn a_wrong_time_is_not_passed_on_if_a_hubs_clock_fits_the_recorded_time() {
+    assert!(!lead_with_wrong_clocks_in_turn(0));
 }
 
 #[test]
