@@ -48,6 +48,8 @@ struct Shelf {
     /// How many of the depot's facts are in `counted`, and how many have been looked for in `stored`.
     noted: usize,
     checked: usize,
+    /// How many had been looked for when the roots' backup was made. The disks of that day are what excuse those.
+    checked_at_backup: usize,
     shown: Option<Time>,
     covered_to: Option<Time>,
     backlog_until: Instant,
@@ -99,9 +101,17 @@ impl Store {
         self.writes.iter_mut().filter(|write| write.hub == hub).for_each(|write| write.is_awaited = false);
     }
 
+    /// By depot, how many of its facts have been looked for.
+    pub fn checked(&self) -> Vec<usize> {
+        self.shelves.iter().map(|shelf| shelf.checked).collect()
+    }
+
     /// The roots may now show less than they did.
-    pub fn roots_restored(&mut self) {
-        self.shelves.iter_mut().for_each(|shelf| (shelf.shown, shelf.noted, shelf.checked) = (None, 0, 0));
+    pub fn roots_restored(&mut self, checked: &[usize]) {
+        for (depot, shelf) in self.shelves.iter_mut().enumerate() {
+            (shelf.shown, shelf.noted, shelf.checked) = (None, 0, 0);
+            shelf.checked_at_backup = checked.get(depot).copied().unwrap_or(0);
+        }
     }
 }
 
@@ -238,7 +248,9 @@ impl Shelf {
                 continue;
             }
             let at = fact.logged.logged_at;
-            let gap = truth.may_have_lost(&fact.logged, had_room);
+            // A disk that has come back owes what another passed over, until the archive gets past its reset.
+            let is_owed = self.checked <= self.checked_at_backup && self.shown <= source.reset_at;
+            let gap = truth.may_have_lost(&fact.logged, had_room).or(is_owed.then_some(None));
             gaps.extend(gap.with_context(|| format!("the archive lacks a reading: {:?}", fact.logged))?);
             let is_owned_up_to = Ranges::of(at - 1, at).without(&self.lost).is_empty();
             ensure!(is_owned_up_to, "the archive hides that it lacks a reading: {:?}", fact.logged);

@@ -22,9 +22,9 @@ const CALM_START: Millis = 70_000;
 const ENOUGH_SEEDS: u64 = 300;
 const OUTCOMES: [&str; 4] = ["ranges_lost_to_damage", "ranges_lost_to_trimming", "harmless_damage", "resets_for_gaps"];
 
-/// The roots' state at some moment, and what was true of it.
+/// The roots' state at some moment, what was true of it, and how far the archive had been checked.
 #[derive(Clone)]
-pub struct RootBackup(pub Vec<u8>, pub Oracle);
+pub struct RootBackup(pub Vec<u8>, pub Oracle, pub Vec<usize>);
 
 impl Plan {
     /// One seed in four has another world, which is its first with these faults added. [`super::rewinds`] changes the fleet.
@@ -89,12 +89,13 @@ impl World {
     }
 
     pub fn back_up_roots(&mut self) {
-        self.root_backup = Some(RootBackup(self.control.state.snapshot(), self.oracle.clone()));
+        self.root_backup = Some(RootBackup(self.control.state.snapshot(), self.oracle.clone(), self.store.checked()));
     }
 
     /// Without a backup, the roots start anew from the fleet files. Hubs and depots keep running.
     pub fn restore_roots(&mut self) -> Result<()> {
-        let RootBackup(snapshot, oracle) = self.root_backup.clone().context("a fault had no effect: no backup")?;
+        let RootBackup(snapshot, oracle, checked) =
+            self.root_backup.clone().context("a fault had no effect: no backup")?;
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
@@ -103,7 +104,7 @@ impl World {
             self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);
         ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");
         self.oracle.go_back_to(oracle);
-        self.store.roots_restored();
+        self.store.roots_restored(&checked);
         self.progress.disturb(self.now);
         roots.into_iter().try_for_each(|root| self.start(root))
     }

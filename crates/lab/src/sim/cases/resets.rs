@@ -529,3 +529,17 @@ fn a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_
     play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
     assert_eq!(outcome(world).0.readings, 5);
 }
+
+/// The backup has the depot's return, and an `archived_to` that is past a reading which the copy passed over.
+#[test]
+fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored() {
+    let mut world = network(false);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 5000), (CUT, 15_000), (Action::Displace { depot: 1 }, 36_000)]);
+    play(&mut world, &[(Action::ArchiveDown { millis: 40_000 }, 0), (Action::StopCopy { depot: 1 }, 0)]);
+    play(&mut world, &[(MEND, 30_000), (Action::BackupRoots, 4000)]);
+    assert!(world.unstored(1) == 1 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));
+    after(&mut world, Action::RestoreRoots, 60_000);
+    come_to_rest(&mut world).unwrap();
+    assert_eq!(world.unstored(1), 0);
+}
