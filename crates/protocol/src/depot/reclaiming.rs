@@ -7,7 +7,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Claim, Log, SensorNo, Time};
+use tiertrack_query::{Claim, Layout, Log, SensorNo, Time};
 
 use super::Depot;
 use super::fleet_history::FleetHistory;
@@ -35,6 +35,7 @@ impl<L: Log> Depot<L> {
         // A restore may have made these roots forget a column, which they have now been given with other texts.
         let is_refilled = !was_declined && layout.labels.filled_in > cursor.fleet && old.has_other_texts(layout);
         let may_offer = is_restored || old.is_unsettled || is_refilled;
+        let is_in_force = !self.unsaved.is_put_off();
         let Some(note) = self.note.as_mut().filter(|_| may_offer) else { return Ok(false) };
         let (floor, restore_id) = (note.floor, note.restore_id);
         self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
@@ -44,7 +45,9 @@ impl<L: Log> Depot<L> {
             let own = &note.config.layout;
             let is_same = own.applied.is_some()
                 && (own.applied, own.fleet, &own.sensors) == (layout.applied, layout.fleet, &layout.sensors);
-            let until = if is_same { note.fleets.last_change() } else { self.sealed };
+            // So has an earlier one of theirs. Saving the note will end that.
+            let is_earlier = own.fleet > cursor.fleet && is_in_force && has_led_to(own, layout);
+            let until = if is_same || is_earlier { note.fleets.last_change() } else { self.sealed };
             note.fleets = FleetHistory::default();
             note.fleets.end(cursor.fleet, until, self.confirmed);
         }
@@ -123,6 +126,18 @@ impl<L: Log> Depot<L> {
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
     }
+}
+
+/// Whether one layout's fleet came before another's, which means the same by its version. It does if the same roots applied both,
+/// since those have only one past, and no restore has changed the sensors of either.
+fn has_led_to(earlier: &Layout, later: &Layout) -> bool {
+    let [then, since] = [earlier, later].map(|layout| {
+        let sensors = layout.sensors.iter().filter(|it| it.added <= earlier.fleet);
+        Vec::from_iter(sensors.map(|it| (&it.name, it.added, it.retired.filter(|&version| version <= earlier.fleet))))
+    });
+    let has_same_roots = earlier.applied.zip(later.applied).is_some_and(|(a, b)| a.restore_id == b.restore_id);
+    let is_untouched = earlier.ended.is_empty() && later.ended.is_empty();
+    earlier.fleet < later.fleet && has_same_roots && is_untouched && then == since
 }
 
 /// Ranges of log time that hold all of these sensors' readings after `time`, and as few of the others' as they can.

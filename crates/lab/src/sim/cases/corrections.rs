@@ -228,10 +228,30 @@ fn restored_roots_are_told_when_a_fleet_that_they_know_came_into_force() {
     }
 }
 
-/// The old copy has the first of two changes, and cannot tell that these roots mean the same by its version.
+/// The old copy has the first of two changes, and other roots made the second. It cannot tell that those had the first.
 #[test]
 #[should_panic(expected = "a source's fleet is wrong")]
-fn known_issue_a_sources_fleet_lags_after_a_restore_if_its_depot_had_another_than_the_backup() {
+fn known_issue_a_sources_fleet_lags_after_a_second_restore_if_its_depot_had_another_than_the_backup() {
+    let (mut world, node) = (network(1, 2), Node::Depot(1));
+    let unheard = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(6000), deaf: false, mute: true };
+    after(&mut world, unheard, 0);
+    after(&mut world, Action::Relabel { depot: 0, sensor: 0 }, 4000);
+    after(&mut world, Action::Backup { depot: 1 }, 0);
+    after(&mut world, Action::cut(node, None), 0);
+    after(&mut world, Action::BackupRoots, 0);
+    after(&mut world, Action::Mend { node: HOME }, 0);
+    after(&mut world, Action::RestoreRoots, 20_000);
+    after(&mut world, Action::Relabel { depot: 0, sensor: 1 }, 100);
+    after(&mut world, Action::BackupRoots, 0);
+    after(&mut world, Action::Mend { node }, 40_000);
+    after(&mut world, Action::Restore { depot: 1 }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node }, 60_000);
+}
+
+/// The old copy has the first of two changes, and the backup has both.
+#[test]
+fn restored_roots_are_told_when_an_earlier_fleet_of_theirs_came_into_force() {
     let (mut world, node) = (network(1, 2), Node::Depot(1));
     let unheard = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(6000), deaf: false, mute: true };
     after(&mut world, unheard, 0);
