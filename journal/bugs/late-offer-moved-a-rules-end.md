@@ -12,12 +12,24 @@ the first offer of each round, and on none of an earlier one. Waiting for the ve
 
 **Cost.** A number in the offer, and two for each depot in the snapshot. A depot whose config changes while it waits is stale for one more round trip.
 
+## A slow offer ended a rule early
+
+**How it showed.** By reading. An excursion that was confirmed just before its rule was deleted was not listed, if the offer was slow or waited for credit.
+
+**Cause.** An offer proves a least lead, which is too little by its time on the way up, and a greatest, which is too much by the time that the root's clock took on the way down. The root moved an end only as
+far as the least.
+
+**Fix.** The least lead still decides whether an end is too early, so none moves with true clocks. If it is, it now moves as far as the greatest. That is the better measure: hub and depot each go by the quickest
+word of the time that their link has brought, and no wait for credit alters it. It never moves past the log time of the offer.
+
+**Test.** `a_rule_ends_on_time_in_a_log_that_leapt_ahead_though_word_of_that_is_slow`.
+
+**Cost.** Where every word of the time has been slow, the rule now ends late by that delay. An excursion too many does less harm than one too few.
+
 ## What is left
 
-An offer proves a least lead, which is too little by its time on the way up, and a greatest, which is too much by the time that the root's clock took on the way down. The root moves an end only as
-far as the least. So an offer that is slow ends the rule early by as much, and an excursion that is confirmed in those seconds is not listed under it.
+Neither node can tell which way a link is slow. A lead of 10 s whose offer takes 4 s looks just like a lead of 6 s at a depot that heard the time 4 s late, so any choice is wrong for one of them.
+`known_issue_a_rule_ends_late_in_a_log_that_leapt_ahead_if_the_time_is_slow_to_reach_it` shows the one that is wronged now.
 
-Neither node can tell which way a link is slow. Going by the greatest lead would instead keep a rule after its end, and list what is no excursion. The root could leave out a wait for credit, but not a slow link,
-and that has not been done.
-
-`known_issue_a_rule_ends_early_in_a_log_that_leapt_ahead_if_word_of_that_is_slow` shows it.
+If the offer takes longer than the lead, the other depot has a true clock. Its rules must end on time, so nothing moves, and the first one's rule ends early by its lead.
+`known_issue_a_rule_ends_early_if_word_of_a_leap_takes_longer_than_the_leap` shows it.

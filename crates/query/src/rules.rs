@@ -246,19 +246,21 @@ impl RuleSet {
 
     /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
     /// the times of `run` since the last of its `starts`, and is ahead of the time that dated a rule's end by something within `lead`.
+    /// That also gives the likeliest lead, which is used only where the least proves that an end is too early.
     pub fn misplaced_ends(
         &self,
         depot: DepotId,
         covered: Time,
         (starts, run): (&Starts, RangeInclusive<Time>),
-        lead: impl Fn(RuleId) -> RangeInclusive<Millis>,
+        lead: impl Fn(RuleId) -> (RangeInclusive<Millis>, Millis),
     ) -> Vec<(RuleId, Time)> {
         let right_end = |(&id, rule): (&RuleId, &ExcursionRule)| {
             let (ended_at, until) = rule.terms.until.zip(rule.terms_at(depot).until)?;
-            let lead = lead(id);
+            let (lead, likeliest) = lead(id);
+            let taken = if ended_at + lead.start() > until { likeliest.max(*lead.start()) } else { *lead.start() };
             // Of a rule that ended before this run, it is known only that it had ended by then.
             let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
-            let earliest = match ended_at + lead.start() {
+            let earliest = match ended_at + taken {
                 time if time >= *run.start() => time,
                 time => starts.place(until, time).min(*run.start()),
             };

@@ -265,18 +265,44 @@ fn a_rules_end_is_not_moved_by_an_offer_that_comes_after_its_depot_has_reported(
     }
 }
 
-/// The root goes by the least lead that the offer proves, and each second on the way takes one from that.
-#[test]
-#[should_panic(expected = "the excursion is not listed")]
-fn known_issue_a_rule_ends_early_in_a_log_that_leapt_ahead_if_word_of_that_is_slow() {
+/// A depot boots so fast, and confirms an excursion just before its rule is deleted. Its hub's words then take so long.
+fn offer_log_times_slowly(error: Millis, delay: Millis) {
     let mut world = cut_off_under_a_rule();
-    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+    after(&mut world, Action::Reboot { depot: 1, error }, 15_000);
     [6000, 500].into_iter().for_each(|millis| read(&mut world, 0, WARM, millis));
     delete_rule(&mut world);
-    let slow = Action::Cut { node: HOME, other: Some(ROOT), delay: Some(4000), deaf: false, mute: true };
-    play(&mut world, &[(slow, 0), (MEND, 40_000)]);
+    let slow = Action::Cut { node: HOME, other: Some(ROOT), delay: Some(delay), deaf: false, mute: true };
+    play(&mut world, &[(slow, 0), (MEND, 40_000), (Action::Mend { node: HOME }, 40_000)]);
     assert_eq!(source(&mut world).readings, 2);
     assert!(excursion_starts(&world).len() == 1, "the excursion is not listed");
+}
+
+#[test]
+fn a_rule_ends_on_time_in_a_log_that_leapt_ahead_though_word_of_that_is_slow() {
+    for (error, delay) in [(600_000, 2000), (600_000, 4000), (600_000, 7000), (8000, 4000)] {
+        offer_log_times_slowly(error, delay);
+    }
+}
+
+/// The root sees just the same from a true clock that has heard the time slowly.
+#[test]
+#[should_panic(expected = "the excursion is not listed")]
+fn known_issue_a_rule_ends_early_if_word_of_a_leap_takes_longer_than_the_leap() {
+    offer_log_times_slowly(6000, 7000);
+}
+
+/// The root sees just the same from a clock that is faster by as much, and whose offer is slow.
+#[test]
+#[should_panic(expected = "a rule moves wrongly")]
+fn known_issue_a_rule_ends_late_in_a_log_that_leapt_ahead_if_the_time_is_slow_to_reach_it() {
+    for delay in (3000..8000).step_by(500) {
+        let mut world = cut_off_under_a_rule();
+        after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
+        delete_rule(&mut world);
+        let slow = Action::Cut { node: DEPOT, other: None, delay: Some(delay), deaf: true, mute: false };
+        world.run_for(10_000).unwrap();
+        play(&mut world, &[(MEND, 0), (slow, 60_000)]);
+    }
 }
 
 /// How often an excursion in a log that has leapt ahead is listed, if its rule is then given this `for`.

@@ -66,7 +66,9 @@ impl State {
                 // Delay makes this too little. A step back is left out, since the rule ended by the time before it.
                 let least = times.now - then.and(self.ticked_at).map_or(self.horizon.0, |time| time - step.min(0));
                 let most = times.most_lead.as_millis();
-                least.min(most) - TICK.as_millis()..=most + step.max(0) + CLOCKS_AGREE.as_millis()
+                // The depot goes by the quickest word of the root's time, and no wait on the way up alters that.
+                let likeliest = then.map_or(least.min(most) - TICK.as_millis(), |_| most + step.min(0));
+                (least.min(most) - TICK.as_millis()..=most + step.max(0) + CLOCKS_AGREE.as_millis(), likeliest)
             };
             let (covered, run) = (self.cursor(depot).time, times.began..=times.now);
             let ends = self.catalog.rules.misplaced_ends(depot, covered, (&times.starts, run), lead);
@@ -207,13 +209,14 @@ mod tests {
         assert!((100_000..=110_000).contains(&end_in_log(&state)), "{}", end_in_log(&state));
     }
 
-    /// The first offer is so late that the rule seems to have ended before the start.
+    /// The first offer has so small a lead that the rule seems to have ended before the start.
     #[test]
     fn a_rules_end_is_moved_only_by_the_first_offer_of_a_round() {
         for (round, is_moved) in [(1, false), (2, false), (3, true)] {
             let (mut state, times) = (with_a_deleted_rule(0, 0), log_times(600_000));
             let starts = tiertrack_query::Starts { last: (T + 150_000, times.began), ..Default::default() };
-            state.hear_log_times(&[(0, &LogTimes { round: 2, now: times.began, starts, ..times.clone() })]);
+            let most_lead = Duration::from_millis(410_000);
+            state.hear_log_times(&[(0, &LogTimes { round: 2, now: times.began, most_lead, starts, ..times.clone() })]);
             assert_eq!(end_in_log(&state), 100_000);
             state.hear_log_times(&[(0, &LogTimes { round, ..times })]);
             assert_eq!(end_in_log(&state) > 100_000, is_moved);
