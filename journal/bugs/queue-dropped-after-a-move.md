@@ -17,9 +17,23 @@ Telegraf must be told to leave out a field that is retired.
 
 ## What is left
 
-The readings do not count: `known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected`. Two ways were thought through, and neither was built.
+The readings do not count: `known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected`.
 
-- To log them under the retired sensor. A batch is logged under the fleet that is in force, and rows, `latest` and excursions rest on a retired sensor logging nothing more.
-- To put off the new fleet until the queue is taken. A broker does not mark the end of its queue, so the depot would be stale for as long as it had to guess. On a shared broker it would also log all that the new depot had counted since the move.
+We built the likelier of two ways, and did not keep it. A depot that starts leaves its hubs alone until its broker has been quiet for half a second, or for 15 s at most, and so takes its queue under the fleet that it has.
+In each trial 30 readings were published while it was off, the sensor was moved, and 20 more were published.
+
+| Trial | Counted of 50 | Current after |
+|---|---|---|
+| Its own broker | 50 | 5.8 s, where it had been 0.4 s |
+| The same, and it is killed as it waits | 50 | 10 s |
+| Its broker does not answer until it has given up | 20 | 15.2 s |
+| A shared broker | 70 | 5.9 s |
+| The same, if it is told when the move was and takes only what is older | 50 | 6.7 s |
+| The same, and the new depot was off too | 80, where it had been 50 | 5.8 s |
+
+So it trades a loss that raises an alarm for a double count that raises none, and makes every start slower, since a depot without a hub must [hold its session on trial](../../crates/tiertrack/src/daemon/depot/mqtt/takeovers.rs).
+The time of the move does not save it: both depots have the older readings in their queues, and neither knows whether the other hears its broker. The roots would have to give those readings to one of them, whichever returned first.
+
+The other way is to log them under the retired sensor. That has the same double count. Besides, a batch is logged under the fleet that is in force, and rows, `latest` and excursions rest on a retired sensor logging nothing more.
 
 A reading without a time that is over a minute deep in the queue is still only listed as unused.

@@ -9,4 +9,7 @@ Giving the own topics to the JSON outright would make dead letters of a gateway'
 
 **Test.** `a_mapping_whose_topic_is_wide_does_not_swallow_the_depots_own_json`.
 
-**Cost.** `ignore` no longer keeps out a reading in the depot's own JSON: narrow `--mqtt-topic` for that. On topics that the two share, a message with no whole reading is still passed over.
+At first that went for any ignored topic, and a tester's setpoints on `readings/setpoint/s17` counted as readings. Now it goes only for a pattern that covers the whole of one of the depot's filters:
+`a_part_of_the_depots_own_topics_that_a_mapping_ignores_has_no_readings`.
+
+**Cost.** Such a pattern no longer keeps out a reading in the depot's own JSON: change `--mqtt-topic` for that. On topics that the two share, a message with no whole reading is still passed over.

@@ -99,6 +99,14 @@ impl Mappings {
         route
     }
 
+    /// Whether a pattern that ignores this topic is narrower than a filter that brings it. One that is as wide only keeps a
+    /// mapping off that filter's topics.
+    pub fn singles_out(&self, topic: &str, filter: &str) -> bool {
+        let mappings = self.0.iter().map(|(_, mapping)| mapping);
+        let matching = mappings.filter(|it| it.topic.as_ref().is_some_and(|pattern| pattern.matches(topic).is_some()));
+        matching.flat_map(|it| &it.ignore).any(|it| it.matches(topic).is_some() && it.matches(filter).is_none())
+    }
+
     pub fn webhook(&self, name: &str) -> Option<&Mapping> {
         self.0.iter().find(|(own, mapping)| own == name && mapping.webhook).map(|(_, mapping)| mapping)
     }

@@ -67,6 +67,8 @@ pub(crate) struct Chronicle {
     harm: Harm,
     /// The end of the last range that release 0.2.0 listed, which did not say whether that left its marks short. Or else [`UNSAID`].
     may_be_short_at: Option<Time>,
+    /// The time of the first reading in the present era of each sensor that has come from another depot, where it is known.
+    pub arrivals: BTreeMap<SensorNo, Time>,
 }
 
 impl Past {
@@ -174,6 +176,7 @@ impl Chronicle {
     pub fn end_era(&mut self, cursor: Cursor, lasts: &Lasts) {
         self.note_older_losses(cursor);
         self.cursor_moved(cursor, &[]);
+        self.arrivals.clear();
         let start = self.start.filter(|start| start.0 == cursor.floor);
         let tally = self.tally.take().map(|tally| Arc::unwrap_or_clone(tally).ending_at(cursor).into());
         // Release 0.2.0 made this floor.

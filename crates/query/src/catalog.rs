@@ -99,7 +99,7 @@ pub struct DepotEntry {
     #[serde(with = "crate::format::added")]
     pub(crate) moved: Vec<SensorNo>,
     #[serde(with = "crate::format::added")]
-    pub read_elsewhere: BTreeMap<SensorNo, Time>,
+    pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
 }
 
 impl DepotEntry {

@@ -87,10 +87,10 @@ pub struct Layout {
     /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.
     #[serde(with = "crate::format::added")]
     pub moved: Vec<SensorNo>,
-    /// For a sensor that has come from other depots, how new the readings can be that had been covered there when it came. An entry
-    /// speaks for its name. It changes only with the depot's sensors, so the digest leaves it out.
+    /// For a sensor that has come from other depots, the ranges of time, ends included, that hold all that had been covered there when
+    /// it came. An entry speaks for its name. It changes only with the depot's sensors, so the digest leaves it out.
     #[serde(with = "crate::format::added")]
-    pub read_elsewhere: BTreeMap<SensorNo, Time>,
+    pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
 }
 
 /// When a fleet was applied. Its version cannot say, since restored roots give the same versions to other fleets.

@@ -159,7 +159,7 @@ impl<L: Log> Depot<L> {
         self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
     }
 
-    /// Records the rejection of a reading that is no newer than [`tiertrack_query::Layout::read_elsewhere`].
+    /// Records the rejection of a reading that is within [`tiertrack_query::Layout::read_elsewhere`].
     pub fn note_read_elsewhere(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
         let sample = || format!("{name:.100} read {} at {time}", decimal(value));
         self.rejections.note(self.clock.at(now), Reason::OutOfOrder, None, READ_ELSEWHERE, sample);

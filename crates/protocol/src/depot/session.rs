@@ -19,7 +19,7 @@ use super::numbering::Numbering;
 use super::recount::Recount;
 use super::settlement::{MOST_BOOTS, Search};
 use super::silence::{freshness, silent};
-use super::tallying::Tallying;
+use super::tallying::{Tallying, with_an_arrival};
 use super::upload::{Trickle, Upload};
 use crate::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
 use crate::clock::PeerClock;
@@ -273,6 +273,8 @@ impl Session {
         let layout = self.numbering.layout.clone();
         let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
         let (old, measures) = (self.cursor, &layout.measures);
+        let arrivals = layout.read_elsewhere.keys().filter_map(|&no| self.numbering.in_log(no));
+        let unread = Vec::from_iter(arrivals.filter(|&no| self.evaluator.last(no).is_none()));
         let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
@@ -368,6 +370,11 @@ impl Session {
         let sum =
             if self.cursor.archival.is_on { sum_of_hashes(log, layout, (old.time, time), step.counted)? } else { None };
 
+        let mut times = tallying.times(log, &self.numbering, old, self.cursor)?;
+        if times.is_empty() && unread.iter().any(|&no| self.evaluator.last(no).is_some()) {
+            times = with_an_arrival(log, &self.numbering, old, self.cursor)?;
+        }
+
         let hub_time = self.hub.at(mono);
         let mut report = DepotReport {
             cursor: self.cursor,
@@ -382,7 +389,7 @@ impl Session {
             behind: false,
             wants_heartbeat: false,
             lasts: Some(lasts),
-            times: tallying.times(log, &self.numbering, old, self.cursor)?,
+            times,
             exact,
             sum,
             boot_ends,

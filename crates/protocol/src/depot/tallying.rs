@@ -17,6 +17,8 @@ use crate::{Cursor, Times};
 
 /// Slow sensors would take months to fill a tally, and the root would keep it for years.
 const LONGEST: Time = 86_400_000;
+/// A beat of 250 sensors. A longer list would use up the hub's ration, which tallies need more.
+const MOST_WITH_AN_ARRIVAL: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Tallying {
@@ -90,18 +92,7 @@ impl Tallying {
         if wanted == 0 || !has_room {
             return Ok(Times::new());
         }
-        let (mut last, mut seen) = (VecDeque::new(), 0);
-        log.replay_readings(old.time, new.time, &mut |_, batch| {
-            last.extend(batch.iter().map(|it| it.reading));
-            last.drain(..last.len().saturating_sub(wanted));
-            seen += batch.len() as u64;
-            ControlFlow::Continue(())
-        })?;
-        let times: Option<Times> =
-            last.iter().map(|it| Some((numbering.at_root(it.sensor)?, it.time, check(it.value)))).collect();
-        let mut times = times.filter(|_| seen == counted).unwrap_or_default();
-        times.sort_unstable();
-        Ok(times)
+        last_readings(log, numbering, (old, new), wanted)
     }
 }
 
@@ -116,6 +107,35 @@ fn covered_soon_after_damage(search: &Search, cursor: Cursor) -> io::Result<Opti
     let has_forgotten = is_cut || cursor.losses.short_at.is_some();
     let is_soon = has_forgotten && mark.count.saturating_sub(search.near(to)?.1.mark.count) < MOST_TALLIED as u64;
     Ok(is_soon.then_some(mark.count))
+}
+
+/// What to name in a report that has the first reading of a sensor that has come from another depot, so that the root learns its time.
+pub(super) fn with_an_arrival(log: &Counted, numbering: &Numbering, old: Cursor, new: Cursor) -> io::Result<Times> {
+    match new.readings.wrapping_sub(old.readings) {
+        counted @ 1..=MOST_WITH_AN_ARRIVAL => last_readings(log, numbering, (old, new), counted as usize),
+        _ => Ok(Times::new()),
+    }
+}
+
+fn last_readings(
+    log: &Counted,
+    numbering: &Numbering,
+    (old, new): (Cursor, Cursor),
+    wanted: usize,
+) -> io::Result<Times> {
+    let counted = new.readings.wrapping_sub(old.readings);
+    let (mut last, mut seen) = (VecDeque::new(), 0);
+    log.replay_readings(old.time, new.time, &mut |_, batch| {
+        last.extend(batch.iter().map(|it| it.reading));
+        last.drain(..last.len().saturating_sub(wanted));
+        seen += batch.len() as u64;
+        ControlFlow::Continue(())
+    })?;
+    let times: Option<Times> =
+        last.iter().map(|it| Some((numbering.at_root(it.sensor)?, it.time, check(it.value)))).collect();
+    let mut times = times.filter(|_| seen == counted).unwrap_or_default();
+    times.sort_unstable();
+    Ok(times)
 }
 
 #[cfg(test)]

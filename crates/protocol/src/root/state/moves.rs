@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, FleetDiff, HubId, SensorNo, Time, Version};
 
 use super::State;
-use crate::message::{self, Arrival, RootToHub};
+use crate::message::{self, Arrival, MemberReport, RootToHub};
 use crate::time::Mono;
 use crate::timing::{MOVES_RETRY, READING_AHEAD};
+use crate::{Cursor, Last};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Moves {
@@ -90,7 +91,8 @@ impl State {
     /// Call when a fleet has been applied. A sensor's new depot may share a broker with its old ones, and be sent what they have counted.
     pub(super) fn note_readings_elsewhere(&mut self, diff: &FleetDiff, now: Time) {
         let arrived = diff.sensors_moved.iter().map(|it| &it.0).chain(&diff.sensors_brought_back);
-        let (arrived, mut lasts) = (BTreeSet::from_iter(arrived), BTreeMap::<&String, Time>::new());
+        // For each name, the end of each range by its start.
+        let (arrived, mut ranges) = (BTreeSet::from_iter(arrived), BTreeMap::<&String, BTreeMap<Time, Time>>::new());
         let mut places = Vec::new();
         for (id, entry) in self.catalog.depots.iter().enumerate() {
             let mut numbers = BTreeMap::<&String, Vec<SensorNo>>::new();
@@ -108,15 +110,38 @@ impl State {
                 let past =
                     past.get_or_insert_with(|| depot.chronicle.ending_at(depot.reported.cursor, &depot.reported.lasts));
                 for era in past.0.iter().filter(|era| sensor(numbers[0]).added <= era.version) {
-                    let last = numbers.iter().filter_map(|no| era.lasts.get(no)).max().unwrap_or(&era.newest);
-                    lasts.entry(name).and_modify(|known| *known = *last.max(known)).or_insert(*last);
+                    // A fast clock must not shut the sensor out at another depot, and `newest` may be any sensor's.
+                    let own = numbers.iter().filter_map(|no| era.lasts.get(no)).max();
+                    let last = own.map_or(era.newest.min(now), |&last| last.min(now + READING_AHEAD));
+                    let is_present = era.floor == depot.reported.cursor.floor;
+                    let first = depot.chronicle.arrivals.get(&numbers[0]).filter(|_| is_present);
+                    let end = ranges.entry(name).or_default().entry(*first.unwrap_or(&0)).or_insert(last);
+                    *end = last.max(*end);
                 }
             }
         }
         for (id, no, name) in places {
-            if let Some(&last) = lasts.get(name).filter(|&&last| last >= 0) {
-                // A depot whose clock was far ahead must not shut the sensor out at another.
-                self.catalog.depots[id].read_elsewhere.insert(no, last.min(now + READING_AHEAD));
+            let ranges = ranges.get(name).into_iter().flatten().map(|(&from, &to)| (from, to));
+            self.catalog.depots[id].read_elsewhere.insert(no, ranges.filter(|(from, to)| from <= to).collect());
+        }
+    }
+
+    /// Call with each report, before its `lasts` are taken. It notes the first readings that count of sensors that have come from
+    /// other depots, if it names all that it counts. What is older is still free to count if such a sensor goes back.
+    pub(super) fn note_arrivals(&mut self, member: &MemberReport, before: Cursor) {
+        let (entry, depot) = (&self.catalog.depots[member.depot as usize], &mut self.depots[member.depot as usize]);
+        // A log that has lost readings may take older ones after them.
+        if member.cursor.losses.ranges().next_back() != before.losses.ranges().next_back() {
+            return depot.chronicle.arrivals.clear();
+        }
+        if member.cursor.readings.checked_sub(before.readings) != Some(member.times.len() as u64) {
+            return;
+        }
+        for &(no, time, _) in member.times.iter().filter(|it| entry.read_elsewhere.contains_key(&it.0)) {
+            let is_new = entry.sensors.get(usize::from(no)).is_some_and(|sensor| before.version < sensor.added);
+            if is_new || Last::at(depot.reported.lasts.0.get(&no).copied(), before) < 0 {
+                let first = depot.chronicle.arrivals.entry(no).or_insert(time);
+                *first = time.min(*first);
             }
         }
     }

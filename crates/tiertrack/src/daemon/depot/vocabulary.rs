@@ -15,7 +15,7 @@ pub struct Vocabulary {
     /// Those that have been here, and are not now, each with its last number in the log.
     pub retired: BTreeMap<String, usize>,
     /// See [`Layout::read_elsewhere`].
-    pub read_elsewhere: BTreeMap<String, Time>,
+    pub read_elsewhere: BTreeMap<String, Vec<(Time, Time)>>,
     /// Those that have been here, and that the fleet has at other depots.
     pub moved: BTreeSet<String>,
     /// Those that restored roots have forgotten still count as sensors here, so that their readings do not pass for unused fields.
@@ -48,7 +48,7 @@ impl Vocabulary {
             read_elsewhere: layout
                 .read_elsewhere
                 .iter()
-                .filter_map(|(&no, &time)| Some((name_of(no)?, time)))
+                .filter_map(|(&no, ranges)| Some((name_of(no)?, ranges.clone())))
                 .collect(),
             working,
             forgotten: forgotten.map(|sensor| sensor.name.clone()).collect(),

@@ -1021,6 +1021,95 @@ fn what_has_counted_at_a_sensors_old_depot_does_not_count_again_from_the_queue_o
 }
 
 #[test]
+fn a_sensor_that_comes_back_to_a_depot_that_was_off_has_each_queued_reading_counted_once() {
+    for d2_takes_the_first in [false, true] {
+        let (mut network, mut broker) = share_a_broker();
+        let option = network.node_mut("d1").command.pop().unwrap();
+        network.kill("d1");
+        if d2_takes_the_first {
+            network.node_mut("d2").command.pop();
+        }
+        network.restart("d2");
+        let mut publish = |n| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": now()}));
+        publish(1);
+        if !d2_takes_the_first {
+            after_messages(&network, "d2", 1);
+        }
+        place_the_fridge(&network, Some("d2"));
+        let moved = network.await_source("d2", "has the fleet", |it| it["fleet"].as_u64() > Some(0))["fleet"].as_u64();
+        if d2_takes_the_first {
+            network.node_mut("d2").command.push(option.clone());
+            network.restart("d2");
+        }
+        publish(2);
+        let at_d2 = after_messages(&network, "d2", 2).0["readings"].as_u64().unwrap();
+        place_the_fridge(&network, Some("d1"));
+        network.restart("d1");
+        network.await_source("d1", "has the fleet", |source| source["fleet"].as_u64() > moved);
+        network.node_mut("d1").command.push(option);
+        network.restart("d1");
+        let at_d1 = after_messages(&network, "d1", 2).0["readings"].as_u64().unwrap();
+        assert_eq!((at_d1, at_d2), if d2_takes_the_first { (0, 2) } else { (1, 1) });
+    }
+}
+
+/// Moves a sensor, and returns whether its new depot counts a reading that is over ten seconds newer than its last at the old one.
+fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
+    // A depot has no room to bound each of so many sensors that keep no step, and the van comes last.
+    let sensors = |depot: &str| {
+        let lines = String::from_iter((0..200).map(|no| format!("s{no},d1,door\n")));
+        format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{lines}van/temperature,{depot},temperature\n")
+    };
+    let (network, mut broker) = share_a_broker();
+    let place = |depot, after| {
+        fs::write(network.path("fleet/sensors.csv"), sensors(depot)).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+        network.await_source(depot, "has the fleet", |source| source["fleet"].as_u64() > after)["fleet"].as_u64()
+    };
+    let fleet = place("d1", Some(0));
+    for _ in 0..3 {
+        let (time, names) = (now(), (0..200).map(|no| format!("s{no}")).chain(["van/temperature".to_owned()]));
+        let batch = names.map(|name| reading(&name, time - 10_000, 1)).chain([reading("t1", time + 55_000, 1)]);
+        network.api("d1").post("/api/v1/readings", &json!(Vec::from_iter(batch))).unwrap();
+        network.await_source("d1", "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
+    }
+    let before = now();
+    place("d2", fleet);
+    broker.publish(
+        "zigbee2mqtt/van",
+        json!({"temperature": 1, "last_seen": if is_older_than_the_move { before } else { now() }}),
+    );
+    after_messages(&network, "d2", 1).0["readings"] == 1
+}
+
+#[test]
+fn another_sensors_fast_clock_does_not_cost_a_moved_sensor_its_next_readings() {
+    assert!(counts_after_a_move_from_a_busy_depot(false));
+}
+
+#[test]
+#[should_panic(expected = "it is rejected")]
+fn known_issue_a_loose_bound_costs_a_moved_sensor_readings_from_just_before_its_move() {
+    assert!(counts_after_a_move_from_a_busy_depot(true), "it is rejected");
+}
+
+#[test]
+fn a_part_of_the_depots_own_topics_that_a_mapping_ignores_has_no_readings() {
+    let mut network = Network::start();
+    let values = r#"values = [{ path = "value", sensor = "{path}" }]"#;
+    let ignore = "ignore = ['readings/setpoint/#', '#/set']";
+    fs::write(network.path("fleet/mappings.toml"), format!("[m]\ntopic = 'readings/#path'\n{ignore}\n{values}"))
+        .unwrap();
+    apply(&network);
+    let mut broker = Mosquitto::start(&mut network, false);
+    for (topic, value) in [("readings/setpoint/t1", 1), ("readings/t1/set", 2), ("readings/t1", 3)] {
+        broker.publish(topic, json!({"time": T + value, "value": value}));
+    }
+    assert!(after_messages(&network, "d1", 3).1.is_empty());
+    assert_eq!(logged_values(&network), [3]);
+}
+
+#[test]
 fn a_mapping_whose_topic_is_wide_does_not_swallow_the_depots_own_json() {
     for ignore in ["", "ignore = ['readings/#']"] {
         let mut network = Network::start();

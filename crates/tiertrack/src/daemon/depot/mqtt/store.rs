@@ -98,7 +98,10 @@ impl Store {
             task.note_malformed(why, excerpt).await;
         }
         // The depot that a sensor has come from may hear the same broker.
-        let is_old = |it: Incoming| vocabulary.read_elsewhere.get(it.sensor).is_some_and(|&last| it.time <= last);
+        let is_old = |it: Incoming| {
+            let mut ranges = vocabulary.read_elsewhere.get(it.sensor).into_iter().flatten();
+            ranges.any(|&(from, to)| (from..=to).contains(&it.time))
+        };
         let mut old = indexes_of(&batch, is_old);
         old.retain(|&index| !batch.is_undated(index));
         if !old.is_empty() {
@@ -231,7 +234,7 @@ impl Store {
         let brings_it = |filters: &[String]| filters.iter().any(|filter| includes(filter, &topic));
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(..) => false,
-            Route::Ignored => self.own_json(message, |_| true).is_none(),
+            Route::Ignored => self.left_to_own_json(message, vocabulary).is_none(),
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
                 !brings_it(&self.topics) && (self.has_all_topics || brings_it(&all()))
@@ -254,9 +257,16 @@ impl Store {
                 let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
                 Ok(if is_of_unknown_age { Batch::default() } else { batch })
             }
-            Route::Ignored => Ok(self.own_json(message, |_| true).unwrap_or_default()),
+            Route::Ignored => Ok(self.left_to_own_json(message, vocabulary).unwrap_or_default()),
             Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
         }
+    }
+
+    /// A message that is ignored, as the depot's own JSON, if it is ignored only with the whole of one of the depot's own filters.
+    fn left_to_own_json(&self, message: &Publish, vocabulary: &Vocabulary) -> Option<Batch> {
+        let topic = String::from_utf8_lossy(&message.topic);
+        self.topics.iter().find(|it| includes(it, &topic) && !vocabulary.mappings.singles_out(&topic, it))?;
+        self.own_json(message, |_| true)
     }
 
     /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading of such a sensor.

@@ -1,0 +1,15 @@
+# Another sensor's fast clock cost a moved sensor its next readings
+
+**How it showed.** A tester moved a sensor from a busy depot, at which another sensor's clock was 45 s fast. Its new depot rejected 39 s of live MQTT readings.
+
+**Cause.** [The bound on what had counted elsewhere](move-on-a-shared-broker.md) falls back on the newest reading of any sensor there, and could be up to a minute past the move.
+
+**Fix.** Such a bound ends at the time of the move. One that comes from the sensor's own readings may still pass it.
+
+**Test.** `another_sensors_fast_clock_does_not_cost_a_moved_sensor_its_next_readings`.
+
+**Cost.** The roots cannot tell which sensor had the newest reading. If it is the moved one, what it dated after the move is not shut out.
+
+**What is left.** Before the move the bound is still loose, even with true clocks. The tester carried a sensor from a depot of 400 to a site whose depot was off, and applied the move 15 s later. Of the 15 readings in that site's queue, 2 counted:
+`known_issue_a_loose_bound_costs_a_moved_sensor_readings_from_just_before_its_move`. Exact times for every sensor do not fit the traffic limit. To use no bound but the sensor's own would let most sensors count twice on a shared broker, with no alarm.
+The old depot could report the exact time once it hears of the move, and the new one keep the readings until then. That was not built.
