@@ -8,14 +8,10 @@
 Both start with the same bytes, and every other node has had the same messages from both. So both get a `reset_at` or neither does, and giving one to a depot that was only off would start its `latest` afresh and
 cut its excursions at every power cut.
 
-**Fix, where only the data folder is put back.** A depot notes its log's last mark in a file `witness.*` in its `--tls` folder, once each batch is on disk. If the log lacks that mark at a start, and is not damaged,
-the depot reports what it has and is then reset, just as when a hub remembers a mark that it lacks (`depot/recall.rs`). The note never claims too much, so a folder that was not put back is never reset for it. And the
-reset is an ordinary one, of a disk that has all that counted, so nothing counts twice. The tests are `a_folder_that_goes_back_to_a_copy_is_reset_though_the_copy_has_all_that_was_reported` and
-`a_folder_that_goes_back_to_a_copy_with_all_its_readings_is_not_reset`.
+If only the data folder is put back, a file elsewhere on the machine could tell, as a root's `witness` does. It would bring back no reading, and would not help with an image of the whole machine.
 
-**Cost.** One more write for each batch, which is not synced. Such a reset starts `latest` afresh and cuts excursions, as any does.
-
-**What is left.** An image of the whole machine has the old witness too. A `--tls` folder that is read-only has none, nor has a data folder that is put back at another path. A power cut can leave the witness half
-a minute behind, and damaged files in the folder make the depot pass it over.
+**Tried, and undone.** 5c2959d kept the log's last mark beside the depot's certificate, and reset a folder that lacked it. That showed this loss, but a tester found two faults within ten minutes. After one more restart the reset was dated
+too late, so an open door left `latest` and its excursion was never listed. And a whole folder that was moved to a path where a dead disk had been was reset for nothing. The test of a torn batch got a reset too, since it takes
+a write back from the data folder alone. A missed excursion is worse than a loss that is not shown.
 
 **Test.** `known_issue_a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported`.

@@ -33,7 +33,7 @@ pub(super) struct CountingHistory {
     /// The time of the first cursor that these roots welcomed it at.
     #[serde(with = "tiertrack_query::format::added")]
     first_welcomed_at: Option<Time>,
-    /// For each boot of which a hub or a witness remembers more than this disk has, where this disk parted from it. They outlast a restore too.
+    /// For each boot of which a hub remembers more than this disk has, where this disk parted from it. They outlast a restore too.
     #[serde(with = "tiertrack_query::format::added")]
     partings: Vec<(u64, Time)>,
     /// The floor at the first of those that these roots had been told past already, and the empty log time that follows it.
@@ -159,14 +159,11 @@ impl CountingHistory {
 
     /// Whether this disk has found out already if it lacks that mark.
     pub fn accounts_for(&self, known: &ReportedMark) -> bool {
-        self.has_parted_from(known.mark.boot) || self.settlements.iter().any(|it| it.floor.logged_at > known.seen_at)
+        self.partings.iter().any(|it| it.0 == known.mark.boot)
+            || self.settlements.iter().any(|it| it.floor.logged_at > known.seen_at)
     }
 
-    pub fn has_parted_from(&self, boot: u64) -> bool {
-        self.partings.iter().any(|it| it.0 == boot)
-    }
-
-    /// What there is to list of a late parting, once the reset that it caused has led to `floor`.
+    /// What there is to list of that, once the reset that it caused has led to `floor`.
     pub fn missed(&self, floor: Floor) -> Option<LostRange> {
         let ((before, (from, to)), era) = (self.late_parting?, self.settlement(floor)?.eras.last()?);
         (era.floor == before && era.to >= era.end && from <= era.end).then_some((from, to.min(era.end)))

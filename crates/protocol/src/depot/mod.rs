@@ -554,7 +554,6 @@ impl<L: Log> Depot<L> {
         self.history.welcomed(cursor, welcome.restore_id);
         self.ask_other_hubs(now.mono, &welcome);
         self.find_partings(cursor)?;
-        self.part_from_witness(cursor);
         self.archiver.learn_of(&self.recall.archived(cursor), self.recall.had_read_by());
         (self.is_copy, self.refused_under) = (false, None);
         self.refused_by.clear();

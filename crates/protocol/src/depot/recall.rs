@@ -5,9 +5,6 @@
 //! a reset that they have forgotten. Nothing counts differently for it, since this disk has all that these roots have covered.
 //! If the hub that knows comes only after they have been told of more, the reset is late, and the lost disk's time is listed as lost.
 //!
-//! A **witness** outside the data folder has the log's last mark, and so knows of readings that were never reported. It leads to a
-//! parting in the same way.
-//!
 //! A memory cannot grow stale. It is passed over if the roots' backup is the newer, or the disk has been settled since, or the
 //! roots have had a reset after the parting. And a disk that was never lost has every mark that was reported from it.
 
@@ -31,8 +28,6 @@ pub(super) struct Recall {
     /// The restore id of the roots that all of that has been looked into for.
     judged_for: Option<u64>,
     was_welcomed: bool,
-    /// The boot whose readings a witness shows this log to lack, and where the log ended at this start. Until the first welcome.
-    unwitnessed: Option<(u64, Time)>,
 }
 
 impl Recall {
@@ -57,31 +52,6 @@ impl Recall {
 }
 
 impl<L: Log> Depot<L> {
-    /// What a witness should keep, unless it has to keep what it has until that has been acted on.
-    pub fn for_witness(&self) -> Option<(Mark, Time)> {
-        self.recall.unwitnessed.is_none().then(|| (self.log.tip().mark, self.log.last_time().unwrap_or(-1)))
-    }
-
-    /// Call just after a start, with what the witness kept. A disk that was never put back has that mark.
-    pub fn hear_witness(&mut self, (mark, time): (Mark, Time)) {
-        // Damage is listed for itself.
-        let is_sound = self.log.damaged_files() == 0 && !self.log.has_open_cut();
-        let lacks = || self.log.tip_at(time).is_ok_and(|tip| tip.mark.boot != mark.boot || tip.mark.count < mark.count);
-        if self.is_admitted() && mark.count > 0 && is_sound && lacks() {
-            tracing::warn!(last = time, "this folder lacks readings that were logged in it");
-            self.recall.unwitnessed = self.log.last_time().map(|last| (mark.boot, last));
-        }
-    }
-
-    /// Call with each welcome. A cursor that is no place in this log leads to a reset anyway.
-    pub(super) fn part_from_witness(&mut self, cursor: Cursor) {
-        let Some((boot, time)) = self.recall.unwitnessed.take() else { return };
-        if !self.history.has_parted_from(boot) && self.has_place(cursor).unwrap_or(false) {
-            let time = self.history.settlement(cursor.floor).map_or(time, |it| it.counted_at(time));
-            self.history.add_parting(boot, time);
-        }
-    }
-
     pub(super) fn hear_reported(&mut self, conn: Conn, reported: Reported) -> io::Result<()> {
         self.recall.by_hub.extend(self.parents.hub_at(conn).map(|hub| (hub.to_owned(), reported)));
         self.recall.judged_for = None;

@@ -19,7 +19,6 @@ pub mod parse;
 mod task;
 mod unreported;
 mod vocabulary;
-mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -37,7 +36,6 @@ use tiertrack_query::Millis;
 use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
-use self::witness::Witness;
 use crate::clock;
 use crate::enrolment::vouching::Vouchers;
 use crate::enrolment::{self, Ask, renewal};
@@ -85,15 +83,13 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         tracing::warn!("cannot put this depot's name in {}: {error}", node.data.display());
     }
 
-    let witness = Witness::consult(&node.tls, &node.data, &mut depot);
-
     node::block_on(async {
         let stop = node::stop_signal()?;
         let links = Links::new(Some((dialer.clone(), Role::Hub)), None);
         let vouchers = Vouchers::new(dialer.clone());
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
-        let (task, handle) = DepotTask::new(depot, witness, Metrics::register(&mut registry), &node.data);
+        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), &node.data);
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 

@@ -25,7 +25,6 @@ use super::metrics::Metrics;
 use super::parse::Batch;
 use super::unreported::Unreported;
 use super::vocabulary::Vocabulary;
-use super::witness::Witness;
 use crate::clock;
 use crate::enrolment::vouching::Vouchers;
 use crate::link::Links;
@@ -42,7 +41,6 @@ pub struct DepotTask {
     metrics: Metrics,
     scrub: Scrub,
     unreported: Unreported,
-    witness: Witness,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
     failed_at: Option<Option<Time>>,
 }
@@ -77,7 +75,7 @@ pub struct Handle {
 }
 
 impl DepotTask {
-    pub fn new(mut depot: Depot<DiskLog>, witness: Witness, metrics: Metrics, data: &Path) -> (DepotTask, Handle) {
+    pub fn new(mut depot: Depot<DiskLog>, metrics: Metrics, data: &Path) -> (DepotTask, Handle) {
         let unreported = Unreported::find(data);
         depot.inherit_rejections(unreported.reasons);
         let (sender, calls) = mpsc::channel(QUEUE);
@@ -88,8 +86,7 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let mut task =
-            DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), unreported, witness, failed_at: None };
+        let mut task = DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), unreported, failed_at: None };
         task.show();
         (task, handle)
     }
@@ -143,7 +140,6 @@ impl DepotTask {
     fn show(&mut self) {
         let now = clock::now();
         let status = self.depot.status(now);
-        self.witness.follow(&self.depot);
         self.unreported.set(self.depot.unconfirmed_rejections());
         self.shown.clock.store(ClockOffset::new(status.log_time, now.mono).as_millis(), Relaxed);
         self.shown.date.store(ClockOffset::new(self.depot.date(now), now.mono).as_millis(), Relaxed);
@@ -174,7 +170,6 @@ impl DepotTask {
         batch.date(self.depot.date(now), |name| self.depot.last_time_of(name));
         batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
         let outcome = self.depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
-        self.witness.follow(&self.depot);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         self.unreported.set(self.depot.unconfirmed_rejections());
         match &outcome {

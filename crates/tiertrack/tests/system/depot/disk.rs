@@ -211,51 +211,6 @@ fn known_issue_a_cut_ends_early_by_a_slow_clock_if_the_note_of_the_logs_length_i
     lose_a_reading_and_boot_slow(false);
 }
 
-/// Copies d1's folder while it is cut off with one reading unreported, has it log so many more, and puts the copy back.
-fn go_back_to_a_copy_with_all_that_was_reported(more: usize) -> Value {
-    let mut network = Network::start();
-    network.log("d1", "t1", 1.0);
-    network.await_source("d1", "is covered", |source| source["readings"] == 1);
-    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
-    network.log("d1", "t1", 2.0);
-    network.kill("d1");
-    let (data, copy) = (network.node("d1").data.clone(), network.path("copy"));
-    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
-    let start = |network: &mut Network| {
-        network.restart("d1");
-        network.await_ready("d1");
-    };
-    start(&mut network);
-    (0..more).for_each(|_| _ = network.log("d1", "t1", 3.0));
-    network.kill("d1");
-    fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
-
-    // It starts twice before it has a hub, and once more afterwards.
-    start(&mut network);
-    start(&mut network);
-    network.log("d1", "t1", 4.0);
-    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
-    let current = |network: &Network, time| {
-        network.await_source("d1", "is current", |source| source["covered_to"].as_i64() > Some(time))
-    };
-    let source = current(&network, now() + 3000);
-    start(&mut network);
-    let later = current(&network, now() + 3000);
-    assert_eq!((&later["readings"], &later["reset_at"]), (&json!(3), &source["reset_at"]), "{later}");
-    assert!(later["lost"].as_array().is_none_or(Vec::is_empty), "{later}");
-    later
-}
-
-#[test]
-fn a_folder_that_goes_back_to_a_copy_is_reset_though_the_copy_has_all_that_was_reported() {
-    assert!(go_back_to_a_copy_with_all_that_was_reported(1)["reset_at"].is_i64(), "the lost disk is not shown");
-}
-
-#[test]
-fn a_folder_that_goes_back_to_a_copy_with_all_its_readings_is_not_reset() {
-    assert!(go_back_to_a_copy_with_all_that_was_reported(0)["reset_at"].is_null());
-}
-
 #[test]
 fn a_depot_does_not_start_on_anothers_folder() {
     let mut network = Network::start();
