@@ -5,9 +5,14 @@ A backup that had it was put back, and it still did not count.
 
 **Cause.** Nothing had been logged since the backup, so it had the mark that the damaged disk had reported. The depot carried on with no reset, and only a reset revives readings.
 
-**Fix.** A depot asks for a reset if it has fewer damaged files than its cursor says, and has readings in a range that the cursor lists as lost ([`reset.rs`](../../crates/protocol/src/depot/reset.rs)).
+**Fix.** A depot asks for a reset if it has readings in a range that the cursor lists as lost ([`reset.rs`](../../crates/protocol/src/depot/reset.rs)).
 Ranges that it has listed for its own reasons are passed over. After the reset they are all under the floor, so it asks only once.
 
-**Test.** `a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost`.
+Our first version also demanded fewer damaged files than the cursor says. A tester showed that this fails once those have been removed, as the guide says to, or if the backup is copied over the folder.
+The files now matter only for a range that was listed before this disk first met the present roots. A disk forgets at a restore which ranges it listed because earlier roots could not be told of their sensors,
+and would be reset for those to no purpose. So a backup from before a restore of the roots still needs the files to be there, and the folder to be replaced, unless something has been logged since.
+`known_issue_a_backup_from_before_a_restore_of_the_roots_brings_nothing_back_without_the_damaged_files` shows that.
+
+**Tests.** `a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost` and `a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one_reset`.
 
 **Cost.** That reset, as with any other backup.

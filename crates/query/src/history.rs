@@ -187,6 +187,11 @@ pub trait Log {
         None
     }
 
+    /// In order, the sensors whose readings from before some time count only after a newer one, since a backup brought them back.
+    fn outdated_before(&self) -> Vec<(SensorNo, Time)> {
+        Vec::new()
+    }
+
     /// The sensors and times of readings that newer ones of another disk have overtaken, in order. A run ends with such a one.
     fn overtaken(&self) -> Vec<(SensorNo, Time)> {
         Vec::new()

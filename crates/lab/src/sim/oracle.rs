@@ -248,7 +248,7 @@ impl Oracle {
         let entry = &self.roster.depots[depot];
         let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
         for (number, sensor) in shown().filter(|_| !is_retired) {
-            let fact = truth.chain(number, truth.covered_to).next();
+            let fact = truth.current_chain(number, truth.covered_to).next();
             let (name, last) = (&sensor.name, fact.map(|fact| fact.logged));
             // The depot may have heard of a later profile than its cursor's.
             let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);

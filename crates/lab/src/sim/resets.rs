@@ -68,6 +68,13 @@ impl Claim {
         })
     }
 
+    /// Whether a backup has brought it back, and a newer one may have counted before that.
+    pub fn is_outdated(&self, logged: &Logged) -> bool {
+        let is_own = |no| self.numbers.get(logged.device).is_some_and(|numbers| numbers.contains(&no));
+        self.is_early(logged)
+            && self.settlement.outdated_before().into_iter().any(|(no, time)| is_own(no) && logged.reading.time < time)
+    }
+
     pub fn in_doubt(&self) -> Option<(Time, Time)> {
         self.settlement.in_doubt()
     }

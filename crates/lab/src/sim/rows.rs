@@ -398,7 +398,7 @@ impl Watch {
                 return None;
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;
-            let chain = truth.chain(sensor, time);
+            let chain = truth.current_chain(sensor, time);
             let mut run = chain.take_while(|fact| self.question.accepts(labels, fact)).peekable();
             let last = *run.peek()?;
             let held_for = self.question.held_for.unwrap_or(0);

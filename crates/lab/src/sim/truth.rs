@@ -66,6 +66,8 @@ pub struct Fact {
     pub is_logged_again: bool,
     /// The sensor's next reading is another disk's, or may be.
     pub is_overtaken: bool,
+    /// A backup brought it back after a newer reading had counted, or may have, so it is never in `latest`.
+    pub is_outdated: bool,
     pub logged: Logged,
     pub previous: Option<Reading>,
 }
@@ -589,6 +591,12 @@ impl DepotTruth {
         })
     }
 
+    /// The same, if the first of them is in `latest`.
+    pub fn current_chain(&self, sensor: usize, time: Time) -> impl Iterator<Item = &Fact> {
+        let is_current = self.chain(sensor, time).next().is_some_and(|fact| !fact.is_outdated);
+        self.chain(sensor, time).take_while(move |_| is_current)
+    }
+
     /// Promise 1, for a depot that has been quiet for a while.
     pub fn check_all_counted(&self) -> Result<()> {
         let (disk, last_reset) = (self.disk(), self.resets.last().map_or(-1, |reset| reset.0));
@@ -690,7 +698,8 @@ impl DepotTruth {
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
         let is_overtaken = claim.is_some_and(|it| it.is_overtaken(&logged));
-        self.facts.push(Fact { logged, previous, is_early, is_logged_again, is_overtaken });
+        let is_outdated = claim.is_some_and(|it| it.is_outdated(&logged));
+        self.facts.push(Fact { logged, previous, is_early, is_logged_again, is_overtaken, is_outdated });
     }
 
     fn disk(&self) -> &History {

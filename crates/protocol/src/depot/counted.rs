@@ -200,6 +200,10 @@ impl Log for Counted<'_> {
         outcome
     }
 
+    fn outdated_before(&self) -> Vec<(SensorNo, Time)> {
+        self.log.settlement.map(Settlement::outdated_before).unwrap_or_default()
+    }
+
     fn overtaken(&self) -> Vec<(SensorNo, Time)> {
         self.log.settlement.map(Settlement::overtaken).unwrap_or_default()
     }

@@ -51,7 +51,7 @@ impl DrillDown {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
         let (question, layout) = (task.question, &numbering.layout);
         let last_of = |no| {
-            let (sensor, last) = numbering.at_root(no).zip(evaluator.last(no))?;
+            let (sensor, last) = numbering.at_root(no).zip(evaluator.current(no))?;
             Some(Sample { sensor, time: last.time, least: last.value, greatest: last.value })
         };
         let mut samples: Vec<Sample> = match question {

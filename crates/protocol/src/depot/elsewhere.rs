@@ -116,6 +116,12 @@ impl Stretches {
         self.0.iter().filter_map(|(&sensor, stretches)| Some((sensor, stretches.last()?.last)))
     }
 
+    /// The same, of the stretches that end by a log time.
+    pub fn lasts_logged_by(&self, time: Time) -> impl Iterator<Item = (SensorNo, Logged)> {
+        let last = move |stretches: &[Stretch]| stretches.iter().map(|it| it.last).rfind(|it| it.logged_at <= time);
+        self.0.iter().filter_map(move |(&sensor, stretches)| Some((sensor, last(stretches)?)))
+    }
+
     /// When the last of them all was logged.
     pub fn end(&self) -> Option<Time> {
         self.lasts().map(|it| it.1.logged_at).max()

@@ -70,9 +70,12 @@ impl<L: Log> Depot<L> {
     /// Whether this is a backup with readings that the cursor lists as lost to damage. It may fit the cursor all the same, if nothing
     /// has been logged since it was made. But only a reset [revives](super::revival) them.
     pub(super) fn can_revive(&self, cursor: Cursor) -> bool {
-        if cursor.mark.is_none() || cursor.losses.damaged_files <= self.log.damaged_files() {
+        if cursor.mark.is_none() || cursor.losses.ranges().next().is_none() {
             return false;
         }
+        // This disk has forgotten what it listed for its own reasons to earlier roots, so for that only the files can speak of damage.
+        let lacks_files = cursor.losses.damaged_files > self.log.damaged_files();
+        let forgotten_to = self.history.restored().filter(|_| !lacks_files).map(|it| it.1);
         let ends = self
             .log
             .gaps()
@@ -80,7 +83,10 @@ impl<L: Log> Depot<L> {
             .chain(self.log.cut_ends())
             .map(|gap| gap.to)
             .chain(self.settlement(cursor.floor).map(Settlement::end));
-        let start = ends.chain(self.history.unplaced.iter().map(|it| it.1)).fold(cursor.floor.logged_at, Time::max);
+        let start = ends
+            .chain(self.history.unplaced.iter().map(|it| it.1))
+            .chain(forgotten_to)
+            .fold(cursor.floor.logged_at, Time::max);
         let mut has_readings = false;
         for (from, to) in cursor.losses.ranges().filter(|range| range.0 > start) {
             // Damage is dealt with when the log is next read.

@@ -234,6 +234,12 @@ impl Settlement {
         self.early.lasts().map(|(sensor, last)| (sensor, last.time)).collect()
     }
 
+    /// Each sensor that has revived readings, and the time before which those are older than one that may have counted.
+    pub fn outdated_before(&self) -> Vec<(SensorNo, Time)> {
+        let lasts = self.early.lasts_logged_by(self.shared_to);
+        lasts.map(|(sensor, last)| (sensor, self.floor_of(sensor).min(last.time + 1))).collect()
+    }
+
     pub fn has_counted_elsewhere(&self, sensor: SensorNo, time: Time) -> bool {
         self.elsewhere.holding(sensor, time).is_some()
     }

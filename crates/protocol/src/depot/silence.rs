@@ -21,7 +21,7 @@ fn working(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> impl
         numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).filter(move |(sensor, _)| sensor.is_working_in(fleet));
     let sensors = sensors.filter(move |&(_, no)| !numbering.layout.is_over(no, fleet, evaluator.time()));
     sensors.filter_map(|(sensor, no)| {
-        let since = evaluator.last(no).map(|last| last.logged_at);
+        let since = evaluator.current(no).map(|last| last.logged_at);
         let quiet = since.map(|since| Duration::between(since, evaluator.time()));
         let grace = Duration::from_millis(2 * sensor.profile().period.unwrap_or(0));
         Some(Quiet {

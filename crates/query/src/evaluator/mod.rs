@@ -38,6 +38,8 @@ pub struct Evaluator {
     latest: Latest,
     windows: Windows,
     finder: ExcursionFinder,
+    /// The log's [`Log::outdated_before`]. It is not saved, but read again whenever the log is at hand.
+    outdated_before: Vec<(SensorNo, Time)>,
 }
 
 /// What lies between two log times.
@@ -61,14 +63,22 @@ impl Evaluator {
         let windows = gather(log, &plan, floor, &firsts, time)?;
         let latest = Latest::at(log, &plan, floor, time, None)?;
         let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, None)?;
-        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
+        Ok(Evaluator {
+            plan: Arc::new(plan),
+            floor,
+            time,
+            latest,
+            windows,
+            finder,
+            outdated_before: log.outdated_before(),
+        })
     }
 
     /// What [`Evaluator::at`] would give here under `layout`. It reads the log only for what this layout did not compute,
     /// so a new query does not send every depot back through the hour that its open windows cover.
     pub fn under(&self, log: &dyn Log, layout: &Arc<Layout>) -> io::Result<Evaluator> {
         if self.is_of(layout) {
-            return Ok(self.clone());
+            return Ok(Evaluator { outdated_before: log.outdated_before(), ..self.clone() });
         }
         let (plan, floor, time) = (Plan::new(layout.clone())?, self.floor, self.time);
         let carried = self.windows.carried(&self.plan, &plan, |sensor| self.last(sensor).is_some());
@@ -77,7 +87,15 @@ impl Evaluator {
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
         let latest = Latest::at(log, &plan, floor, time, Some((&self.latest, &self.plan)))?;
         let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, Some(&self.finder))?;
-        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
+        Ok(Evaluator {
+            plan: Arc::new(plan),
+            floor,
+            time,
+            latest,
+            windows,
+            finder,
+            outdated_before: log.outdated_before(),
+        })
     }
 
     /// What [`Evaluator::at`] would give at `to` under `layout`, and how many readings lie between here and there.
@@ -151,7 +169,8 @@ impl Evaluator {
     /// never between batches of one log time, once it has about `max_entries` entries and events or has read `max_readings`.
     /// After an error the evaluator must be dropped.
     pub fn advance(&mut self, log: &dyn Log, to: Time, max_entries: usize, max_readings: u64) -> io::Result<Step> {
-        let Evaluator { plan, floor, time, latest, windows, finder } = self;
+        let Evaluator { plan, floor, time, latest, windows, finder, outdated_before } = self;
+        *outdated_before = log.outdated_before();
         if let Some(gap) = log.gaps().iter().find(|gap| gap.to > floor.logged_at.max(*time) && gap.after < to) {
             return Err(gone(gap.to));
         }
@@ -221,6 +240,12 @@ impl Evaluator {
         self.latest.last(sensor)
     }
 
+    /// The same, unless a backup brought it back after a newer one had counted. Such a reading says nothing of the present, so it is not in `latest`.
+    pub fn current(&self, sensor: SensorNo) -> Option<Logged> {
+        let place = self.outdated_before.binary_search_by_key(&sensor, |it| it.0).ok();
+        self.last(sensor).filter(|last| place.is_none_or(|place| last.time >= self.outdated_before[place].1))
+    }
+
     /// The sensors whose last readings are now in a measure over `latest`.
     pub fn contributors(&self, measure: MeasureNo, version: Version) -> Vec<SensorNo> {
         let measure = self.plan.layout.measures.get(measure as usize).filter(|measure| measure.rule.every.is_none());
@@ -230,6 +255,7 @@ impl Evaluator {
     /// The sensors that satisfy a measure over `latest`, with what they contribute.
     fn counted(&self, measure: &Measure, version: Version) -> impl Iterator<Item = (SensorNo, Option<i64>)> {
         measure.members().filter_map(move |(sensor, predicate)| {
+            self.current(sensor)?;
             let value = self.latest.counted(&self.plan, sensor, predicate, measure.held_for)?;
             (!self.plan.layout.is_over(sensor, version, self.time)).then_some((sensor, value))
         })

@@ -530,6 +530,107 @@ fn a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_
     assert_eq!(outcome(world).0.readings, 5);
 }
 
+/// Of five readings of one sensor, damage has taken the one that is so far through, before any was covered. The backup has them all.
+fn damaged_after_a_backup(percent: u8) -> World {
+    let mut world = network(false);
+    play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+    (0..5).for_each(|_| send(&mut world, 0, [0]));
+    send(&mut world, 1, [0]);
+    play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent, batches: 1 }, 0), (MEND, 30_000)]);
+    assert_eq!(world.shown.0.sources[1].readings, 5);
+    world
+}
+
+/// It has as many damaged files as the cursor says, as it also does if those were removed first.
+#[test]
+fn a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one_reset() {
+    let mut world = damaged_after_a_backup(50);
+    after(&mut world, RESTORE, 0);
+    world.sites[1].disk().stray_files = 1;
+    after(&mut world, START, 60_000);
+    let Source { readings, reset_at, .. } = world.shown.0.sources[1];
+    assert_eq!(readings, 6);
+    after(&mut world, Action::Kill { node: DEPOT }, 0);
+    world.sites[1].disk().stray_files = 0;
+    after(&mut world, START, 60_000);
+    assert_eq!(outcome(world).0.reset_at, reset_at);
+}
+
+/// The range might as well be one that this disk listed for readings of which earlier roots could not be told.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_from_before_a_restore_of_the_roots_brings_nothing_back_without_the_damaged_files() {
+    let mut world = damaged_after_a_backup(50);
+    play(&mut world, &[(Action::BackupRoots, 0), (Action::RestoreRoots, 40_000), (RESTORE, 0)]);
+    world.sites[1].disk().stray_files = 1;
+    after(&mut world, START, 60_000);
+    assert!(world.shown.0.sources[1].readings == 6, "a reading on the disk does not count");
+}
+
+#[test]
+fn a_reading_that_a_backup_brings_back_is_in_latest_only_if_no_newer_one_has_counted() {
+    for (percent, reads_again, is_shown) in
+        [(50, false, false), (50, true, false), (80, false, true), (80, true, false)]
+    {
+        let mut world = damaged_after_a_backup(percent);
+        if reads_again {
+            send(&mut world, 0, [0]);
+        }
+        play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 60_000)]);
+        let name = world.oracle.roster.depots[1].sensors[0].name.clone();
+        let (source, _) = outcome(world);
+        assert_eq!(source.readings, 6 + u64::from(reads_again));
+        assert_eq!(source.silent.get(&name) != Some(&None), is_shown, "{percent} {reads_again}");
+    }
+}
+
+/// The damaged disk lists the loss at the time to which it had moved the reading, and the backup cannot tell which that was.
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_a_backup_does_not_bring_back_readings_that_were_damaged_between_a_reset_and_its_report() {
+    let mut world = network(false);
+    play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+    (0..10).for_each(|_| send(&mut world, 0, [0]));
+    play(&mut world, &[(Action::Displace { depot: 1 }, 30_000), (Action::StopCopy { depot: 1 }, 0), (BACKUP, 0)]);
+    after(&mut world, MEND, 0);
+    while world.sites[1].process.as_ref().unwrap().settlement(world.control.state.cursor(1).floor).is_none() {
+        world.run_for(1).unwrap();
+    }
+    play(&mut world, &[(Action::Unplug { node: Node::Hub(0) }, 1000)]);
+    play(&mut world, &[(Action::Damage { depot: 1, percent: 40, batches: 3 }, 0)]);
+    after(&mut world, Action::Start { node: Node::Hub(0) }, 60_000);
+    assert_eq!(world.shown.0.sources[1].readings, 7);
+    play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
+    assert!(world.shown.0.sources[1].readings == 10, "a reading on the disk does not count");
+}
+
+/// An image starts so long after the depot was stopped with a reading that it had not reported, and takes a newer one. Then the
+/// depot's own disk is put back. Returns how many count.
+fn counted_after_an_image_has_stood_in(pause: Millis) -> u64 {
+    let mut world = network(false);
+    send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 10_000), (BACKUP, 0), (CUT, 0)]);
+    send(&mut world, 0, [0]);
+    let image = world.sites[1].backup.take();
+    after(&mut world, BACKUP, 0);
+    let original = std::mem::replace(&mut world.sites[1].backup, image);
+    play(&mut world, &[(MEND, 0), (RESTORE, pause), (START, 20_000)]);
+    send(&mut world, 0, [0]);
+    world.run_for(10_000).unwrap();
+    assert_eq!(world.shown.0.sources[1].readings, 2);
+    world.sites[1].backup = original;
+    play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
+    world.shown.0.sources[1].readings
+}
+
+/// Nothing tells that start from an ordinary restart, which keeps no tally.
+#[test]
+#[should_panic(expected = "a reading is in doubt")]
+fn known_issue_an_image_that_starts_at_once_in_a_depots_place_puts_its_uncovered_readings_in_doubt() {
+    assert_eq!(counted_after_an_image_has_stood_in(15_000), 3);
+    assert!(counted_after_an_image_has_stood_in(0) == 3, "a reading is in doubt");
+}
+
 /// The backup has the depot's return, and an `archived_to` that is past a reading which the copy passed over.
 #[test]
 fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored() {

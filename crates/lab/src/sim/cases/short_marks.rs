@@ -127,6 +127,18 @@ fn a_backup_brings_back_just_those_of_its_last_readings_that_the_damaged_log_did
     }
 }
 
+/// The backup has more than the log that forgot them, so to its settlement that log is like a copy which had taken its place.
+#[test]
+#[should_panic(expected = "an older reading is the latest")]
+fn known_issue_a_backups_last_reading_is_the_latest_though_a_newer_one_counted_after_damage_took_it() {
+    let (mut world, start) = forget_a_backups_last_readings(&[]);
+    send(&mut world, start + 4).unwrap();
+    assert_eq!(put_back(&mut world, start), 4);
+    let name = &world.oracle.roster.depots[1].sensors[0].name;
+    let answers = world.control.answers(world.now, None).unwrap();
+    assert!(answers.sources[1].silent.get(name) == Some(&None), "an older reading is the latest");
+}
+
 /// The tally of the later start takes the place of the one that followed the damage.
 #[test]
 fn a_backup_brings_back_its_last_readings_though_the_depot_has_been_off_since() {
