@@ -1,6 +1,6 @@
 # A review of the changed tests and judges
 
-A changed fault test or judge must be as strict as before. Someone who wrote none of the changes read each one to an existing test, judge, excuse, limit, timing, workload or seed, from d8a780e to f121b2d.
+A changed fault test or judge must be as strict as before. Someone who wrote none of the changes read each one to an existing test, judge, excuse, limit, timing, workload or seed, from d8a780e to 2be966d.
 New tests were read only in passing. The verdicts are from reading, unless they say that something was run.
 
 ## What had become looser
@@ -16,6 +16,10 @@ New tests were read only in passing. The verdicts are from reading, unless they 
 | f237977: a depot that a sensor has left is doubted for longer | The expected doubts grew with the fix, and one demand for no doubt went. That errs towards a warning. The known issues that became ordinary tests now store what restored roots store, and system tests show that they do |
 | 893d628: a backup of 0.2.0 is matched whatever its texts | The old test pinned the mechanism. The new one demands the outcome: no reading counts under another text. What is left is a known issue |
 | dcc20a2: a known issue of a cut that ends early left the simulation | The fix is in the real log's files, which the simulation lacks. It is tested there, as is what is left |
+| 34bb2f5: a retired depot is back after 15 s, and no longer after 1 s | The first timing was dropped. **Both are now run** |
+| 163f4d6: after a restore, the simulation waits for what a depot owes the archive | **Accepted.** It takes a reading that was excused before the backup, and lasts only until the archive passes the reset. The loss must still be shown, and at rest every reading is judged again without it |
+| b87f215: two tests of the depot's witness went | They went with the fix, which was undone. Its known issue and test stand |
+| 2be966d: the oracle keeps a revived reading out of `latest` | Right for the fix, but **looser, and not tightened.** Which early readings are outdated is taken from the depot's own settlement, and not checked. A depot that called too many so would leave a sensor out of `latest` until it next reads, and the oracle would agree |
 
 ## What had not
 
@@ -29,3 +33,5 @@ The two planted bugs that were redone are the same bugs. The other changes follo
 | `ResetShownLate` | A hub that has been away since the restore, and a lost disk that has had no reset. Seed 320 had been counted here for a reset that trimming explains |
 | `UnarchivedThoughOnDisk` | A reading that its depot lists in `lost`, as the known issue says. The oracle still cannot tell whether a hub had kept the report's sum, and the plans of `lost_disks.rs` keep their own, wider rule |
 | `DamageOutlastsBackup` | 10,000 more readings or a reset on the damaged disk, a restore of the roots, or a running copy |
+
+Seeds 0 to 1,999 pass with these at e988628. None now meets `ResetShownLate`, where eight did. Eight meet `UnarchivedThoughOnDisk`, as before, and none `DamageOutlastsBackup`.

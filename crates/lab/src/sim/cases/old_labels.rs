@@ -201,17 +201,18 @@ fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleet
 
 #[test]
 fn a_period_confirms_a_run_only_if_it_had_lasted_when_its_depot_heard_that_it_was_retired() {
-    for ((open_for, count), restarts) in [(0, 0), (40_000, 1)].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let cases = [(0, 0, 1000), (0, 0, 15_000), (40_000, 1, 1000), (40_000, 1, 15_000)];
+    for ((open_for, count, away_for), restarts) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut world, node) = (with_an_image(Some(60_000), true), Node::Depot(1));
         world.has_own_checker = true;
         put_rule(&mut world, 30_000);
         play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
         read(&mut world, 0, WARM, open_for);
-        play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000)]);
+        play(&mut world, &[(Action::Retire { node }, away_for), (MEND, 90_000)]);
         assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
         play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);
         play(&mut world, &[(Action::BringBack { node }, 60_000)]);
-        assert_eq!(listed(&world).len(), count, "{open_for} {restarts}");
+        assert_eq!(listed(&world).len(), count, "{open_for} {away_for} {restarts}");
     }
 }
 
