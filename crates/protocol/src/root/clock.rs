@@ -44,6 +44,7 @@ pub struct SteadyClock {
     /// The last step forward, and when answers start to show it.
     leap: (Duration, Mono),
     slowest_log: Option<ClockOffset>,
+    fastest_log: Option<ClockOffset>,
     /// When the clock at boot was compared with the recorded time, and what that was.
     checked: Option<(Mono, Option<Time>)>,
     vote: Option<Vote>,
@@ -76,6 +77,7 @@ impl SteadyClock {
             doubt_since: None,
             leap: (Duration::ZERO, now.mono),
             slowest_log: None,
+            fastest_log: None,
             checked: None,
             vote: None,
             poll: None,
@@ -168,6 +170,11 @@ impl SteadyClock {
         }
     }
 
+    /// Takes the fastest log clock of the depots that are reporting.
+    pub(super) fn note_fastest_log(&mut self, fastest: Option<ClockOffset>) {
+        self.fastest_log = fastest;
+    }
+
     fn is_a_log_behind(&self, offset: ClockOffset) -> bool {
         self.slowest_log.is_some_and(|log| offset - log > CLOCKS_AGREE)
     }
@@ -214,6 +221,7 @@ impl SteadyClock {
     }
 
     /// A clock that a poll at boot has heard, if that carries on from the recorded time, and this one neither does nor is seconded.
+    /// A machine with no clock of its own always carries on so. Unless it is the only other one, the logs must bear it out.
     fn break_tie(&self, poll: &Vote) -> Option<ClockOffset> {
         let (checked_at, recorded) = self.checked?;
         let fits = |offset: ClockOffset| {
@@ -223,7 +231,11 @@ impl SteadyClock {
         };
         let others = poll.clocks.values().copied();
         let is_seconded = others.clone().any(|other| (other - self.offset).abs() <= VOTES_AGREE && !fits(other));
-        others.filter(|&other| fits(other)).min().filter(|_| poll.at_boot && !fits(self.offset) && !is_seconded)
+        let is_borne_out = |other: ClockOffset| {
+            poll.clocks.len() == 1 || self.fastest_log.is_some_and(|log| (log - other).abs() <= CLOCKS_SECOND)
+        };
+        let fitting = others.filter(|&other| fits(other) && is_borne_out(other)).min();
+        fitting.filter(|_| poll.at_boot && !fits(self.offset) && !is_seconded)
     }
 
     fn weigh_step(&mut self, now: Now) {

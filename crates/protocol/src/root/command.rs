@@ -217,8 +217,9 @@ pub struct Applied {
     pub(crate) version: u64,
     pub(crate) mail: Vec<(LinkId, Mail)>,
     pub(crate) ticked: Option<LeaderClock>,
-    /// The earliest log time at that tick of a depot that is reporting.
+    /// The earliest and the latest log time at that tick of a depot that is reporting.
     pub(crate) slowest_log: Option<Time>,
+    pub(crate) fastest_log: Option<Time>,
     /// The number of a root's event that has been applied, or a root whose links the state no longer knows.
     pub(crate) heard: Option<(RootId, u64)>,
     pub(crate) disowned: Option<RootId>,

@@ -68,6 +68,7 @@ pub struct Sequencer {
     is_asking: bool,
     /// The slowest depot's log clock, at the last tick.
     slowest_log: Option<ClockOffset>,
+    fastest_log: Option<ClockOffset>,
 }
 
 impl Sequencer {
@@ -85,6 +86,7 @@ impl Sequencer {
             wall_clocks: BTreeMap::new(),
             is_asking: false,
             slowest_log: None,
+            fastest_log: None,
         }
     }
 
@@ -110,6 +112,7 @@ impl Sequencer {
     /// Asks the hubs for the time for as long as `clock` wants it. Call before anything else, and after each command.
     pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
         clock.note_slowest_log(now, self.slowest_log);
+        clock.note_fastest_log(self.fastest_log);
         clock.lead(now);
         for (voter, wall) in std::mem::take(&mut self.wall_clocks) {
             clock.hear(now, voter, wall);
@@ -148,6 +151,7 @@ impl Sequencer {
         self.applied = applied.ticked.map_or(self.applied, |clock| clock.mono);
         if let Some(clock) = applied.ticked {
             self.slowest_log = applied.slowest_log.map(|time| ClockOffset::new(time, clock.mono));
+            self.fastest_log = applied.fastest_log.map(|time| ClockOffset::new(time, clock.mono));
         }
         self.wall_clocks.extend(applied.wall_clock.map(|(hub, wall)| (Voter::Hub(hub), wall)));
     }

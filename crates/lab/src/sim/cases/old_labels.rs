@@ -188,15 +188,18 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_la
 
 #[test]
 fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel() {
-    let mut world = with_an_image(Some(60_000), true);
-    world.has_own_checker = true;
-    play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot: 1, sensor: 1 }, 20_000), (CUT, 2000)]);
-    read(&mut world, 0, WARM, 15_000);
-    let fleet = world.control.state.cursor(1).fleet;
-    play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
-    assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
-    play(&mut world, &[(MEND, 60_000)]);
-    assert_eq!(listed(&world).len(), 1, "it is never listed");
+    // An edit at another depot changes only the version of this one's fleet.
+    for depot in [0, 1] {
+        let mut world = with_an_image(Some(60_000), true);
+        world.has_own_checker = true;
+        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), (CUT, 2000)]);
+        read(&mut world, 0, WARM, 15_000);
+        let fleet = world.control.state.cursor(1).fleet;
+        play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
+        assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
+        play(&mut world, &[(MEND, 60_000)]);
+        assert_eq!(listed(&world).len(), 1, "it is never listed");
+    }
 }
 
 #[test]

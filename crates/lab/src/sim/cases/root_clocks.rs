@@ -183,6 +183,39 @@ fn where_no_two_clocks_agree_at_boot_the_one_that_fits_the_recorded_time_is_take
     assert_true_time(&mut boot_among_clocks_that_all_differ(20_000));
 }
 
+/// Everything is off for so long. The root boots with a true clock, one hub carries on from where it stopped, and the other is a year
+/// behind. Each depot boots with this error, or stays off. Returns the error of the root's time then.
+fn error_beside_a_hub_whose_clock_stood_still(off_for: Millis, depots: [Option<Millis>; 2]) -> Millis {
+    let mut world = network(1, 2);
+    (world.has_own_checker, world.feeding) = (true, false);
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += off_for;
+    let depots = (0..).zip(depots).filter_map(|(depot, error)| Some((Node::Depot(depot), error?)));
+    for (node, error) in [(Node::Root(0), 0), (HOME, -off_for), (Node::Hub(1), -YEAR)].into_iter().chain(depots) {
+        play(&mut world, &[(Action::SetClock { node, error }, 0), (Action::Start { node }, 0)]);
+    }
+    world.run_for(90_000).unwrap();
+    world.control.time(world.now) - (EPOCH + world.now)
+}
+
+#[test]
+fn a_hub_whose_clock_stood_still_overrules_no_true_root_unless_the_logs_stood_still_too() {
+    for off_for in [62_000, 100_000, HOUR] {
+        for depots in [[Some(0); 2], [Some(-off_for), Some(0)], [Some(0), None], [None; 2]] {
+            let error = error_beside_a_hub_whose_clock_stood_still(off_for, depots);
+            assert!(error.abs() < 2000, "a true clock is overruled by {error} after {off_for}, with {depots:?}");
+        }
+    }
+}
+
+/// To every node, this looks like a short stop after which the root has booted an hour ahead.
+#[test]
+#[should_panic(expected = "a true clock is overruled")]
+fn known_issue_a_true_root_is_overruled_if_a_hubs_clock_and_every_depots_stood_still() {
+    let error = error_beside_a_hub_whose_clock_stood_still(HOUR, [Some(-HOUR); 2]);
+    assert!(error.abs() < 2000, "a true clock is overruled");
+}
+
 /// The root waits for a majority that never comes, and its depots then take as long again to follow its own clock.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]

@@ -328,7 +328,7 @@ impl State {
         self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);
         let log_times = self.depots.iter().filter_map(|it| it.liveness.running_from(it.reported.cursor.time, self.now));
-        self.applied.slowest_log = log_times.min();
+        (self.applied.slowest_log, self.applied.fastest_log) = (log_times.clone().min(), log_times.max());
         let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
         if !is_new && !self.is_replaying_older && step.abs() > CLOCK_GRAIN {
             self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));

@@ -232,6 +232,29 @@ mod tests {
     }
 
     #[test]
+    fn so_it_is_if_late_windows_were_past_that_other_limit_before() {
+        for late_windows in 1..=3 {
+            let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
+            let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+            let reason = |side| format!("it was 9, with an alarm {side} 5");
+            let mut show = |record: &mut AlarmRecord, time, side| {
+                let of = [(trouble.clone(), Sign::Present { reason: reason(side), patience: 0 })].into();
+                record.apply(judge.weigh(record, Signs { time, of, waiting: Vec::new() }));
+            };
+            show(&mut record, 1000, "above");
+            for late in 1..=late_windows {
+                let (time, windows) = (late * 2000, std::iter::once(late * 100..late * 100 + 10).collect());
+                let breaches = vec![Breach { trouble: trouble.clone(), reason: reason("below"), windows }];
+                record.apply(Verdicts { time, breaches, has_alerts: true, ..Verdicts::default() });
+                assert_eq!(record.latest[&trouble].reason, reason("below"));
+                show(&mut record, time + 1000, "above");
+            }
+            show(&mut record, 9000, "below");
+            assert_eq!(record.latest[&trouble].alert.noticed_at, Some(9000), "nobody is paged after {late_windows}");
+        }
+    }
+
+    #[test]
     fn an_interval_that_touches_each_limit_in_turn_is_one_warning() {
         let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
         let trouble = Trouble::PossiblyBreached(RowName { query: "q".into(), group: BTreeMap::new() });
