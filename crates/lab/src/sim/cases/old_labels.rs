@@ -192,13 +192,19 @@ fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleet
     for depot in [0, 1] {
         let mut world = with_an_image(Some(60_000), true);
         world.has_own_checker = true;
-        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), (CUT, 2000)]);
+        // A depot goes on sealing until it has given up its link, and such a seal would confirm the run.
+        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), (CUT, 30_000)]);
         read(&mut world, 0, WARM, 15_000);
         let fleet = world.control.state.cursor(1).fleet;
+        // Its offer of a sensor that the roots have forgotten would use up the version.
+        play(&mut world, &[(Action::Kill { node: Node::Depot(0) }, 0)]);
         play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
         assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
+        let mended = EPOCH + world.now;
         play(&mut world, &[(MEND, 60_000)]);
-        assert_eq!(listed(&world).len(), 1, "it is never listed");
+        let listed = listed(&world);
+        assert_eq!(listed.len(), 1, "it is never listed");
+        assert!(listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
     }
 }
 
