@@ -46,6 +46,10 @@ impl Labels {
         self.digests.get(sensor).copied()
     }
 
+    pub fn columns(&self) -> &[String] {
+        &self.columns
+    }
+
     /// Each column's name and text.
     pub fn of(&self, sensor: usize) -> Option<impl Iterator<Item = (&String, &String)> + Clone> {
         Some(self.columns.iter().zip(self.rows.get(usize::from(*self.of_sensor.as_ref()?.get(sensor)?))?))

@@ -14,7 +14,8 @@
 //! text, the number ends, and the root is told the text that it was logged under.
 //!
 //! A note without labels has to match by position. Unless a digest or the roots' own cursor bears that out, the readings that they
-//! have yet to cover are listed as lost.
+//! have yet to cover are listed as lost. Labels that such a note is told later lack any column that was dropped meanwhile, so they
+//! are of no use to restored roots that count by one.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -29,7 +30,7 @@ use crate::message::Offer;
 pub(super) struct Incarnation {
     pub name: String,
     /// Each column that it has had, with its text. One is there twice, the newest last, only if the root would not let it end.
-    /// `None` if it is from a note of release 0.2.0, and no root has named its labels since.
+    /// `None` if it is from a note of release 0.2.0, and no root has named its labels since. If one has, they begin with [`TOLD_LATE`].
     labels: Option<Vec<(String, String)>>,
     guess: Guess,
     pub profile: Profile,
@@ -81,25 +82,37 @@ impl Incarnation {
             && self.texts_unlike(layout, sensor).any(|it| layout.labels.lineage.is_older_text(sensor, &it.0))
     }
 
-    fn learn(&mut self, layout: &Layout, sensor: usize) {
+    /// Whether it may have had a text that it was never told of, in a column that restored roots count by.
+    fn may_lack_text(&self, layout: &Layout) -> bool {
+        let Some([first, own @ ..]) = self.labels.as_deref() else { return false };
+        let mut read = layout.labels.columns().iter().filter(|it| layout.labels.lineage.may_read_older(it));
+        *first == TOLD_LATE && read.any(|column| own.iter().all(|it| it.0 != *column))
+    }
+
+    /// It `is_new` unless it was in the log before this layout.
+    fn learn(&mut self, layout: &Layout, sensor: usize, is_new: bool) {
         self.profile = layout.sensors[sensor].profile();
         self.guess.digest = layout.labels.digest_of(sensor).or(self.guess.digest.filter(|_| layout.labels.is_empty()));
         // A column that came after it had ended was filled in by the roots, and other roots may have filled it otherwise.
         let can_learn = self.ended.is_none() || self.labels.is_none();
         let Some(labels) = layout.labels.of(sensor).filter(|_| can_learn) else { return };
-        let own = self.labels.get_or_insert_default();
+        let own = self.labels.get_or_insert_with(|| Vec::from_iter((!is_new).then_some(TOLD_LATE)));
         own.retain(|it| labels.clone().all(|label| label != (&it.0, &it.1)));
-        own.drain(..own.len().saturating_sub(MOST_FORMER_LABELS));
+        let first = usize::from(own.first() == Some(&TOLD_LATE));
+        own.drain(first..own.len().saturating_sub(MOST_FORMER_LABELS).max(first));
         own.extend(labels.map(|(column, text)| (column.clone(), text.clone())));
     }
 
     fn claim(&self) -> Option<Claim> {
-        let (name, labels) = (self.name.clone(), self.labels.clone()?);
+        let (name, mut labels) = (self.name.clone(), self.labels.clone()?);
+        labels.retain(|it| *it != TOLD_LATE);
         let claim = Claim::Forgotten { name, labels, profile: self.profile, ended: self.ended? };
         (Offer::size_of(&claim) <= Offer::MOST_BYTES).then_some(claim)
     }
 }
 
+/// Marks labels that a sensor had logged without for a while. No column has an empty name.
+const TOLD_LATE: (String, String) = (String::new(), String::new());
 /// Of columns that have been dropped, or have changed their text.
 const MOST_FORMER_LABELS: usize = 16;
 /// Of roots before the present ones. Together they may have twice the numbers that a log can, which is 400 KB in a note.
@@ -242,7 +255,7 @@ impl Incarnations {
 
         let mut free = HashMap::<String, VecDeque<usize>>::new();
         self.unknown_at_root().for_each(|no| free.entry(self.all[no].name.clone()).or_default().push_back(no));
-        let mut working = Vec::new();
+        let (mut working, first_new) = (Vec::new(), self.all.len());
         for (theirs, sensor) in layout.sensors.iter().enumerate() {
             let mut take = |all: &[Incarnation], is_wanted: &dyn Fn(&Incarnation) -> bool| {
                 let free = free.get_mut(&sensor.name)?;
@@ -266,8 +279,15 @@ impl Incarnations {
             if self.is_unsettled && own.texts_unlike(layout, theirs).next().is_some() {
                 own.ended.get_or_insert(time);
             }
-            own.learn(layout, theirs);
+            own.learn(layout, theirs, no >= first_new);
             working.extend(sensor.retired.is_none().then_some((no, theirs)));
+        }
+
+        // The roots would fill that column for one that they took back, or took for a successor. So it is as if it had no labels.
+        for no in self.unknown_at_root() {
+            if self.is_unsettled && self.all[no].may_lack_text(layout) {
+                self.all[no].labels = None;
+            }
         }
 
         let mut is_working = vec![false; self.all.len()];
@@ -277,7 +297,7 @@ impl Incarnations {
                 let is_successor = |it: &Incarnation| it.ended.is_none() && it.is_like(layout, theirs) == Some(true);
                 let found = free.get(name).into_iter().flatten().copied().find(|&no| is_successor(&self.all[no]));
                 no = found.or_else(|| self.add(name))?;
-                self.all[no].learn(layout, theirs);
+                self.all[no].learn(layout, theirs, no >= first_new);
             }
             is_working.resize(self.all.len(), false);
             is_working[no] = true;
@@ -589,6 +609,83 @@ mod tests {
         }
         backup.apply(&fleet(&["a", "b"], &["2"]), 0).unwrap();
         assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
+    }
+
+    /// Sensors with their kinds, or without that column if those are empty.
+    fn fleet_of(sensors: &[(&str, &str)]) -> Fleet {
+        let sensor = |&(name, kind): &(&str, &str)| {
+            let labels = Vec::from_iter((!kind.is_empty()).then(|| kind.into()));
+            FleetSensor { name: name.into(), depot: "d".into(), labels }
+        };
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: Vec::from_iter((!sensors[0].1.is_empty()).then(|| "kind".into())),
+            sensors: sensors.iter().map(sensor).collect(),
+            ..Fleet::default()
+        }
+    }
+
+    /// Roots of release 0.2.0 with one sensor of this kind are upgraded, given the kind `dairy` and this query, and backed up. Then
+    /// come the `later` fleets, and the restore. Says whether the readings of the log's second number are then listed as lost.
+    fn is_second_lost(kind: &str, sql: &str, later: &[&[(&str, &str)]], is_depot_older: bool) -> bool {
+        let founded = Catalog::found(&fleet_of(&[("a", kind)]), &Default::default()).unwrap();
+        let mut backup: Catalog =
+            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        backup.apply(&fleet_of(&[("a", "dairy")]), 0).unwrap();
+        let (mut roots, mut noted) = (backup.clone(), Incarnations::default());
+        let (sql, within) = (sql.into(), Within::Absolute(0.0));
+        let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
+        backup.put_query("q", &text, 0).unwrap();
+        for sensors in later {
+            roots.apply(&fleet_of(sensors), 0).unwrap();
+            noted = noted.follow(&layout(&roots), 1, 20).unwrap();
+        }
+        if is_depot_older {
+            noted =
+                Incarnations::by_position(&[], &Layout { labels: Default::default(), ..layout(&roots) }, 1).unwrap();
+        }
+        noted = noted.follow(&layout(&roots), 1, 60).unwrap().save().load(&layout(&roots)).unwrap();
+
+        backup.forget_unread_older_columns();
+        let cursor = Cursor { version: backup.version, fleet: backup.fleet_version, ..COVERED };
+        let tip = Tip { last: vec![Some(Logged { logged_at: 50, time: 50, value: 0 }); 2], ..Tip::default() };
+        noted = noted.follow(&layout(&backup), 2, 90).unwrap();
+        let claims = &noted.claims(&layout(&backup), cursor, &tip);
+        assert!(backup.reclaim(&[Claims { depot: 0, covered_to: cursor.time, version: cursor.version, claims }]));
+        noted = noted.follow(&layout(&backup), 2, 90).unwrap();
+        noted.vouch(&layout(&backup), cursor, 90);
+        noted.unplaced(cursor.time, &tip)[1]
+    }
+
+    const ADDED: &[(&str, &str)] = &[("a", "dairy"), ("b", "vaccine")];
+    const DROPPED: &[(&str, &str)] = &[("a", ""), ("b", "")];
+
+    #[test]
+    fn a_text_that_was_dropped_before_a_depots_upgrade_is_not_made_up_after_a_restore() {
+        assert!(is_second_lost("dairy", BY_KIND, &[ADDED, DROPPED], true), "it counts under an empty text");
+        let relabelled: [&[_]; 2] = [&[("a", "vaccine")], &[("a", "")]];
+        assert!(is_second_lost("dairy", BY_KIND, &relabelled, true), "it counts under its former text");
+    }
+
+    #[test]
+    fn a_newer_sensor_is_taken_back_if_its_depot_knows_every_text_that_the_backup_reads() {
+        assert!(!is_second_lost("dairy", BY_KIND, &[ADDED], true));
+        assert!(!is_second_lost("dairy", "SELECT count(*) FROM latest", &[ADDED, DROPPED], true));
+        assert!(!is_second_lost("dairy", BY_KIND, &[ADDED, DROPPED], false));
+        assert!(!is_second_lost("dairy", BY_KIND, &[&[("a", "")], DROPPED], false));
+    }
+
+    #[test]
+    #[should_panic(expected = "it counts under an empty text")]
+    fn known_issue_a_column_that_came_and_went_between_the_roots_upgrade_and_a_depots_is_empty_after_a_restore() {
+        assert!(is_second_lost("", BY_KIND, &[ADDED, DROPPED], true), "it counts under an empty text");
+    }
+
+    #[test]
+    #[should_panic(expected = "its readings are listed as lost")]
+    fn known_issue_a_column_that_was_dropped_before_a_depots_upgrade_loses_a_newer_sensors_readings_in_a_restore() {
+        assert!(!is_second_lost("dairy", BY_KIND, &[ADDED, DROPPED], true), "its readings are listed as lost");
     }
 
     const BY_KIND: &str = "SELECT kind, count(*) FROM latest GROUP BY kind";
