@@ -26,6 +26,9 @@ That has a cost. A sensor that is moved away from a dead depot has a gap in its 
 That no longer holds where the doubt is another depot's. `record` with no `--to` also named the new depot, up to the year 9999, and now stops where the archive does.
 The test is `readings_at_one_depot_do_not_excuse_a_report_from_doubting_another`.
 
+**A tester of those two fixes** found a fault in each:
+[readings that were sent again were a gap](resent-readings-of-a-middle-stay.md), and [a restore could leave a doubt with no end](depot-retired-again-by-a-restore.md).
+
 ## What is left
 
 The archive knows when the roots moved a sensor, and not when its depot heard. So once a depot is retired, or is accounted for past the move, the doubt ends at the sensor's next reading elsewhere.

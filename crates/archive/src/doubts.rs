@@ -102,12 +102,20 @@ impl Selection {
             };
             let stay = Ranges::of(start.max(came), end.min(left));
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&stay.without(&coverage.all())));
-            let others = stays.iter().filter(|it| *it.0 != depot).map(|(_, stay)| (stay.0 - 1, stay.1));
-            let others = Ranges::from_iter(Ranges::from_iter(others).span());
             let owed = if is_last { Ranges::of(start.max(came), end) } else { stay };
-            beside_others = beside_others.union(&owed.without(&coverage.kept).within(&others));
+            beside_others = beside_others.union(&owed.without(&coverage.kept).within(&self.elsewhere(sensor, depot)));
         }
         Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1), beside_others }
+    }
+
+    /// From a sensor's first reading at another depot to its last, but for the stretches in which it read at this one alone.
+    fn elsewhere(&self, sensor: &str, depot: &str) -> Ranges {
+        let (own, others): (Vec<_>, Vec<_>) = self.spans(sensor).into_iter().partition(|span| span.0 == depot);
+        let own = Ranges::from_iter(own.iter().map(|span| (span.1 - 1, span.2)));
+        let whole = Ranges::from_iter(Ranges::from_iter(others.iter().map(|span| (span.1 - 1, span.2))).span());
+        // A span may be wider than its readings, so each of the others keeps a part of the wait on either side of it.
+        let between = whole.without(&others.iter().map(|span| (span.1 - 1, span.2 + 1)).collect());
+        whole.without(&between.iter().filter_map(|(after, to)| own.within(&Ranges::of(after, to)).span()).collect())
     }
 }
 

@@ -360,7 +360,7 @@ impl Selection {
     }
 
     /// The first and last time of each stretch of a sensor's readings, with its depot. Only those of [`Selection::own_times`] are exact.
-    fn spans<'a>(&'a self, sensor: &str) -> Vec<(&'a str, i64, i64)> {
+    pub(crate) fn spans<'a>(&'a self, sensor: &str) -> Vec<(&'a str, i64, i64)> {
         let own = self.own_times.get(sensor);
         let spans = |(place, source): (usize, &'a Arc<Source>)| {
             let times = own.and_then(|own| own.get(&place)).cloned();

@@ -60,7 +60,7 @@ impl Archive {
             known.entry(owner(path).into()).or_default().insert(arrival);
         }
         if let Some((time, depots)) = start {
-            // A depot that these roots do not know is in their fleet no more than one that they have retired.
+            // Any other depot has left the fleet by now, though these roots may never have known it.
             let depots = BTreeSet::from_iter(depots.iter().map(|depot| segment(depot)));
             paths.extend(
                 known.values().flatten().filter(|it| !depots.contains(&it.1)).map(|it| retirement(&it.1, *time)),

@@ -76,7 +76,7 @@ pub struct Moves {
     pub homes: Vec<(i64, String, Vec<String>)>,
     /// Depots that have left the fleet, and when.
     pub retirements: Vec<(String, i64)>,
-    /// When the roots were restored or founded, and all the depots that they know of. It comes with the homes of all sensors.
+    /// When the roots were restored or founded, and the depots that are in their fleet. It comes with the homes of all sensors.
     pub start: Option<(i64, Vec<String>)>,
 }
 

@@ -143,6 +143,29 @@ async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
     assert_eq!((lost, missing), (rest.piece.lost, Ranges::default()));
 }
 
+/// `d2` lost two hours of its log, and was sent their readings again. In the last case `d1` took some of them too.
+#[tokio::test]
+async fn late_uploads_in_a_stay_between_two_others_are_not_taken_for_another_depots() {
+    for (last, beside_others) in [("d1", false), ("d3", false), ("d1", true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = in_folder(folder.path());
+        let mut resent = upload("d2", &["a"], 3..7);
+        resent.piece.lost = hours(4, 6);
+        let between = upload("d1", if beside_others { &["a"] } else { &["b"] }, 4..5);
+        let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4), between, upload("d1", &["b"], 5..9)];
+        let at_d2 = [upload("d2", &["c"], 0..3), resent, upload("d2", &["c"], 7..10)];
+        for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..9), upload(last, &["a"], 9..10)]) {
+            archive.store("h1", vec![upload]).await.unwrap();
+        }
+        store_moves(&archive, &[("d1", 0), ("d2", 2), (last, 8)]).await;
+        let expected = Ranges::from_iter(beside_others.then(|| (readings("a", 4)[0].time - 1, START + 5 * HOUR + 1)));
+        let found = doubts(&archive, 0..10).await;
+        assert_eq!((found.lost, found.beside_others), (hours(4, 6), expected), "{last}");
+        Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+        assert_eq!(doubts(&archive, 0..10).await.beside_others.is_empty(), !beside_others, "{last}");
+    }
+}
+
 /// The sensor was moved to `d2` after two hours, which is archived for three. `d1` has its readings up to `heard`, and from the
 /// fifth hour, when a restore takes it back.
 async fn archive_after_a_move(folder: &std::path::Path, heard: i64) -> Archive {

@@ -378,6 +378,26 @@ fn a_depot_that_has_not_heard_of_a_move_is_doubted_until_it_is_retired() {
     }
 }
 
+/// The archive has that depot's retirement, but from before the sensor came to it.
+#[test]
+fn a_depot_that_a_restore_has_retired_again_casts_no_doubt_on_later_periods() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let sensors = without(SENSORS, "d3");
+    applied(&network, &without(DEPOTS, "d3"), &sensors);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    network.kill("d3");
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t1,d1", "t1,d3")));
+    let is_doubted = |network: &Network, from, to| report(network, "t1", from, to).contains("or is missing");
+    await_past(&network, "d1", "archived_to", now() + 2000);
+    restore(&mut network);
+    await_past(&network, "d1", "covered_to", now() + 2000);
+    let first = network.log("d1", "t1", 4.0);
+    await_past(&network, "d1", "covered_to", first + 1000);
+    let last = network.log("d1", "t1", 4.0);
+    await_past(&network, "d1", "archived_to", last + 1);
+    eventually("the doubt ends", || (!is_doubted(&network, first + 1, last + 1)).then_some(()));
+}
+
 /// Puts the root back from the backup `saved`.
 fn restore(network: &mut Network) {
     restore_from(network, "saved");

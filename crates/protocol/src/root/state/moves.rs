@@ -164,11 +164,13 @@ impl State {
             let new = stays.first().filter(|stay| stay.0 > stored && restored_at.is_some()).map(|it| (it.1, it.2));
             home.into_iter().chain(new).for_each(|place| homes.entry(place).or_default().push(sensor.to_owned()));
         }
+        // One that these roots have as retired may have been brought back under earlier ones.
+        let in_fleet = depots.iter().filter(|it| it.retired_at.is_none());
         message::Moves {
             arrivals,
             homes: homes.into_iter().map(|((time, depot), sensors)| (time, name(depot), sensors)).collect(),
             retirements: depots.iter().filter_map(|it| Some((it.name.clone(), it.retired_at?))).collect(),
-            start: start.map(|(time, _)| (time, depots.iter().map(|it| it.name.clone()).collect())),
+            start: start.map(|(time, _)| (time, in_fleet.map(|it| it.name.clone()).collect())),
         }
     }
 
