@@ -28,3 +28,6 @@ A tester of that fix found that an export with only `--to` said nothing if all i
 **Found by a later tester.** `export readings` said nothing of what retention had trimmed, nor `export windows` of the time before its query was edited. The second now names the query's `since`. The first warns if the depot's log has nothing
 of the sensor from before the period, and its history has readings in the month before the export begins. That takes `--network`, since a depot's URL alone gives no history. The tests are
 `retention_drops_old_readings_but_none_that_the_root_has_not_confirmed` and `an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept`.
+
+A tester of that fix found that a whole export of a moved sensor gave the warning, since its readings from before the period were in another depot's log. If one has such readings, only the period's own history now counts.
+The test is `an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones`.

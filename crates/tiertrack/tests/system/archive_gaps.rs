@@ -398,6 +398,23 @@ fn a_depot_that_a_restore_has_retired_again_casts_no_doubt_on_later_periods() {
     eventually("the doubt ends", || (!is_doubted(&network, first + 1, last + 1)).then_some(()));
 }
 
+#[test]
+fn an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones() {
+    let network = Network::start_with(write_fleet, &QUICK);
+    let from = network.log("d3", "t3", 1.0) + 1000;
+    await_past(&network, "d3", "covered_to", from);
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    let last = network.log("d1", "t3", 2.0);
+    for depot in ["d1", "d3"] {
+        await_past(&network, depot, "archived_to", last + 1000);
+    }
+    let (from, folder) = (from.to_string(), network.path("network"));
+    let args = ["export", "readings", "t3", "--from", &from, "--network", folder.to_str().unwrap()];
+    let export = crate::common::tiertrack(args);
+    assert!(!String::from_utf8_lossy(&export.stderr).contains("trimmed"));
+    assert_eq!(succeeded(export).lines().count(), 2);
+}
+
 /// Puts the root back from the backup `saved`.
 fn restore(network: &mut Network) {
     restore_from(network, "saved");
