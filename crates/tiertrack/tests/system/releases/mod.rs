@@ -148,6 +148,10 @@ fn carries_on(sample: &Path, give_the_root_its_state: impl FnOnce(&Network)) {
 
 fn restore(network: &Network, sample: &Path) {
     let (root, file) = (network.node("r1"), sample.join("roots.backup"));
+    // Releases before 0.3.0 kept no such record.
+    if sample.join("revocations").exists() {
+        fs::copy(sample.join("revocations"), root.tls.join("revocations")).unwrap();
+    }
     let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
     succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls]));
 }

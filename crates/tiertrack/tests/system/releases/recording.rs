@@ -138,6 +138,8 @@ fn record_a_sample() {
         copy(&network.node(node).data, &sample.join(node));
     }
     if program.is_none() {
-        fs::copy(network.node("r1").tls.join("witness"), sample.join("witness")).unwrap();
+        for file in ["witness", "revocations"] {
+            fs::copy(network.node("r1").tls.join(file), sample.join(file)).unwrap();
+        }
     }
 }
