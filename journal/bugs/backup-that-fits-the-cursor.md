@@ -12,6 +12,7 @@ Our first version also demanded fewer damaged files than the cursor says. A test
 The files now matter only for a range that was listed before this disk first met the present roots. A disk forgets at a restore which ranges it listed because earlier roots could not be told of their sensors,
 and would be reset for those to no purpose. So a backup from before a restore of the roots still needs the files to be there, and the folder to be replaced, unless something has been logged since.
 `known_issue_a_backup_from_before_a_restore_of_the_roots_brings_nothing_back_without_the_damaged_files` shows that.
+Two more faults came of this version: [a reset that brought nothing back](reset-that-brought-nothing-back.md), and [revived readings that a restore lost again](revived-readings-lost-at-a-restore.md).
 
 **Tests.** `a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost` and `a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one_reset`.
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, SensorNo, Time, Version};
 
 use crate::tally::PAGE;
-use crate::{Cursor, Firsts, Harm, Last, Lasts, Tally, Times};
+use crate::{Cursor, Firsts, Harm, Last, Lasts, Losses, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
 pub(crate) const MOST_ERAS: usize = 8;
@@ -123,8 +123,12 @@ impl Chronicle {
     /// Takes a cursor's ranges for ones that release 0.2.0 listed, unless [`Chronicle::cursor_moved`] has had them.
     pub fn note_older_losses(&mut self, cursor: Cursor) {
         let ends = cursor.losses.ranges().map(|range| range.1);
-        let unseen = ends.filter(|&time| time > cursor.floor.logged_at && self.harm.spares(time - 1, time));
-        self.may_be_short_at = self.may_be_short_at.max(unseen.max());
+        let unseen = ends.filter(|&time| time > cursor.floor.logged_at && self.harm.spares(time - 1, time)).max();
+        self.may_be_short_at = self.may_be_short_at.max(unseen);
+        // That release listed a range only for damage, though the files may have been removed since.
+        if unseen.is_some() {
+            self.harm.note(Cursor { losses: Losses { damaged_files: 1, ..cursor.losses }, ..cursor });
+        }
     }
 
     /// Release 0.2.0 began this era. Damage to covered readings may have been the cause, for which it listed no range.

@@ -34,8 +34,8 @@ pub struct Disk {
     /// Damage has taken the end of its log. The stretch for that ends with the next write, whose log time is then noted.
     pub has_open_cut: bool,
     pub cut_ended_at: Option<Time>,
-    /// Damaged files that are not its own, as when a backup is copied over a damaged folder.
-    pub stray_files: u16,
+    /// Damaged files that are not its own, as when a backup is copied over a damaged folder. Negative if its own have been removed.
+    pub stray_files: i16,
 }
 
 impl Disk {
@@ -169,7 +169,7 @@ impl Log for Disk {
     }
 
     fn damaged_files(&self) -> u16 {
-        self.log.damaged_files() + self.stray_files
+        self.log.damaged_files().saturating_add_signed(self.stray_files)
     }
 
     fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {

@@ -116,6 +116,11 @@ impl CountingHistory {
         self.settlements.iter().filter_map(|it| it.eras.first()).any(|era| era.to < 0 && era.to < era.end)
     }
 
+    /// Whether the first reading that it revived at some reset, for any roots, is in this range.
+    pub fn has_revived(&self, (from, to): LostRange) -> bool {
+        self.settlements.iter().filter_map(|it| it.revived_after()).any(|after| (from..=to).contains(&(after + 1)))
+    }
+
     /// What it lacks by its settlements that are no part of the past of `floor`.
     pub fn lacking_under_other_floors(&self, floor: Floor) -> tiertrack_series::Ranges {
         let known = self.held(floor);

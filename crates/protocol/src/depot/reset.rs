@@ -73,9 +73,12 @@ impl<L: Log> Depot<L> {
         if cursor.mark.is_none() || cursor.losses.ranges().next().is_none() {
             return false;
         }
-        // This disk has forgotten what it listed for its own reasons to earlier roots, so for that only the files can speak of damage.
+        // This disk has forgotten what it listed for its own reasons to earlier roots, so for that only the files can speak of damage,
+        // or its having revived the same readings for those roots.
         let lacks_files = cursor.losses.damaged_files > self.log.damaged_files();
-        let forgotten_to = self.history.restored().filter(|_| !lacks_files).map(|it| it.1);
+        let has_revived =
+            cursor.losses.ranges().any(|it| it.0 > cursor.floor.logged_at && self.history.has_revived(it));
+        let forgotten_to = self.history.restored().filter(|_| !lacks_files && !has_revived).map(|it| it.1);
         let ends = self
             .log
             .gaps()

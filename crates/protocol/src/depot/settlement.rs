@@ -628,6 +628,20 @@ mod tests {
         }
     }
 
+    /// The damaged files had been removed by the time of the upgrade.
+    #[test]
+    fn a_backup_revives_a_reading_that_the_last_release_listed_as_lost() {
+        let mark = Some(Mark { count: 3, boot: 7 });
+        let mut cursor = Cursor { time: 40, newest: 30, readings: 2, mark, ..Cursor::START };
+        cursor.losses.push((11, 29));
+        let mut chronicle = Chronicle::default();
+        chronicle.note_older_losses(cursor);
+        chronicle.cursor_moved(cursor, &[]);
+        let past = chronicle.ending_at(cursor, &Lasts::default());
+        let settlement = settle(&log_of(&[10, 20, 30]), cursor.after_loss().floor, &past.0);
+        assert_eq!([10, 20, 30].map(|time| settlement.admits(time, 0, time)), [false, true, false]);
+    }
+
     /// Damage took the first of three readings, which was covered. The other two counted after the reset, under a mark of two.
     #[test]
     fn a_backup_counts_nothing_again_after_damage_to_covered_readings_under_the_last_release() {

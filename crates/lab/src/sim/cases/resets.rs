@@ -556,6 +556,40 @@ fn a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one
     assert_eq!(outcome(world).0.reset_at, reset_at);
 }
 
+/// The roots' backup lists the range, and only the disk's settlement shows that damage caused it.
+#[test]
+fn readings_that_a_backup_brought_back_still_count_after_a_restore_of_the_roots() {
+    let mut world = damaged_after_a_backup(50);
+    play(&mut world, &[(Action::BackupRoots, 0), (RESTORE, 0)]);
+    world.sites[1].disk().stray_files = 1;
+    after(&mut world, START, 60_000);
+    assert_eq!(world.shown.0.sources[1].readings, 6);
+    after(&mut world, Action::RestoreRoots, 60_000);
+    let Source { readings, reset_at, .. } = world.shown.0.sources[1];
+    assert_eq!(readings, 6);
+    after(&mut world, Action::Kill { node: DEPOT }, 0);
+    world.sites[1].disk().stray_files = 0;
+    after(&mut world, START, 60_000);
+    assert_eq!(outcome(world).0.reset_at, reset_at);
+}
+
+/// The root takes a range for damage only if it is listed along with damaged files.
+#[test]
+#[should_panic(expected = "after the backup, a reading was left out")]
+fn known_issue_a_backup_is_reset_for_nothing_if_the_damaged_files_were_removed_before_the_loss_was_listed() {
+    let mut world = network(false);
+    play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
+    (0..5).for_each(|_| send(&mut world, 0, [0]));
+    play(&mut world, &[(BACKUP, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0)]);
+    after(&mut world, Action::Kill { node: DEPOT }, 0);
+    world.sites[1].disk().stray_files = -1;
+    play(&mut world, &[(START, 0), (MEND, 30_000)]);
+    assert_eq!(world.shown.0.sources[1].readings, 4);
+    play(&mut world, &[(RESTORE, 0), (START, 0)]);
+    world.run_for(60_000).unwrap_or_else(|error| panic!("after the backup, {error}"));
+    assert_eq!(outcome(world).0.readings, 5);
+}
+
 /// The range might as well be one that this disk listed for readings of which earlier roots could not be told.
 #[test]
 #[should_panic(expected = "a reading on the disk does not count")]
