@@ -73,6 +73,10 @@ checks for that. `no-backfill` is near the script's limit of 20,000, so a hand-w
 At a3ee375 all 14 were caught again: `no-backfill` after 6,074 seeds, `mark-ignores-boot` after 2,054, and the rest
 within 527.
 
-The one that was missed, `no-lease-after-restart`, needed a restart within a second with the clock set back a little.
+At 74d9529, 24 of 25 were caught: `no-backfill` after 1,598 seeds, and the rest within 411. **`hub-never-adrift` was missed in 6,000,** where that run stopped. Eight hand-written tests fail with it,
+such as `depots_find_the_one_hub_that_has_a_root_after_a_long_outage`. By reading, the roots now move such a hub's depots themselves, so the bug needs their standbys to fail too.
+`events-of-half-a-step` and `no-lease-after-restart` have been redone since, and were not run again.
+
+The one that was missed at first, `no-lease-after-restart`, needed a restart within a second with the clock set back a little.
 Two separate faults almost never made that. It is now one fault, `Reboot`, which also exposed [sensors that were listed
 as silent too late](clocks.md#a-restart-hides-time).
