@@ -54,9 +54,9 @@ impl Lineage {
         sensor < self.older && self.older_columns.contains(&hash_of(column))
     }
 
-    /// Whether a restored backup may count by a column that release 0.2.0 had. Nothing says so of a depot that had no sensors then.
+    /// Whether a restored backup counts by a column that release 0.2.0 had. Nothing says so of a depot that had no sensors then.
     pub fn may_read_older(&self, column: &str) -> bool {
-        self.older == 0 || self.older_columns.contains(&hash_of(column))
+        self.older_columns.contains(&hash_of(column))
     }
 }
 

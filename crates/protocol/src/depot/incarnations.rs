@@ -688,6 +688,40 @@ mod tests {
         assert!(!is_second_lost("dairy", BY_KIND, &[ADDED, DROPPED], true), "its readings are listed as lost");
     }
 
+    /// A depot of release 0.2.0 logs two sensors of no kind, is upgraded, and has the second retired. It then meets these roots.
+    /// Says whether it offers them that sensor.
+    fn offers_retired_sensor_to(other_roots: &Catalog) -> bool {
+        let mut roots = Catalog::found(&fleet_of(DROPPED), &Default::default()).unwrap();
+        let mut noted =
+            Incarnations::by_position(&[], &Layout { labels: Default::default(), ..layout(&roots) }, 1).unwrap();
+        noted = noted.follow(&layout(&roots), 1, 20).unwrap();
+        roots.apply(&fleet_of(&[("a", "")]), 0).unwrap();
+        noted = noted.follow(&layout(&roots), 1, 60).unwrap();
+        noted.follow(&layout(other_roots), 2, 90).unwrap().all[1].claim().is_some()
+    }
+
+    #[test]
+    fn a_column_that_is_added_after_a_depots_upgrade_costs_no_sensor_when_roots_are_founded_anew() {
+        assert!(offers_retired_sensor_to(&Catalog::found(&fleet_of(&[("a", "dairy")]), &Default::default()).unwrap()));
+    }
+
+    #[test]
+    #[should_panic(expected = "it counts under an empty text")]
+    fn known_issue_a_dropped_column_is_empty_after_a_restore_if_the_backup_has_no_sensor_at_that_depot() {
+        let mut fleet = fleet_of(&[("x", "dairy")]);
+        fleet.depots.push(FleetDepot { name: "e".into(), hub: "h".into(), labels: Vec::new() });
+        fleet.sensors[0].depot = "e".into();
+        let founded = Catalog::found(&fleet, &Default::default()).unwrap();
+        let mut backup: Catalog =
+            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        let (sql, within) = (BY_KIND.into(), Within::Absolute(0.0));
+        backup
+            .put_query("q", &QueryText { sql, within, every: None, over: None, held_for: None, alarm: None }, 0)
+            .unwrap();
+        backup.forget_unread_older_columns();
+        assert!(!offers_retired_sensor_to(&backup), "it counts under an empty text");
+    }
+
     const BY_KIND: &str = "SELECT kind, count(*) FROM latest GROUP BY kind";
     const COVERED: Cursor = Cursor { time: 10, ..Cursor::START };
 
