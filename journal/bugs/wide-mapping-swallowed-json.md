@@ -12,4 +12,7 @@ Giving the own topics to the JSON outright would make dead letters of a gateway'
 At first that went for any ignored topic, and a tester's setpoints on `readings/setpoint/s17` counted as readings. Now it goes only for a pattern that covers the whole of one of the depot's filters:
 `a_part_of_the_depots_own_topics_that_a_mapping_ignores_has_no_readings`.
 
+That check read the filter as a topic, so the `+` of `readings/+` matched the `#` of `readings/#`, and a tester's ignored messages still counted. A pattern must now match the filter however many levels its `#` stands for:
+`an_ignore_of_one_level_does_not_cover_a_filter_of_any_depth`.
+
 **Cost.** Such a pattern no longer keeps out a reading in the depot's own JSON: change `--mqtt-topic` for that. On topics that the two share, a message with no whole reading is still passed over.

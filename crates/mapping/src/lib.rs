@@ -104,7 +104,7 @@ impl Mappings {
     pub fn singles_out(&self, topic: &str, filter: &str) -> bool {
         let mappings = self.0.iter().map(|(_, mapping)| mapping);
         let matching = mappings.filter(|it| it.topic.as_ref().is_some_and(|pattern| pattern.matches(topic).is_some()));
-        matching.flat_map(|it| &it.ignore).any(|it| it.matches(topic).is_some() && it.matches(filter).is_none())
+        matching.flat_map(|it| &it.ignore).any(|it| it.matches(topic).is_some() && !it.covers(filter))
     }
 
     pub fn webhook(&self, name: &str) -> Option<&Mapping> {

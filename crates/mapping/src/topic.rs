@@ -51,6 +51,13 @@ impl Pattern {
         rest.is_none().then_some(captures)
     }
 
+    /// Whether this matches every topic that has a level for each of the filter's.
+    pub fn covers(&self, filter: &str) -> bool {
+        // The filter's `#` may stand for one level, or for more than this has.
+        let deep = filter.replace('#', &("+/".repeat(self.0.split('/').count()) + "+"));
+        self.matches(filter).is_some() && self.matches(&deep).is_some()
+    }
+
     /// What to subscribe to.
     pub fn filter(&self) -> String {
         let levels = self.0.split('/').map(|level| if level.starts_with(['+', '#']) { &level[..1] } else { level });
@@ -123,6 +130,18 @@ mod tests {
             assert_eq!(pattern.matches(topic), None, "{topic}");
         }
         assert_eq!(pattern.filter(), "site/+/#");
+    }
+
+    #[test]
+    fn a_pattern_covers_a_filter_only_if_it_is_as_wide() {
+        let covers = |pattern: &str, filter| Pattern::try_from(pattern.to_owned()).unwrap().covers(filter);
+        for (pattern, filter) in [("a/#", "a/#"), ("#all", "a/#"), ("#/+", "a/#"), ("a/+name", "a/+"), ("#/b", "+/b")] {
+            assert!(covers(pattern, filter), "{pattern} {filter}");
+        }
+        for (pattern, filter) in [("a/+", "a/#"), ("a/+/+", "a/+/#"), ("#/b/+", "a/b/#"), ("a/+/#", "a/#"), ("a", "+")]
+        {
+            assert!(!covers(pattern, filter), "{pattern} {filter}");
+        }
     }
 
     #[test]

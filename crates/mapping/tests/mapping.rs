@@ -232,3 +232,12 @@ fn a_wildcard_leaves_a_sensor_to_the_value_that_names_it() {
     let found = publish(&mappings, "site/a", json!({"temperature": 39.2})).unwrap();
     assert_eq!(readings(&found), [("a/c/temperature", None, 4.0), ("a/temperature", None, 39.2)]);
 }
+
+#[test]
+fn an_ignore_of_one_level_does_not_cover_a_filter_of_any_depth() {
+    for (ignore, is_narrower) in [("readings/+", true), ("readings/#", false)] {
+        let values = "values = [{ path = 'value', sensor = '{path}' }]";
+        let mappings = load(&format!("[m]\ntopic = 'readings/#path'\nignore = ['{ignore}']\n{values}"));
+        assert_eq!(mappings.singles_out("readings/s", "readings/#"), is_narrower, "{ignore}");
+    }
+}
