@@ -16,4 +16,6 @@ Two more faults came of this version: [a reset that brought nothing back](reset-
 
 **Tests.** `a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost` and `a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one_reset`.
 
-**Cost.** That reset, as with any other backup.
+**Cost.** That reset, as with any other backup. It cuts open excursions, and a run that had yet to be confirmed is never listed unless its sensor reads again. A tester saw that of a door that had just opened,
+whose excursion was listed before this fix, when the backup brought nothing back. To carry a run across a reset was not tried.
+`known_issue_the_reset_for_a_backups_lost_readings_drops_a_run_that_had_yet_to_be_confirmed` shows it.

@@ -221,7 +221,8 @@ impl SteadyClock {
     }
 
     /// A clock that a poll at boot has heard, if that carries on from the recorded time, and this one neither does nor is seconded.
-    /// A machine with no clock of its own always carries on so. Unless it is the only other one, the logs must bear it out.
+    /// A machine with no clock of its own always carries on so. The logs must bear it out, unless it is the only one that was heard.
+    /// That loses only if even the slowest log agrees with this clock, which can then take none of them ahead.
     fn break_tie(&self, poll: &Vote) -> Option<ClockOffset> {
         let (checked_at, recorded) = self.checked?;
         let fits = |offset: ClockOffset| {
@@ -231,8 +232,10 @@ impl SteadyClock {
         };
         let others = poll.clocks.values().copied();
         let is_seconded = others.clone().any(|other| (other - self.offset).abs() <= VOTES_AGREE && !fits(other));
+        let is_near =
+            |log: Option<ClockOffset>, to: ClockOffset| log.is_some_and(|log| (log - to).abs() <= CLOCKS_SECOND);
         let is_borne_out = |other: ClockOffset| {
-            poll.clocks.len() == 1 || self.fastest_log.is_some_and(|log| (log - other).abs() <= CLOCKS_SECOND)
+            (poll.clocks.len() == 1 && !is_near(self.slowest_log, self.offset)) || is_near(self.fastest_log, other)
         };
         let fitting = others.filter(|&other| fits(other) && is_borne_out(other)).min();
         fitting.filter(|_| poll.at_boot && !fits(self.offset) && !is_seconded)

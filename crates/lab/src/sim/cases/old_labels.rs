@@ -189,15 +189,16 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_la
 #[test]
 fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel() {
     // An edit at another depot changes only the version of this one's fleet.
-    for depot in [0, 1] {
+    for (depot, is_quiet) in [(0, true), (1, true), (1, false)] {
         let mut world = with_an_image(Some(60_000), true);
         world.has_own_checker = true;
         // A depot goes on sealing until it has given up its link, and such a seal would confirm the run.
-        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), (CUT, 30_000)]);
+        let cut = (CUT, if is_quiet { 30_000 } else { 2000 });
+        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), cut]);
         read(&mut world, 0, WARM, 15_000);
         let fleet = world.control.state.cursor(1).fleet;
         // Its offer of a sensor that the roots have forgotten would use up the version.
-        play(&mut world, &[(Action::Kill { node: Node::Depot(0) }, 0)]);
+        play(&mut world, &[(Action::Kill { node: Node::Depot(0) }, 0)][..usize::from(is_quiet)]);
         play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
         assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
         let mended = EPOCH + world.now;
@@ -206,6 +207,32 @@ fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleet
         assert_eq!(listed.len(), 1, "it is never listed");
         assert!(listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
     }
+}
+
+/// Damage takes one uncovered reading before a run begins. The run is covered, and 20 s short of its rule's time when the depot's
+/// backup, which has every reading, is put back, if it is. Returns how many excursions are listed.
+fn listed_after_damage(is_put_back: bool) -> usize {
+    let mut world = with_an_image(Some(600_000), false);
+    world.has_own_checker = true;
+    put_rule(&mut world, 50_000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 15_000)]);
+    (0..2).for_each(|_| read(&mut world, 0, -900_000, 1000));
+    let damaged = world.sites[1].disk().tip().last[0].as_ref().unwrap().logged_at;
+    read(&mut world, 0, -900_000, 1000);
+    read(&mut world, 0, WARM, 100);
+    play(&mut world, &[(BACKUP, 0), (Action::Kill { node: Node::Depot(1) }, 0)]);
+    world.sites[1].disk().damage(damaged - 1, damaged).unwrap();
+    play(&mut world, &[(MEND, 0), (START, 30_000)]);
+    play(&mut world, if is_put_back { &[(RESTORE, 0), (START, 120_000)] } else { &[(MEND, 120_000)] });
+    assert_eq!(world.control.answers(world.now, None).unwrap().sources[1].reset_at.is_some(), is_put_back);
+    listed(&world).len()
+}
+
+#[test]
+#[should_panic(expected = "the excursion is never listed")]
+fn known_issue_the_reset_for_a_backups_lost_readings_drops_a_run_that_had_yet_to_be_confirmed() {
+    assert_eq!(listed_after_damage(false), 1);
+    assert_eq!(listed_after_damage(true), 1, "the excursion is never listed");
 }
 
 #[test]

@@ -216,6 +216,67 @@ fn known_issue_a_true_root_is_overruled_if_a_hubs_clock_and_every_depots_stood_s
     assert!(error.abs() < 2000, "a true clock is overruled");
 }
 
+/// Everything is off for so long. Then the root, the two hubs and the two depots boot, each with this error and after this delay, or
+/// stay off. Returns the greatest error of the root's time from 20 s after its boot to 150 s, and the last.
+fn errors_after_a_stop(off_for: Millis, boots: [Option<(Millis, Millis)>; 5]) -> (Millis, Millis) {
+    let mut world = network(1, 2);
+    (world.has_own_checker, world.feeding) = (true, false);
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += off_for;
+    let (mut greatest, mut last) = (0, 0);
+    for elapsed in (0..150_000).step_by(1000) {
+        for (node, boot) in [Node::Root(0), HOME, Node::Hub(1), Node::Depot(0), Node::Depot(1)].into_iter().zip(boots) {
+            if let Some((error, _)) = boot.filter(|&(_, delay)| delay == elapsed) {
+                play(&mut world, &[(Action::SetClock { node, error }, 0), (Action::Start { node }, 0)]);
+            }
+        }
+        world.run_for(1000).unwrap();
+        if elapsed >= 20_000 {
+            last = (world.control.time(world.now) - (EPOCH + world.now)).abs();
+            greatest = greatest.max(last);
+        }
+    }
+    (greatest, last)
+}
+
+const TRUE: Option<(Millis, Millis)> = Some((0, 0));
+const STOOD_STILL: Option<(Millis, Millis)> = Some((-HOUR, 0));
+
+#[test]
+fn the_only_hub_that_is_up_does_not_overrule_a_root_that_every_log_agrees_with() {
+    for other_hub in [None, Some((0, 25_000))] {
+        for other_depot in [TRUE, None] {
+            let errors = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, other_hub, TRUE, other_depot]);
+            assert!(errors.0 < 2000, "a true clock is overruled by {errors:?}, with {other_hub:?} and {other_depot:?}");
+        }
+    }
+}
+
+#[test]
+fn the_only_hub_that_is_up_overrules_a_root_that_boots_ahead_though_one_log_is_as_far_ahead() {
+    let ahead = Some((HOUR, 0));
+    for depots in [[TRUE, TRUE], [ahead, TRUE], [None, None]] {
+        let errors = errors_after_a_stop(5000, [ahead, TRUE, None, depots[0], depots[1]]);
+        assert!(errors.0 < 2000, "{errors:?} with {depots:?}");
+    }
+}
+
+/// To every node, this looks like a short stop after which the root and one depot have booted an hour ahead.
+#[test]
+#[should_panic(expected = "a true clock is overruled")]
+fn known_issue_the_only_hub_that_is_up_overrules_a_true_root_if_its_clock_and_one_depots_stood_still() {
+    let (_, last) = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, None, STOOD_STILL, TRUE]);
+    assert!(last < 2000, "a true clock is overruled");
+}
+
+/// The logs are weighed only once, as the poll at boot closes.
+#[test]
+#[should_panic(expected = "a true clock stays overruled")]
+fn known_issue_a_true_depot_that_boots_late_does_not_put_an_overruled_root_right() {
+    let (_, last) = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, Some((-YEAR, 0)), STOOD_STILL, Some((0, 25_000))]);
+    assert!(last < 2000, "a true clock stays overruled");
+}
+
 /// The root waits for a majority that never comes, and its depots then take as long again to follow its own clock.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
