@@ -4,10 +4,12 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use fastrand::Rng;
+use tiertrack_protocol::depot::Incoming;
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Millis, Reading};
+use tiertrack_query::{Millis, Reading, Time};
 
 use super::after;
+use super::known_issues::hushed;
 use crate::sim::action::Action;
 use crate::sim::clock::{DAY, EPOCH, HOUR};
 use crate::sim::excursions::Rule;
@@ -247,6 +249,55 @@ fn a_backlog_is_dropped_with_its_disk_and_resets_nothing_if_the_roots_cursor_is_
     assert_eq!((source.stale, source.readings, source.reset_at), (false, 0, None));
     upload(&mut world, 0, 1..2000, 600_000);
     deliver(&mut world, 1, 8 * 1999, |_, _| {});
+}
+
+/// A depot sends a history that is half a day ahead of its log times, over a slow link that stays up for so many seconds at a time.
+fn send_a_history_that_is_ahead_of_its_log(up: i64) {
+    let mut plan = Plan { true_clocks: false, retention: 30 * DAY, ..plan(1, 10, by_sensor(10_000)) };
+    plan.tuning.limit_ppm = 1_000_000;
+    let mut world = hushed(plan);
+    world.has_own_checker = true;
+    let (off_at, lag) = (EPOCH + world.now, 12 * HOUR);
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += lag;
+    after(&mut world, Action::Heal, 0);
+    after(&mut world, Action::cut(UPLOADER, None), 0);
+    after(&mut world, Action::Reboot { depot: 0, error: 30_000 - lag }, 60_000);
+    after(&mut world, Action::SetClock { node: UPLOADER, error: 0 }, 0);
+    let mut rng = Rng::with_seed(1);
+    let mut send = |world: &mut World, time: Time, count: i64| {
+        let (site, sensors) = (&mut world.sites[0], &world.oracle.roster.depots[0].sensors);
+        let places = (0..count).flat_map(|no| sensors.iter().map(move |it| (&it.name, time + no * 10_000)));
+        let batch = places.map(|(sensor, time)| Ok(Incoming { sensor, time, value: rng.i64(-4000..8000) }));
+        site.process.as_mut().unwrap().ingest(site.clock.now(world.now), batch).unwrap().accepted as u64
+    };
+    let history = send(&mut world, off_at, lag / 10_000);
+    assert_eq!(history, 43_200);
+    slow_down(&mut world);
+    let mut flap = flap(up, 2);
+    // The outage lasts for another five minutes.
+    for second in -300..300 {
+        let now = EPOCH + world.now;
+        send(&mut world, now, 1);
+        if second >= 0 {
+            flap(&mut world, second);
+        }
+        world.run_for(1000).unwrap();
+    }
+    let counted = world.control.state.cursor(0).readings;
+    assert!(counted >= history, "it never arrived: {counted}");
+}
+
+#[test]
+fn a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_slow_link() {
+    send_a_history_that_is_ahead_of_its_log(300);
+}
+
+/// It goes as one report and not in pieces, so it begins anew on each link.
+#[test]
+#[should_panic(expected = "it never arrived")]
+fn known_issue_a_history_that_was_logged_by_a_clock_that_stood_still_begins_anew_whenever_its_link_drops() {
+    send_a_history_that_is_ahead_of_its_log(20);
 }
 
 /// It is overdue all the while, so the root calls it through its standby links.

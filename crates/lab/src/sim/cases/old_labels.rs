@@ -252,6 +252,62 @@ fn a_period_confirms_a_run_only_if_it_had_lasted_when_its_depot_heard_that_it_wa
     }
 }
 
+/// A door stays open at a depot that is cut off. The depot is retired, hears of that with an open cut in its log, and is brought back.
+fn retire_after_damage(restarts: bool) {
+    let (mut world, node) = (with_an_image(Some(60_000), true), Node::Depot(1));
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 30_000)]);
+    read(&mut world, 0, WARM, 15_000);
+    world.sites[1].disk().has_open_cut = true;
+    play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000)]);
+    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);
+    play(&mut world, &[(Action::BringBack { node }, 60_000)]);
+    assert_eq!(listed(&world).len(), 1, "it is never listed");
+}
+
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_its_retirement_after_damage_to_the_end_of_its_log() {
+    retire_after_damage(false);
+}
+
+/// The seal that dates the retirement is only in memory.
+#[test]
+#[should_panic(expected = "it is never listed")]
+fn known_issue_a_period_confirms_no_run_at_a_damaged_depot_that_restarts_while_it_is_retired() {
+    retire_after_damage(true);
+}
+
+/// A run's first reading is covered. Its depot is cut off, logs the rest of the excursion, and is perhaps retired and brought back.
+fn finish_a_covered_run_in_an_outage(is_retired: bool) {
+    let (mut world, node) = (with_an_image(None, true), Node::Depot(1));
+    world.has_own_checker = true;
+    let opened = EPOCH + world.now;
+    read(&mut world, 0, WARM, 3000);
+    assert_eq!(world.control.state.cursor(1).readings, 2);
+    play(&mut world, &[(CUT, 20_000)]);
+    read(&mut world, 0, WARM, 2000);
+    read(&mut world, 0, -900_000, 2000);
+    if is_retired {
+        play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000), (Action::BringBack { node }, 0)]);
+    }
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(world.control.state.cursor(1).readings, 4);
+    assert_eq!(listed(&world), [(opened, Some(opened + 25_000), false)], "it is never listed");
+}
+
+#[test]
+fn a_run_that_begins_before_an_outage_and_ends_in_it_is_listed() {
+    finish_a_covered_run_in_an_outage(false);
+}
+
+/// The reset that brings the depot back cuts the run at its cursor, though it was over before the retirement.
+#[test]
+#[should_panic(expected = "it is never listed")]
+fn known_issue_a_run_that_began_before_an_outage_is_not_listed_if_its_depot_is_retired_and_brought_back() {
+    finish_a_covered_run_in_an_outage(true);
+}
+
 #[test]
 fn a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel() {
     for has_read in [false, true] {
