@@ -33,3 +33,7 @@ Neither node can tell which way a link is slow. A lead of 10 s whose offer takes
 
 If the offer takes longer than the lead, the other depot has a true clock. Its rules must end on time, so nothing moves, and the first one's rule ends early by its lead.
 `known_issue_a_rule_ends_early_if_word_of_a_leap_takes_longer_than_the_leap` shows it.
+
+A tester found that a small lead needs no slow link. A depot makes no offer unless its log is over 5 s ahead, so with leads of 2, 3 and 4 s the excursions of the rule's last 2, 3 and 4 s were never listed.
+With 6 s or more none was missed. The offers did not cause this: without them a lead of any size did the same. `known_issue_a_rule_ends_early_by_a_small_leap_however_quick_the_link` shows it.
+A lower threshold would narrow it, and was not tried. The 5 s allow for a slow link, on which a true clock seems to lead. With less, such depots would make offers too, and be stale for one more round trip.

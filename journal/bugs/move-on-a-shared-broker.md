@@ -12,7 +12,7 @@ what the old depot had missed while it was off. A sender that gets a receipt is 
 
 **Cost.** A new field in the layout and the catalog, of about 8 bytes for each moved sensor. Such a move raises `rejecting` once. A reading that only the new depot's broker has is rejected too, if it is no newer than the bound.
 
-**What is left.** A sensor whose own clock is the fastest at its old depot has no bound but the time of the move, so what it had dated after that may count at both. What the old depot had yet to report when the move was applied, or logs before it hears of it, may count at both, as [queries.md](../../docs/queries.md#changing-a-fleet) says. So may a queued message
+**What is left.** A sensor that keeps step with the fastest clock at its old depot has no bound but the time of the move, so what it had dated after that [may count at both](moved-sensor-shut-out-by-a-fast-clock.md#a-fast-gateways-readings-count-twice). What the old depot had yet to report when the move was applied, or logs before it hears of it, may count at both, as [queries.md](../../docs/queries.md#changing-a-fleet) says. So may a queued message
 without a time, which counts at least once. A hub of release 0.2.0 does not pass the bound on.
 
 The bound cost readings in two ways at first: [a sensor that came back](queue-of-a-sensor-that-came-back.md), and [another sensor's clock](moved-sensor-shut-out-by-a-fast-clock.md).

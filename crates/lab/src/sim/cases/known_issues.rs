@@ -291,6 +291,43 @@ fn known_issue_a_rule_ends_early_if_word_of_a_leap_takes_longer_than_the_leap() 
     offer_log_times_slowly(6000, 7000);
 }
 
+/// A depot tells of no lead of under 5 s.
+#[test]
+#[should_panic(expected = "the excursion is not listed")]
+fn known_issue_a_rule_ends_early_by_a_small_leap_however_quick_the_link() {
+    offer_log_times_slowly(4000, 0);
+}
+
+/// Lends a sensor to a depot that keeps no tally. Returns whether its own depot is then free to take what is older than its first
+/// reading there. Another sensor reads in a later report.
+fn may_take_its_queue_after_a_loan(is_root_down: bool) -> bool {
+    let mut world = hushed(plan());
+    read(&mut world, 0, COLD, 10_000);
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 0), (START, 10_000)]);
+    let (queued, lent) = (now(&world), world.oracle.roster.depots[1].sensors.len());
+    after(&mut world, Action::MoveSensor { depot: 0, sensor: 0, to: 1 }, 10_000);
+    if is_root_down {
+        after(&mut world, Action::Kill { node: ROOT }, 0);
+    }
+    let (batch, oracle) = ([Reading { sensor: lent as u16, time: now(&world), value: COLD }], &mut world.oracle);
+    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.run_for(2500).unwrap();
+    read(&mut world, 0, COLD, 2500);
+    after(&mut world, Action::Start { node: ROOT }, 20_000);
+    after(&mut world, Action::MoveSensor { depot: 1, sensor: lent, to: 0 }, 10_000);
+    let layout = world.sites[0].process.as_ref().unwrap().layout().unwrap();
+    let ranges = Vec::from_iter(layout.read_elsewhere.values().flatten());
+    assert_eq!(ranges.len(), 1);
+    ranges[0].0 > queued
+}
+
+#[test]
+#[should_panic(expected = "its queue is shut out")]
+fn known_issue_a_lent_sensors_queue_is_shut_out_if_a_hub_merges_its_first_report_with_another() {
+    assert!(may_take_its_queue_after_a_loan(false));
+    assert!(may_take_its_queue_after_a_loan(true), "its queue is shut out");
+}
+
 /// The root sees just the same from a clock that is faster by as much, and whose offer is slow.
 #[test]
 #[should_panic(expected = "a rule moves wrongly")]

@@ -1094,6 +1094,22 @@ fn known_issue_a_loose_bound_costs_a_moved_sensor_readings_from_just_before_its_
 }
 
 #[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_a_reading_that_is_dated_after_its_sensors_move_counts_at_both_depots_of_a_shared_broker() {
+    let (mut network, mut broker) = share_a_broker();
+    let option = network.node_mut("d2").command.pop().unwrap();
+    network.restart("d2");
+    network.await_ready("d2");
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1, "last_seen": now() + 55_000}));
+    network.await_source("d1", "has it covered", |source| source["readings"] == 1);
+    place_the_fridge(&network, Some("d2"));
+    await_new_fleet(&network);
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    assert_eq!(after_messages(&network, "d2", 1).0["readings"], 0, "it counts twice");
+}
+
+#[test]
 fn a_part_of_the_depots_own_topics_that_a_mapping_ignores_has_no_readings() {
     let mut network = Network::start();
     let values = r#"values = [{ path = "value", sensor = "{path}" }]"#;
