@@ -29,5 +29,4 @@ A tester of that fix found that an export with only `--to` said nothing if all i
 of the sensor from before the period, and its history has readings in the month before the export begins. That takes `--network`, since a depot's URL alone gives no history. The tests are
 `retention_drops_old_readings_but_none_that_the_root_has_not_confirmed` and `an_export_says_that_percentiles_are_not_exact_and_that_old_windows_are_not_kept`.
 
-A tester of that fix found that a whole export of a moved sensor gave the warning, since its readings from before the period were in another depot's log. If one has such readings, only the period's own history now counts.
-The test is `an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones`.
+For a sensor that has moved, [that warning can be needless or absent](export-of-a-moved-sensor-and-trimming.md).

@@ -17,7 +17,7 @@ pub struct Doubts {
     pub missing: Ranges,
     /// Nor does any for what the sensor's last depot logged after this. It is not archived yet, or is missing.
     pub reach: i64,
-    /// Where one depot is in doubt while the sensor has readings at another. Those were not late uploads, and excuse nothing.
+    /// Where one depot is in doubt while the sensor has readings at another, or that is in doubt too. Readings then excuse nothing.
     pub beside_others: Ranges,
 }
 
@@ -62,6 +62,7 @@ impl Selection {
         let former = self.former_depots.get(sensor).filter(|_| newest.is_some());
         let earlier = earlier.filter(|it| former.is_none_or(|former| !former.contains(&segment(it.0))));
         let awaited = self.coverage_of(sensor).filter(|it| is_awaited(it.0));
+        let mut by_depot = Vec::new();
         for ((depot, coverage), has_moved_here) in earlier.map(|it| (it, false)).chain(awaited.map(|it| (it, true))) {
             // Any other depot that has none of its readings here may have had it before the others.
             let unknown = if has_moved_here { i64::MAX } else { i64::MIN };
@@ -72,6 +73,7 @@ impl Selection {
             let (all, known_to) = (coverage.all(), coverage.known_to());
             let due = if left.is_some() { stay.clone() } else { stay.within(&Ranges::of(-1, known_to)) };
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&due.without(&all)));
+            by_depot.push((depot, coverage.lost.within(&stay).union(&due.without(&all))));
             let mut with_later = coverage.clone();
             self.later_coverage.get(depot).into_iter().for_each(|later| with_later.add(later));
             let before = with_later.lost.iter().map(|(after, _)| (reached_by(after).unwrap_or(-1), after));
@@ -103,7 +105,10 @@ impl Selection {
             let stay = Ranges::of(start.max(came), end.min(left));
             (lost, missing) = (lost.union(&coverage.lost.within(&stay)), missing.union(&stay.without(&coverage.all())));
             let owed = if is_last { Ranges::of(start.max(came), end) } else { stay };
-            beside_others = beside_others.union(&owed.without(&coverage.kept).within(&self.elsewhere(sensor, depot)));
+            // Readings on either side of this depot's doubt are no late uploads, though another's doubt encloses them.
+            let others = by_depot.iter().filter(|it| it.0 != depot);
+            let others = others.fold(self.elsewhere(sensor, depot), |all, it| all.union(&it.1));
+            beside_others = beside_others.union(&owed.without(&coverage.kept).within(&others));
         }
         Doubts { lost, lost_if_late, missing, reach: reach.unwrap_or(-1), beside_others }
     }

@@ -166,6 +166,23 @@ async fn late_uploads_in_a_stay_between_two_others_are_not_taken_for_another_dep
     }
 }
 
+/// `d1` lost its log for all the time that the sensor was away, and `d2` lost an hour of that.
+#[tokio::test]
+async fn a_loss_at_one_depot_does_not_excuse_one_that_it_encloses_at_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    let (mut outer, mut inner) = (upload("d1", &[], 1..8), upload("d2", &[], 4..5));
+    (outer.piece.lost, inner.piece.lost) = (hours(1, 8), hours(4, 5));
+    let at_d1 = [upload("d1", &["a"], 0..1), outer, upload("d1", &["b"], 8..9), upload("d1", &["a"], 9..10)];
+    let at_d2 = [upload("d2", &["c"], 0..3), upload("d2", &["a"], 3..4), inner, upload("d2", &["a"], 5..7)];
+    for upload in at_d1.into_iter().chain(at_d2).chain([upload("d2", &["c"], 7..10)]) {
+        archive.store("h1", vec![upload]).await.unwrap();
+    }
+    store_moves(&archive, &[("d1", 0), ("d2", 2), ("d1", 8)]).await;
+    let found = doubts(&archive, 0..10).await;
+    assert_eq!((found.lost, found.beside_others.within(&hours(4, 7))), (hours(1, 8), hours(4, 5)));
+}
+
 /// The sensor was moved to `d2` after two hours, which is archived for three. `d1` has its readings up to `heard`, and from the
 /// fifth hour, when a restore takes it back.
 async fn archive_after_a_move(folder: &std::path::Path, heard: i64) -> Archive {

@@ -399,7 +399,8 @@ fn a_depot_that_a_restore_has_retired_again_casts_no_doubt_on_later_periods() {
 }
 
 #[test]
-fn an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones() {
+#[should_panic(expected = "a whole export warns of trimming")]
+fn known_issue_an_export_takes_readings_at_an_earlier_depot_for_trimmed_ones() {
     let network = Network::start_with(write_fleet, &QUICK);
     let from = network.log("d3", "t3", 1.0) + 1000;
     await_past(&network, "d3", "covered_to", from);
@@ -411,8 +412,41 @@ fn an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones() {
     let (from, folder) = (from.to_string(), network.path("network"));
     let args = ["export", "readings", "t3", "--from", &from, "--network", folder.to_str().unwrap()];
     let export = crate::common::tiertrack(args);
-    assert!(!String::from_utf8_lossy(&export.stderr).contains("trimmed"));
+    let warns = String::from_utf8_lossy(&export.stderr).contains("trimmed");
     assert_eq!(succeeded(export).lines().count(), 2);
+    assert!(!warns, "a whole export warns of trimming");
+}
+
+/// The export is whole as far as the sensor's first depot goes, and the second has trimmed what came next.
+#[test]
+#[should_panic(expected = "an export is silent about trimmed readings")]
+fn known_issue_an_export_is_silent_about_what_a_later_depot_has_trimmed() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    network.node_mut("d1").command.push("--retention=1s".into());
+    network.restart("d1");
+    await_past(&network, "d1", "covered_to", now() + 1000);
+    let (day, start) = (86_400_000, now() - 10 * 86_400_000);
+    await_past(&network, "d3", "archived_to", send(&network, "d3", "t3", start, 4.0)["logged_at"].as_i64().unwrap());
+    await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
+    // Each batch fills a segment, and is older than the next by more than the day that is kept for `for`.
+    for time in [1, 3, 5].map(|days| start + days * day) {
+        assert_eq!(send(&network, "d1", "t3", time, 25.0)["accepted"], 1);
+        let batch = Value::from_iter((0..150_000).map(|n| json!({"sensor": "t1", "time": time + n, "value": 4.0})));
+        assert_eq!(network.api("d1").post("/api/v1/readings", &batch).unwrap()["accepted"], 150_000);
+    }
+    await_past(&network, "d1", "archived_to", now());
+    let folder = network.path("network");
+    let export = || crate::common::tiertrack(["export", "readings", "t3", "--network", folder.to_str().unwrap()]);
+    // A depot trims its log once a minute.
+    let is_trimmed = || succeeded(export()).lines().count() < 5;
+    for time in [now() + 25_000, now() + 50_000] {
+        eventually("it has had its chance", || (now() > time || is_trimmed()).then_some(()));
+    }
+    eventually("the first batch is dropped", || is_trimmed().then_some(()));
+    assert!(
+        String::from_utf8_lossy(&export().stderr).contains("trimmed"),
+        "an export is silent about trimmed readings"
+    );
 }
 
 /// Puts the root back from the backup `saved`.

@@ -166,8 +166,8 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
     let progress = spinner("Reading the depot's log:");
     progress.set_style(ProgressStyle::with_template("{spinner} {msg} {decimal_bytes}")?);
     let (mut elsewhere, mut unasked) = (Vec::new(), Vec::new());
-    for (name, client) in &others {
-        let Some(record) = client.as_ref().and_then(|client| client.stream(&path).ok()) else {
+    for (name, client) in others {
+        let Some(record) = client.and_then(|client| client.stream(&path).ok()) else {
             unasked.push(name);
             continue;
         };
@@ -200,7 +200,7 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
     if args.network()?.is_some() {
         let (root, from) = (args.connect()?, period.from.unwrap_or(0));
         tell_of_gaps_in_logs(&root, from)?;
-        if may_be_trimmed(&root, &depot, &others, sensor, from, first.or(period.to)) {
+        if may_be_trimmed(&root, &depot, sensor, from, first.or(period.to)) {
             eprintln!(
                 "Earlier readings of {sensor} may have been trimmed from the logs. `tiertrack record` has those that were archived."
             );
@@ -211,25 +211,14 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
 
 /// A log is trimmed from its start. So it may lack part of a period if it has nothing from before that, and the sensor's history
 /// goes back further than the time of the `first` reading that was exported.
-fn may_be_trimmed(
-    root: &Client,
-    depot: &Client,
-    others: &[Depot],
-    sensor: &str,
-    from: Time,
-    first: Option<Time>,
-) -> bool {
+fn may_be_trimmed(root: &Client, depot: &Client, sensor: &str, from: Time, first: Option<Time>) -> bool {
     let sensor = escape(sensor);
-    let before = format!("/api/v1/readings?sensor={sensor}&from=0&to={}", (from - 1).max(0));
-    let has_earlier =
-        |depot: &Client| depot.stream(&before).is_ok_and(|csv| BufReader::new(csv).lines().nth(1).is_some());
-    if has_earlier(depot) {
+    let before = depot.stream(&format!("/api/v1/readings?sensor={sensor}&from=0&to={}", (from - 1).max(0)));
+    if before.is_ok_and(|csv| BufReader::new(csv).lines().nth(1).is_some()) {
         return false;
     }
     let to = (first.unwrap_or_else(|| crate::clock::now().wall.to_time()) - 1).max(0);
-    // If it was at another depot before the period, and that still has the readings, those are no sign of trimming.
-    let was_elsewhere = others.iter().filter_map(|it| it.1.as_ref()).any(has_earlier);
-    let from = (to - LOOKS_BACK).max(if was_elsewhere { from.min(to) } else { 0 });
+    let from = (to - LOOKS_BACK).max(0);
     let history = root.get(&format!("/api/v1/history?sensor={sensor}&from={from}&to={to}&points=1"));
     history.map_or(true, |history| history["points"][0].is_object() || history["incomplete"] == true)
 }
