@@ -26,8 +26,8 @@ New tests were read only in passing. The verdicts are from reading, unless they 
 The guide's test (74d9529) only avoids a base port that `deploy` rightly refuses. Alertmanager's test waits twice as long since the least wait was doubled, without which it would show nothing. 0f32954 narrowed excuses.
 The two planted bugs that were redone are the same bugs. The other changes follow a signature or add demands. The simulation's new `known_issue_` tests up to d750fc1 were run, and each fails with the complaint that its bug should cause.
 
-Another reader took the changes from 2be966d to ac06ff7: the rewritten test of a quiet depot in `old_labels.rs` (19e5f92, eb82bc3) adds a case and demands the cut and its time too, but had dropped the first timing, which is **run again** beside the new ones.
-The release's tests (ac06ff7) only give a restore the record of revocations that a real root has, and demand as much as before of every sample; the conversation was recorded again with one count changed, and the other changes only add cases.
+Another reader took the changes from 2be966d to 0abb658: the rewritten test of a quiet depot in `old_labels.rs` (19e5f92, eb82bc3) adds a case and demands the cut and its time too, but had dropped the first timing, which is **run again** beside the new ones.
+The release's tests (ac06ff7) only give a restore the record of revocations that a real root has, and demand as much as before of every sample; the conversation was recorded again with one count changed; 0abb658 made a test of exports a known issue, with the same demands, as it undid that test's fix; and the other changes only add cases.
 
 ## Three excuses were narrowed
 
