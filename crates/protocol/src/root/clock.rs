@@ -57,6 +57,8 @@ pub struct SteadyClock {
     is_confirmed: bool,
     /// While it follows a leader, whether that was sure of the time when last heard.
     led: Option<bool>,
+    /// The last leader that it followed was sure of the time.
+    was_given_sure: bool,
     started: Mono,
 }
 
@@ -85,6 +87,7 @@ impl SteadyClock {
             objections_until: None,
             is_confirmed: true,
             led: None,
+            was_given_sure: false,
             started: now.mono,
         }
     }
@@ -151,7 +154,7 @@ impl SteadyClock {
             tracing::warn!(own = now.wall.to_time(), used = time, "this root's clock differs from the leader's");
         }
         (self.vote, self.poll, self.polled, self.doubt_since) = (None, None, None, None);
-        self.objections_until = None;
+        (self.objections_until, self.was_given_sure) = (None, is_sure);
         (self.leap.0, self.is_confirmed, self.led) = (Duration::ZERO, is_sure && self.is_own(now), Some(is_sure));
     }
 
@@ -203,7 +206,12 @@ impl SteadyClock {
     fn close_poll_if_due(&mut self, now: Now) {
         let (own, current) = (now.wall_offset(), self.offset);
         let Some(poll) = self.poll.take_if(|poll| poll.is_over(now, current)) else { return };
-        let agreed = poll.agreed(own, current).or_else(|| self.break_tie(&poll));
+        // Most machines may be out of reach just after an election, so one other is too few to undo the group's date.
+        let is_rash = |chosen: ClockOffset| {
+            let seconds = poll.clocks.values().filter(|&&other| (other - chosen).abs() <= VOTES_AGREE).count();
+            self.was_given_sure && (chosen - current).abs() > LONGEST_LEAP && seconds < 2
+        };
+        let agreed = poll.agreed(own, current).filter(|&chosen| !is_rash(chosen)).or_else(|| self.break_tie(&poll));
         if let Some(chosen) = agreed.filter(|&chosen| chosen != current && self.may_be_corrected(now)) {
             let is_leap = !poll.at_boot && (chosen - current > VOTES_AGREE || self.is_a_log_behind(chosen));
             self.move_to(now, chosen, if is_leap { CLOCK_STEP_NOTICE } else { Duration::ZERO });
@@ -537,6 +545,34 @@ mod tests {
         assert!(!clock.can_answer(at(0)));
         clock.follow(at(10), Some((T + 10, false)), Duration::ZERO);
         assert_eq!((clock.can_answer(at(20)), clock.shown(at(20)), clock.confirmed(at(20))), (true, T + 20, None));
+    }
+
+    /// The error in the time of a root that takes over from a leader that was sure of `given`, once it has polled these machines.
+    fn error_after_taking_over(given: Millis, own: Millis, others: &[(Voter, Millis)]) -> Millis {
+        let at = |mono| Now::from_millis(mono, T + mono + own);
+        let mut clock = SteadyClock::new(at(0));
+        clock.check(at(0), Some(T + given));
+        clock.follow(at(100), Some((T + 100 + given, true)), Duration::ZERO);
+        clock.lead(at(20_000));
+        others.iter().for_each(|&(voter, error)| clock.hear(at(20_100), voter, Wall::from_millis(T + 20_100 + error)));
+        clock.read(at(35_000)).wall.to_time() - (T + 35_000)
+    }
+
+    #[test]
+    fn a_new_leader_and_one_hub_that_are_years_out_together_do_not_move_the_groups_time() {
+        for error in [-3 * YEAR, 10 * YEAR] {
+            assert_eq!(error_after_taking_over(0, error, &[(Voter::Hub(0), error), (Voter::Root(1), 0)]), 0);
+            assert_eq!(error_after_taking_over(0, error, &[(Voter::Hub(0), error)]), 0);
+        }
+    }
+
+    #[test]
+    fn a_new_leader_leaves_a_time_that_is_years_out_if_two_others_agree_with_it() {
+        let (hub, root) = (Voter::Hub, Voter::Root);
+        for others in [[hub(0), hub(1)], [hub(0), root(1)], [root(1), root(2)]] {
+            assert_eq!(error_after_taking_over(YEAR, 0, &others.map(|voter| (voter, 0))), 0);
+        }
+        assert_eq!(error_after_taking_over(HOUR, 0, &[(hub(0), 0)]), 0);
     }
 
     #[test]
