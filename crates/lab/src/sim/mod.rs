@@ -226,4 +226,52 @@ mod tests {
     fn known_issue_a_hubs_wait_to_dial_keeps_a_depot_stale_for_too_long() {
         [99_311_538, 99_314_399].into_iter().for_each(assert_passes);
     }
+
+    #[test]
+    #[should_panic(expected = "an excursion is missing")]
+    fn known_issue_a_seed_misses_an_excursion() {
+        assert_passes(101_014_755);
+    }
+
+    #[test]
+    #[should_panic(expected = "a rule ends wrongly")]
+    fn known_issue_a_seed_ends_a_rule_wrongly() {
+        assert_passes(101_008_204);
+    }
+
+    #[test]
+    #[should_panic(expected = "a good reading was rejected")]
+    fn known_issue_a_seed_rejects_a_good_reading() {
+        assert_passes(101_005_221);
+    }
+
+    #[test]
+    #[should_panic(expected = "a copy was welcomed")]
+    fn known_issue_a_seed_welcomes_a_copy() {
+        assert_passes(101_006_714);
+    }
+
+    #[test]
+    #[should_panic(expected = "a reset without a lost disk")]
+    fn known_issue_a_seed_resets_a_depot_that_lost_no_disk() {
+        assert_passes(101_023_134);
+    }
+
+    #[test]
+    #[should_panic(expected = "a minute is over the limit")]
+    fn known_issue_a_seed_goes_over_the_limit() {
+        assert_passes(101_014_615);
+    }
+
+    #[test]
+    #[should_panic(expected = "a row is not current")]
+    fn known_issue_a_seed_has_a_row_that_is_not_current() {
+        assert_passes(101_023_459);
+    }
+
+    #[test]
+    #[should_panic(expected = "a depot with a path is stale")]
+    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
+        assert_passes(101_005_422);
+    }
 }
