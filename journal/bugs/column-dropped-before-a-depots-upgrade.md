@@ -23,5 +23,8 @@ lost all of a depot's readings if a column had merely been added, and the roots 
 - A column that upgraded roots both added and dropped while the depot was on 0.2.0 is still filled in, since the lineage names only that release's columns. Two ways were weighed and not built. If the depot doubted every column,
   it would lose readings for any that nothing reads, or that was added since. If the roots declined the claim, the depot's whole offer would go with it, and a relabelled sensor, which is never claimed, would still be wrong.
   `known_issue_a_column_that_came_and_went_between_the_roots_upgrade_and_a_depots_is_empty_after_a_restore`
+- The column is also filled in if the roots are founded anew from a fleet that has it and lacks the sensor, since their lineage names no column of 0.2.0. A tester found this, with 16 readings that counted under `kind = ''`.
+  No fix was tried. It came back with the change that lets such a depot keep its labels. We kept that, since without it all of the depot's readings were listed as lost, in this case and also when a column had merely been added.
+  `known_issue_a_column_that_was_dropped_before_a_depots_upgrade_is_empty_if_roots_are_founded_anew_with_it`
 
 If the fleet is applied with that sensor before the depot reaches the restored roots, its readings count under the text which that fleet gives it, as when a column is added.

@@ -28,3 +28,14 @@ The logs are weighed only once, as the poll at boot closes. So a true depot that
 (`known_issue_a_true_depot_that_boots_late_does_not_put_an_overruled_root_right`). Before the fix for that seed, the root kept its true clock in this case.
 No fix was built or tried. A later poll could return to the root's own clock once some log agrees with it. But one depot that shared a root's error could then take every log ahead, at any time and for good,
 and a longer poll would only move the limit, while it kept the time from every depot.
+
+## A root that boots ahead can beat a true hub
+
+A tester found this in the fix for the lone hub. After a stop of seconds, a root and one depot booted an hour ahead. The only hub was true, and so was a second depot that came up 20 s late. The root stayed ahead,
+the late depot's log followed it, and nothing said that a clock was wrong. Before that fix the root took the hub's time. The slowest log is only that of the depots which are reporting as the poll closes, so one that is away is not protected.
+`known_issue_a_root_that_boots_ahead_beats_a_lone_true_hub_if_the_logs_that_are_reported_are_ahead_too` shows it.
+
+No fix was tried. The logs might be allowed to beat a lone hub only if every depot of the fleet is reporting, but that is untested, and would bring the old bug back whenever one depot is off.
+
+We kept the fix that caused it. The old bug took only one wrong clock, a hub's that stood still, and every true depot then refused its readings. This one takes the same error at the root and at every depot that is reporting,
+and the tester saw no reading lost or miscounted. Against that, its harm lasts, since a log cannot go back.

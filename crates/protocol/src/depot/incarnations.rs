@@ -722,6 +722,17 @@ mod tests {
         assert!(!offers_retired_sensor_to(&backup), "it counts under an empty text");
     }
 
+    /// Had the retired sensor been a vaccine before the column was dropped, the depot's note would be just the same.
+    #[test]
+    #[should_panic(expected = "it counts under an empty text")]
+    fn known_issue_a_column_that_was_dropped_before_a_depots_upgrade_is_empty_if_roots_are_founded_anew_with_it() {
+        let mut founded = Catalog::found(&fleet_of(&[("a", "dairy")]), &Default::default()).unwrap();
+        let (sql, within) = (BY_KIND.into(), Within::Absolute(0.0));
+        let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
+        founded.put_query("q", &text, 0).unwrap();
+        assert!(!offers_retired_sensor_to(&founded), "it counts under an empty text");
+    }
+
     const BY_KIND: &str = "SELECT kind, count(*) FROM latest GROUP BY kind";
     const COVERED: Cursor = Cursor { time: 10, ..Cursor::START };
 

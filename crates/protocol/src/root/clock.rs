@@ -537,6 +537,27 @@ mod tests {
         assert_eq!(clock.shown(at(13_000)), T + 13_000);
     }
 
+    /// One depot shares the root's error. The other's log is true, and is first reported before the poll closes, or after.
+    #[test]
+    #[should_panic(expected = "the root stays ahead")]
+    fn known_issue_a_root_that_boots_ahead_beats_a_lone_true_hub_if_the_logs_that_are_reported_are_ahead_too() {
+        let error_if_true_depot_reports_from = |from: Millis| {
+            let at = |mono| Now::from_millis(mono, T + mono + HOUR);
+            let mut clock = SteadyClock::new(at(0));
+            clock.check(at(0), Some(T - 5000));
+            for mono in (1000..=90_000).step_by(1000) {
+                let (now, truth) = (at(mono), ClockOffset::new(T + mono, at(mono).mono));
+                clock.note_slowest_log(now, Some(if mono >= from { truth } else { now.wall_offset() }));
+                clock.note_fastest_log(Some(now.wall_offset()));
+                clock.hear(now, Voter::Hub(0), Wall::from_millis(T + mono));
+                clock.lead(now);
+            }
+            clock.confirmed(at(90_000)).unwrap() - (T + 90_000)
+        };
+        assert_eq!(error_if_true_depot_reports_from(0), 0);
+        assert_eq!(error_if_true_depot_reports_from(20_000), 0, "the root stays ahead");
+    }
+
     #[test]
     fn a_follower_never_answers_by_its_own_wrong_clock_while_the_leader_is_unsure() {
         let at = |mono| Now::from_millis(mono, T + mono + 40_000);
