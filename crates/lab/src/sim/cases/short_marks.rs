@@ -349,3 +349,36 @@ fn an_image_from_before_a_floor_of_the_last_release_lists_what_it_logs_under_tha
         assert!(!source.stale && (world.control.state.cursor(1).floor == floor) == (lost == 0));
     }
 }
+
+/// Damage takes the last three of four readings before they are covered, and the newest is sent again. The roots are backed up.
+/// Returns how many count once the depot's backup has brought the others back, and the roots' has then been restored.
+fn counted_after_both_backups(is_older: bool) -> u64 {
+    let (mut world, start) = unjudged();
+    play(&mut world, &[(CUT, 0)]);
+    let logged = [1, 2, 3, 4].map(|number| send(&mut world, start + number).unwrap());
+    play(&mut world, &[(BACKUP, 0)]);
+    world.stop(DEPOT, Host::Off);
+    world.sites[1].disk().damage_at_end(logged[1] - 1, logged[3]).unwrap();
+    play(&mut world, &[(MEND, 0), (START, 40_000)]);
+    send(&mut world, start + 4).unwrap();
+    assert_eq!(world.control.state.cursor(1).readings, 2);
+    let mut snapshot = world.control.state.snapshot();
+    if is_older {
+        snapshot = tiertrack_query::format::older(|| world.control.state.snapshot());
+        snapshot[0] = 12;
+    }
+    play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
+    assert_eq!(world.control.state.cursor(1).readings, 4);
+    play(&mut world, &[(Action::Kill { node: Node::Root(0) }, 0)]);
+    world.control.restore(&snapshot, 77).unwrap();
+    play(&mut world, &[(Action::Start { node: Node::Root(0) }, 120_000)]);
+    assert!(!world.control.answers(world.now, None).unwrap().sources[1].stale);
+    world.control.state.cursor(1).readings
+}
+
+#[test]
+#[should_panic(expected = "a reading on the disk does not count")]
+fn known_issue_readings_that_a_backup_brought_back_stop_counting_if_roots_are_restored_from_the_last_release() {
+    assert_eq!(counted_after_both_backups(false), 4);
+    assert_eq!(counted_after_both_backups(true), 4, "a reading on the disk does not count");
+}
