@@ -125,6 +125,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The check of the bug fixes](runs/check-of-the-fixes.md)
 - [The second check of the bug fixes, and the testers' runs](runs/second-check-of-the-fixes.md)
 - [The third check of the bug fixes, and the testers' runs](runs/third-check-of-the-fixes.md)
+- [The last check of the bug fixes, and the testers' runs](runs/last-check-of-the-fixes.md)
 - [A review of the changed tests and judges](runs/review-of-changed-tests.md)
 - [What the bug fixes cost](runs/cost-of-the-fixes.md)
 - [What the first benchmarks found](runs/bench-findings.md)
