@@ -14,7 +14,7 @@
 ## Later seeds
 
 Of 28,000 seeds from 101000000, 21 failed. They were run 2,000 at a time, on builds from 5043ceb to 7e1eb0f. None counted a reading twice, left one out, or had a row out of bound.
-All 21 fail in the same way at 60dfddf, and all but 101005422 did at 6935af4. **None has been traced, and no fix was tried.**
+All 21 fail in the same way at 60dfddf, and all but 101005422 did at 6935af4. **No fix was tried.**
 
 | Violation | Seeds |
 |---|---|
@@ -27,4 +27,18 @@ All 21 fail in the same way at 60dfddf, and all but 101005422 did at 6935af4. **
 | A row is not current | 101023459 |
 | A depot with a path is stale | 101002589, 101005023, 101005422, 101005456, 101009124, 101013945, 101017000, 101017976, 101022946, 101024047, 101024522, 101027047 |
 
-One seed of each kind is a test in `sim/mod.rs`, whose name begins with `known_issue_a_seed`.
+Five were shrunk and read. These causes are likely, but no change has confirmed them:
+
+- **101014755.** A sensor is retired. Its depot goes back to an earlier backup, logs that sensor while it is cut off, and is displaced by a copy. The readings count, but their excursion is never sent, perhaps since a report leaves out retired sensors'.
+- **101005221.** A depot is wiped, damaged, put back from a backup and sent readings again. A destroyed reading that never counted set the sensor's floor about 12 s too high.
+- **101008204** looks like the simulator's mistake. A root's clock drifted 1.5 s in a long outage, and the check, which ignores drift, fails by 0.8 s.
+- **101006714** is [a copy that starts soon after a reset](copy-let-in-after-a-reset.md).
+- **101023134.** Damage resets a depot, and a new query resets it again. It is like [a known case](new-query-needs-a-destroyed-reading.md), but the reading seems not to have been destroyed.
+
+Of 8,000 seeds from 77100000, one fails at 60dfddf. In **77100068** a depot boots an hour fast, a rule is put, and that rule's terms at the depot then move wrongly. It passes at 6935af4, so the changes to offers of log times may have caused it.
+
+Of 16,000 seeds from 102000000, twelve fail at 60dfddf, and none is traced. Six have a stale depot: 102003478, 102005253, 102006625, 102008336, 102011561 and 102013718. Two welcome a copy: 102007777 and 102012522.
+Two have a reset without a lost disk: 102013261 and 102015026. In 102011758 a fault had no effect. In **102007809** the archive lacks a reading, after two damages, a backup that is put back and a restore of the roots.
+At 6935af4 that seed was excused as `DamageOutlastsBackup`, which has since been narrowed.
+
+One seed of each kind of broken promise is a test in `sim/mod.rs`, whose name begins with `known_issue_a_seed`.

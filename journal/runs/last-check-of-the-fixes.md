@@ -12,7 +12,7 @@ The last change to the product was 60dfddf. The one before it was 0abb658.
 | 301000 to 301003 | 5043ceb | | P72 in three. 301001 broke P2 and P36, and P2 and P72 when it was run again to trace that |
 | 301000 to 301002, to compare | 6935af4 | 301002 | P72. Three more runs of 301001, of 40 s, broke P2 |
 | 302000 to 302007, and 302008 for 400 s | 0abb658 | 302003 | P72 |
-@RUNS@
+| 303000 to 303003 | 60dfddf, after the last fix | | P72 |
 
 **P72 is broken in most runs.** In the nine on 0abb658, each late `since` was traced to [a log that was ahead](../bugs/rule-begins-in-covered-time.md), at a depot that was away or throttled.
 In 301001 a restore [undid a quiet sensor's relabel](../bugs/restore-undoes-a-quiet-sensors-relabel.md), so it left `latest` and had no `previous` for 4 s. Both are known issues. No run lost a reading or counted one twice.
@@ -56,8 +56,9 @@ These are `bench chaos --cellular --variant harsh --workload hard`, with their f
 
 | Commit | Seeds | Failed |
 |---|---|---|
-| 5043ceb to 7e1eb0f | 28,000 from 101000000 | [21, which are not traced](../bugs/seeds-not-yet-traced.md#later-seeds) |
-@SIM@
+| 5043ceb to 7e1eb0f | 28,000 from 101000000 | [21, none of them fixed](../bugs/seeds-not-yet-traced.md#later-seeds) |
+| 60dfddf | 8,000 from 77100000 | 1, in which a rule moves wrongly |
+| 60dfddf | 16,000 from 102000000 | 12. In one the archive lacks a reading. None counts one twice, or has a row out of bound |
 
 The 2,000 seeds passed after each batch. A run of 100,000 new seeds was not made. [The planted bugs](../simulation.md#planted-bugs) were run at 74d9529, and one of the 25 was missed.
 

@@ -240,6 +240,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a rule moves wrongly")]
+    fn known_issue_a_seed_with_a_fast_boot_moves_a_rule_wrongly() {
+        assert_passes(77_100_068);
+    }
+
+    #[test]
+    #[should_panic(expected = "the archive lacks a reading")]
+    fn known_issue_a_seed_with_damage_and_a_backup_leaves_a_reading_out_of_the_archive() {
+        assert_passes(102_007_809);
+    }
+
+    #[test]
     #[should_panic(expected = "a good reading was rejected")]
     fn known_issue_a_seed_rejects_a_good_reading() {
         assert_passes(101_005_221);
