@@ -50,7 +50,7 @@ These are `bench chaos --cellular --variant harsh --workload hard`, with their f
 |---|---|
 | 7e1eb0f, seed 941301, 40 hubs, 1,800 s | **No violation,** in 110 million readings, 1.6 million rows and 23,207 excursions. It missed the target for the oldest coverage, with 247 s against 120. `throttled` waived 29% of the time, recovery p99 was 36 s, and the worst minute's share 1.87% |
 | 7e1eb0f, seed 941302, 4 hubs, 900 s | **Failed** after 730 s, and so was not judged. [A new leader took the network three years back](../bugs/two-wrong-clocks-after-an-election.md) |
-@H4@
+| 60dfddf, the same again, after that fix | No violation, though that root led again with the same wrong clock. It missed two targets: the oldest coverage was 174 s, and a hub was once `throttled` with only 15% of the limit in use, which was not traced. `throttled` waived 81% of the time |
 
 ## Simulation
 
