@@ -4,7 +4,7 @@
 that the disk was lost. The root believed it, and readings that were safe on the real disk were never counted.
 
 **Choice.** Each start of a depot draws a random id, and the root lets the process that is reporting keep its place
-([`tenure.rs`](../crates/protocol/src/root/state/ownership.rs)). With the same fault, 650 readings were acknowledged and 650 counted.
+([`tenure.rs`](../crates/root/src/state/ownership.rs)). With the same fault, 650 readings were acknowledged and 650 counted.
 
 | Option | Why not, or why |
 |---|---|

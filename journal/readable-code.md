@@ -25,7 +25,7 @@ The conversion found no line that had mixed two clocks by mistake.
 
 A panic while applying a command stops every root. So the state asserts only what no peer can falsify and what costs nothing,
 such as that a report counts once and that coverage is never taken back. The checks that need a pass over the fleet are in
-[`invariants.rs`](../crates/protocol/src/root/state/invariants.rs), and only the simulator runs them.
+[`invariants.rs`](../crates/root/src/state/invariants.rs), and only the simulator runs them.
 
 ## Scripts
 

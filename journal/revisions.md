@@ -20,7 +20,7 @@ A report may be written under the old layouts and applied under the new. Cells a
 | Never reuse a measure's number | Our first plan. But depots, hubs and the wire's models all keep arrays by measure, and these would fill with holes for as long as a depot lives. |
 | **Numbers stay positions, and the root renumbers late reports** | A report says how many revisions its hub has taken up. The root keeps the renumberings of the rest, for about a beat. Only a deletion or a new fleet makes any. |
 
-`crates/lab/src/sim/cases/changes.rs` fails if the renumbering is left out, which one of the planted bugs does.
+`crates/sim/src/cases/changes.rs` fails if the renumbering is left out, which one of the planted bugs does.
 
 ## What the root keeps
 

@@ -46,7 +46,7 @@ answers](runs/stale-seeds.md#the-last-three-and-what-fresh-seeds-found), each in
 
 ## Planted bugs
 
-`crates/lab/planted/run` applies each patch to a copy and counts seeds until the first violation. The first column of
+`crates/sim/planted/run` applies each patch to a copy and counts seeds until the first violation. The first column of
 figures is from just before 95706b3, and the second from the product at 489d221, where all 14 were caught.
 
 | Bug | Seeds, then | Seeds, now | Now caught as |

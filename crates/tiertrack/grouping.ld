@@ -7,8 +7,8 @@
 SECTIONS {
     .text.elsewhere : {
         *(.text.*openraft* .text.*redb* .text.*tiertrack_group* .text.*sqlparser*)
-        *(.text.*tiertrack?daemon?root* .text.*tiertrack..daemon..root* .text.*tiertrack_protocol?root* .text.*tiertrack_protocol..root*)
-        *(.text.*tiertrack?daemon?hub* .text.*tiertrack..daemon..hub* .text.*tiertrack_protocol?hub* .text.*tiertrack_protocol..hub*)
+        *(.text.*tiertrack?daemon?root* .text.*tiertrack..daemon..root* .text.*tiertrack_root*)
+        *(.text.*tiertrack?daemon?hub* .text.*tiertrack..daemon..hub* .text.*tiertrack_hub*)
         *(.text.*reqwest* .text.*toml* .text.*rcgen* .text.*indicatif* .text.*clap_complete*)
         *(.text.*object_store* .text.*quick_xml* .text.*chrono* .text.*tiertrack_archive* .text.*operator?archive*)
     }

@@ -2,5 +2,5 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    tiertrack_lab::sim::hostile::attack(input, false).unwrap();
+    tiertrack_sim::hostile::attack(input, false).unwrap();
 });

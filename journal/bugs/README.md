@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was found in release 0.2.0, or in the fixes that followed it: how it showed, what caused it, how it was fixed,
-which test shows it, and what the fix costs. The [README](../../README.md#known-issues) lists those that are still open.
+which test shows it, and what the fix costs. The [known issues](../../docs/known-issues/README.md) are those that are still open.
 
 Where an entry does not say who found its bug, that was the audit of release 0.2.0, or someone who was fixing or reviewing what the audit had found.
 

@@ -1,7 +1,7 @@
 # What became of the limits that release 0.2.0 admitted to
 
 Its documents, journal and comments described 73 ways to lose data, give a wrong answer, stay stuck or be harmed by a thief. Writing one down does not fix it.
-So each is now fixed, shown not to be a bug, or *listed* among the README's [known issues](../../README.md#known-issues).
+So each is now fixed, shown not to be a bug, or *listed* among the README's [known issues](../../docs/known-issues/README.md).
 
 ## Lost readings
 
@@ -101,4 +101,4 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 
 ## What the simulation still excuses
 
-Each excuse that hides one of these bugs is a [`Gap`](../../crates/lab/src/sim/gap.rs), which names the test of its known issue. The last line of a run counts the seeds that met each.
+Each excuse that hides one of these bugs is a [`Gap`](../../crates/sim/src/gap.rs), which names the test of its known issue. The last line of a run counts the seeds that met each.

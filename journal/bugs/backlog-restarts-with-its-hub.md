@@ -4,7 +4,7 @@
 
 **Cause.** The root dropped a depot's pieces when it was adopted. And the backlog that the depot made for its next hub ended at another time, so it had another name.
 
-**Fix** ([`staged.rs`](../../crates/protocol/src/root/state/staged.rs)). The pieces go with their depot into its new cohort, or are set aside if that has some already. A place and a welcome say
+**Fix** ([`staged.rs`](../../crates/root/src/state/staged.rs)). The pieces go with their depot into its new cohort, or are set aside if that has some already. A place and a welcome say
 where the backlog ended, and the depot's first report ends just there. The same cursors give the same entries, so the hub makes a backlog of the same name, and carries on.
 A backlog that differs in anything has another name, and starts from nothing as before.
 

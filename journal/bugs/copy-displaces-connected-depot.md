@@ -8,7 +8,7 @@ budget. A copy that ran briefly while the budget was short raised no alarm.
 root's clock, though a hub that is waiting for credit cannot pass on what it hears. And the alarm needed the root to refuse the copy
 twice, 5 s apart.
 
-**Fix** ([`hub/depots/rivals.rs`](../../crates/protocol/src/hub/depots/rivals.rs), [`ownership.rs`](../../crates/protocol/src/root/state/ownership.rs)).
+**Fix** ([`hub/depots/rivals.rs`](../../crates/hub/src/depots/rivals.rs), [`ownership.rs`](../../crates/root/src/state/ownership.rs)).
 
 - A hub says which members it hears though they are not confirming in. That goes ahead of its report, and stands until it is withdrawn.
 - Silence counts only up to the last report of the depot's own hub, and of every hub that has had to wait for credit.
@@ -17,7 +17,7 @@ twice, 5 s apart.
   version went by messages that merely came late, and named a copy that was a dead process on a link with 15 s of delay.
 - A request that had waited for credit kept a dead process's place for 10 s more. It now counts for the 3 s that a move takes.
 
-**Tests.** The four in [`sim/cases/copies.rs`](../../crates/lab/src/sim/cases/copies.rs), all of which failed before.
+**Tests.** The four in [`sim/cases/copies.rs`](../../crates/sim/src/cases/copies.rs), all of which failed before.
 
 **Cost.** Four new messages. A backlog costs two packets of about 80 bytes more, and a running copy at most one every 5 s. A depot
 that restarts after a power cut waits up to a beat longer, and while a hub is throttled, for that hub's next report. One that restarts

@@ -8,7 +8,7 @@ The root's doubt also replaced what the copy knew: that earlier roots had proved
 
 **Fix.**
 
-- A process has one disk. So the root goes by the floor at which the holder first had a reading covered, and not by a later one ([`ownership.rs`](../../crates/protocol/src/root/state/ownership.rs)).
+- A process has one disk. So the root goes by the floor at which the holder first had a reading covered, and not by a later one ([`ownership.rs`](../../crates/root/src/state/ownership.rs)).
 - Restored roots may never have heard of the holder. So a copy that was refused without doubt remembers that, though restored roots are in doubt, and stays out by itself.
 
 **Tests.** `a_copy_stays_out_after_a_depot_has_been_reset_with_the_disk_that_it_had` and `a_copy_that_was_refused_before_a_restore_stays_out_though_that_resets_its_depot`.

@@ -7,7 +7,7 @@ trimmed, the documented cure, retiring it, could not arrive, so the depot answer
 **The cause.** A welcome failed if its config could not be saved. Trimming needs a confirmed report under the present layout, and a report needs a seal,
 which is a write too.
 
-**The fix** is in `protocol/src/depot/full_disk.rs` and `log/src/reserve.rs`.
+**The fix** is in `depot/src/full_disk.rs` and `log/src/reserve.rs`.
 
 - The log keeps a file, `reserve`, of 64 KiB and twice the note. It is given up for one write, and then takes back all the room that it can, so readings never get it.
   It goes to a new note, and to the seal of a report that trimming waits for.

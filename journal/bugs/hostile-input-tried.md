@@ -5,7 +5,7 @@ These had never been tried, or were last measured long ago.
 ## Forged messages
 
 The first fuzzer only rewrites what an honest node says, so it never sent the kinds of message that are rare. The second
-([`every_kind.rs`](../../crates/lab/src/sim/hostile/every_kind.rs)) makes up values of the message types themselves, so a new variant is covered as soon as it
+([`every_kind.rs`](../../crates/sim/src/hostile/every_kind.rs)) makes up values of the message types themselves, so a new variant is covered as soon as it
 exists. It sends them under a hub's or a depot's key, while disks are lost or copied, roots restored and depots retired. 4,000 attacks found no panic, no
 growth and no lasting harm. Where the thief's hub lied only to the root, the other hub's depots had every reading counted.
 

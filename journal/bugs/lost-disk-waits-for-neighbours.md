@@ -6,7 +6,7 @@ None of its readings counted after that, although the hub had lost nothing. No a
 **Cause.** The root holds only the sum over a hub's depots, so only that hub can set a lost disk's old values apart. After 15 s
 the root gave up on the hub, so that the new disk could start logging, and with it on what the hub knew.
 
-**Fix** ([`handover.rs`](../../crates/protocol/src/root/state/handover.rs)). After those 15 s the root only freezes the depot's cursor. The hub keeps its
+**Fix** ([`handover.rs`](../../crates/root/src/state/handover.rs)). After those 15 s the root only freezes the depot's cursor. The hub keeps its
 cohort, and parks the depot when it is back. Where the wait cannot be ended, the alarm `waiting` names the depots to bring back or
 retire. The simulation now excuses such a wait only while the root names them.
 

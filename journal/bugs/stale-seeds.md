@@ -22,7 +22,7 @@ There was no one cause. We shrank and read about forty seeds, from several range
 | 1426 | **Ingress went over the limit.** The roots were restored five times in 40 s, and hubs refilled their dial buckets on each new root's word | A hub remembers what earlier roots had used, and refills more sparingly after two restores in a minute |
 | 32015443 | The judge's mistake. It passed over the readings of a depot that was retired when a query came, and was then brought back | It folds them in again |
 
-**Tests.** Seeds change with every change of timing, so the causes are plans in [`sim/cases/moves.rs`](../../crates/lab/src/sim/cases/moves.rs) where we could make one.
+**Tests.** Seeds change with every change of timing, so the causes are plans in [`sim/cases/moves.rs`](../../crates/sim/src/cases/moves.rs) where we could make one.
 
 **Cost.** A few more moves, since an overdue depot is not left to find its own hub. A hub whose round trip to the root is over a second is not given
 its depots back. A backlog that follows an outage pauses at 56% of the limit, and not at 65%.

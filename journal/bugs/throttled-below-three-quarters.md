@@ -5,7 +5,7 @@ with four hubs, 85 depots were stale 30 s after a restore, with ingress as low a
 
 | Cause | Fix |
 |---|---|
-| The state's clock stands still while there is no leader. So a burst from before an outage counted for a minute after it | Each heartbeat gives the budget's clock, and a hub that finds it behind says how long ago it heard the last. [What was spent before then grows older](../../crates/protocol/src/root/state/budget/standstills.rs). No wall clock is trusted |
+| The state's clock stands still while there is no leader. So a burst from before an outage counted for a minute after it | Each heartbeat gives the budget's clock, and a hub that finds it behind says how long ago it heard the last. [What was spent before then grows older](../../crates/root/src/state/budget/standstills.rs). No wall clock is trusted |
 | Under restored roots each hub dropped its new links and dialled again, as a new run. That emptied the budget, and its own dial bucket | It keeps the link, and asks on it for an empty cohort. A second hello does not end a link that has only just been made active |
 | Reports were spaced up to a minute apart once the *count* was at 80%. That includes credit that was written off, dials that are assumed, and the minute before a restore | Those are kept apart as in doubt. Until the rest is at 80%, reports are at most 4 s apart |
 | Credit stopped at a count of 87% | Until then a hub that would have to wait also borrows half of its reserve for dials, and keeps its bucket that much emptier. So the limit holds as before |

@@ -114,7 +114,7 @@ showed which counted, how often, and under which labels. The archive was compare
 | 0ea8340 | 1, 2, and 3 with depots of 0.2.0 | |
 | 038ddfc | 4, 6, 7, 10, and 8 with hubs and depots of 0.2.0 | 5: an old copy listed 36 readings in `lost` that had counted. 9: a depot of 0.2.0 lost 4 and left 68 out of the archive, by its own bug F |
 | b6a55fc | 11, 12, and 13 with depots of 0.2.0 | |
-| d909853 | 14 | 5 again: 33 such readings. That is a [known issue](../../README.md#known-issues) |
+| d909853 | 14 | 5 again: 33 such readings. That is a [known issue](../../docs/known-issues/README.md) |
 
 One more script tried a plain case of 23 promises that the recorder checks in part or not at all: ranges, rounding, periods, SQL that must be refused, roles,
 TLS, invitations, the audit log, alarms and retirement. All held at d909853. Its two runs at 038ddfc failed only by its own mistakes about TLS. Power cuts were not tried.

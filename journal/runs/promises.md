@@ -348,7 +348,7 @@ It is also **a hole in the checker.** With stamps that early, the ceiling is no 
 582917's 1.78% is no proof either. A sample should carry the times before and after its listing, and a run with long
 gaps should fail for that reason. The limit under `harsh` was last shown at cdfb673, with gaps of 3.1 s at most.
 
-**Planted bugs.** `CORES=6 crates/lab/planted/run` caught all 14 at 095f1ff: `no-backfill` after 6,074 seeds,
+**Planted bugs.** `CORES=6 crates/sim/planted/run` caught all 14 at 095f1ff: `no-backfill` after 6,074 seeds,
 `trim-open-windows` after 2,365, `mark-ignores-boot` after 2,054, and the rest within 154.
 
 ## The check at d81c153: both passed

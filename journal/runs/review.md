@@ -220,7 +220,7 @@ waking. **A timer that starts at an event proves nothing about a peer that may h
 
 ### Did any test get weaker?
 
-No. `CORES=5 crates/lab/planted/run` caught all 14 planted bugs at 96a272a, the slowest after 6,074 seeds.
+No. `CORES=5 crates/sim/planted/run` caught all 14 planted bugs at 96a272a, the slowest after 6,074 seeds.
 
 | Change | Verdict |
 |---|---|

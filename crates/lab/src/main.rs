@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use tiertrack_lab::bench::{self, hosts};
-use tiertrack_lab::sim;
+use tiertrack_sim as sim;
 
 /// Simulator, checker and benchmarks for tiertrack.
 #[derive(Parser)]

@@ -23,7 +23,7 @@ impl Archival {
     pub const NONE: Archival = Archival { to: -1, is_on: false, missed: None };
 
     /// Whether it can be part of a cursor at `time`.
-    pub(crate) fn fits(self, time: Time) -> bool {
+    pub fn fits(self, time: Time) -> bool {
         let is_past = |it: Unarchived| [it.from, it.to, it.noticed_at].iter().all(|at| (0..=time).contains(at));
         (-1..=time).contains(&self.to) && self.missed.is_none_or(is_past)
     }

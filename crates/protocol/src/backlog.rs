@@ -15,11 +15,11 @@ use crate::time::Duration;
 use crate::timing::{LONG_BACKLOG, MINUTE};
 
 /// One step of a catch-up: about 45 minutes of Coldway's windows, which a hub can forward without pausing.
-pub(crate) const STEP_ENTRIES: usize = 1200;
+pub const STEP_ENTRIES: usize = 1200;
 /// Entries that are over an hour late, beyond which a report is a backlog.
-pub(crate) const MOST_OLD: usize = STEP_ENTRIES / 2;
+pub const MOST_OLD: usize = STEP_ENTRIES / 2;
 /// The same for entries that are over a minute late.
-pub(crate) const MOST_LATE: usize = 4 * STEP_ENTRIES;
+pub const MOST_LATE: usize = 4 * STEP_ENTRIES;
 /// And for rows and events of any age. This is an eighth of what a frame may hold.
 const MOST_AT_ONCE: usize = 1 << 18;
 /// An event takes about this many bytes, and an entry about three.
@@ -28,7 +28,7 @@ const EVENT_BYTES: usize = 9;
 const EXCURSION_WEIGHT: usize = 2 * EVENT_BYTES / 3;
 
 /// The entries of windows that had ended `by` this long at `since`.
-pub(crate) fn late_entries<'a>(
+pub fn late_entries<'a>(
     layout: &'a Layout,
     report: &'a DepotReport,
     (since, by): (Time, Duration),
@@ -40,7 +40,7 @@ pub(crate) fn late_entries<'a>(
 }
 
 /// The same for excursions, as a number of entries.
-pub(crate) fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
+pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
     let is_late =
         |event: &&ExcursionEvent| matches!(event.stage, Stage::Ended(end) | Stage::Cut(end) if end < since - by);
     EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()
@@ -49,7 +49,7 @@ pub(crate) fn late_excursions(report: &DepotReport, (since, by): (Time, Duration
 /// Whether the report that follows a cursor at `since` is a backlog, whatever came before it. Windows and excursions that
 /// have just ended are routine, and so are those of an ordinary catch-up. They are better off in the hub's own report, where
 /// they merge with its other members'.
-pub(crate) fn is_backlog(layout: &Layout, report: &DepotReport, since: Time) -> bool {
+pub fn is_backlog(layout: &Layout, report: &DepotReport, since: Time) -> bool {
     let late = |by| late_entries(layout, report, (since, by)).count() + late_excursions(report, (since, by));
     let rows = |key: &Key<MeasureNo>| layout.measures.get(key.id as usize).map_or(0, |measure| measure.feeds.len());
     late(LONG_BACKLOG) > MOST_OLD
@@ -58,7 +58,7 @@ pub(crate) fn is_backlog(layout: &Layout, report: &DepotReport, since: Time) -> 
 }
 
 /// A backlog's entries and then its events, numbered as one list.
-pub(crate) struct Items<I> {
+pub struct Items<I> {
     pub entries: Vec<(Key<I>, Span)>,
     pub events: Vec<ExcursionEvent>,
 }
@@ -79,6 +79,10 @@ impl Items<MeasureNo> {
 impl<I: Serialize> Items<I> {
     pub fn len(&self) -> usize {
         self.entries.len() + self.events.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     pub fn get(&self, Range { start, end }: Range<usize>) -> (&[(Key<I>, Span)], &[ExcursionEvent]) {
@@ -113,33 +117,9 @@ impl<I: Serialize> Items<I> {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, RuleText, Within};
-
+mod tests {
     use super::*;
-
-    pub const NOW: Time = 1_800_000_000_000 / 86_400_000 * 86_400_000;
-
-    /// That of a depot with so many `sensors`, under `twins` queries that count each one's readings and so many `rules`.
-    pub fn layout(sensors: usize, every: &str, twins: usize, rules: usize) -> Layout {
-        layout_under("SELECT sensor, count(*) FROM readings GROUP BY sensor", sensors, every, twins, rules)
-    }
-
-    pub fn layout_under(sql: &str, sensors: usize, every: &str, twins: usize, rules: usize) -> Layout {
-        let sensor = |no| FleetSensor { name: format!("s{no}"), depot: "d".into(), labels: Vec::new() };
-        let fleet = Fleet {
-            hubs: vec![FleetHub { name: "h".into(), address: None }],
-            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
-            sensors: (0..sensors).map(sensor).collect(),
-            ..Fleet::default()
-        };
-        let (sql, within) = (sql.into(), Within::Absolute(1.0));
-        let query = QueryText { sql, within, every: Some(every.into()), over: None, held_for: None, alarm: None };
-        let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), unit: None };
-        let catalog = Catalog::found(&fleet, &(0..twins).map(|no| (format!("q{no}"), query.clone())).collect());
-        let rules = (0..rules).map(|no| (format!("x{no}"), rule.clone())).collect();
-        catalog.unwrap().with_rules(&rules).unwrap().compiler().layout(0)
-    }
+    use crate::fixtures::{NOW, layout};
 
     #[test]
     fn windows_that_have_just_ended_are_no_backlog_however_many_or_long() {

@@ -15,7 +15,7 @@ use crate::time::Duration;
 use crate::timing::{LEAD_BELIEVED_AFTER, LONGEST_LEAP};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Calendar {
+pub struct Calendar {
     /// A time that has certainly passed. Zero until there is one.
     passed: Time,
     /// How long the clocks have been watched, and the least that they were ahead by meanwhile.

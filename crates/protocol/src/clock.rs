@@ -15,14 +15,14 @@ use crate::timing::{
 };
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
-pub(crate) const DRIFT: i64 = 2000;
+pub const DRIFT: i64 = 2000;
 /// A date before this comes from a clock that was never set.
 pub const YEAR_2000: Time = 946_684_800_000;
 
 /// A lower bound on a parent's monotonic clock. Delay, pauses and drift can only make it earlier, so a confirmation
 /// stamped with it errs towards stale.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct PeerClock {
+pub struct PeerClock {
     theirs: Mono,
     ours: Mono,
 }
@@ -49,7 +49,7 @@ impl PeerClock {
 /// It starts from the wall clock if that fits the end of the log. Otherwise it starts from the end of the log, and is not
 /// *set* until the root's time is heard. No reading is taken meanwhile, since it could be neither judged nor dated.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct LogClock {
+pub struct LogClock {
     offset: ClockOffset,
     steered_at: Mono,
     /// What it has to lose from then on. That goes evenly, since a step back would make a quiet sensor seem recent.

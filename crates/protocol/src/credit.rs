@@ -11,7 +11,7 @@ use crate::packets::ip_bytes;
 
 /// All figures are IP bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Credit {
+pub struct Credit {
     /// Totals since the link became active.
     pub granted: u64,
     pub spent: u64,

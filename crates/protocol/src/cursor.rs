@@ -14,7 +14,7 @@ use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
 use crate::{Archival, Losses};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
-pub(crate) const END_OF_TIME: Time = 1 << 48;
+pub const END_OF_TIME: Time = 1 << 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
@@ -64,7 +64,7 @@ impl Cursor {
     }
 
     /// Where a depot starts afresh if it loses its disk with this cursor as its last.
-    pub(crate) fn after_loss(self) -> Cursor {
+    pub fn after_loss(self) -> Cursor {
         let floor = Floor { logged_at: self.time + 1, time: self.newest };
         Cursor {
             time: floor.logged_at,
@@ -76,16 +76,16 @@ impl Cursor {
     }
 
     /// Whether a depot has been reset, and nothing has been covered since.
-    pub(crate) fn is_at_floor(self) -> bool {
+    pub fn is_at_floor(self) -> bool {
         self.mark.is_none() && self.floor != Floor::NONE
     }
 
     /// Whether a step here from `earlier` covers more after the start of a rule that the depot has not heard of.
-    pub(crate) fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
+    pub fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
         rule.born > self.version && rule.since.is_some_and(|since| since.max(earlier.time) < self.time)
     }
 
-    pub(crate) fn can_follow(self, earlier: Cursor) -> bool {
+    pub fn can_follow(self, earlier: Cursor) -> bool {
         (earlier.time + 1..END_OF_TIME).contains(&self.time)
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
             && self.version >= earlier.version
@@ -113,12 +113,12 @@ impl FreshnessLimit {
     const MOST_STEPS: u8 = 10;
 
     /// Given how long before the cursor each sensor last logged, less twice its period.
-    pub(crate) fn of(quiet_for: impl Iterator<Item = Duration>) -> FreshnessLimit {
+    pub fn of(quiet_for: impl Iterator<Item = Duration>) -> FreshnessLimit {
         let longest = quiet_for.filter(|&quiet| quiet <= SENSOR_QUIET).fold(Duration::ZERO, Duration::max);
         FreshnessLimit((((SENSOR_QUIET - longest) / FRESHNESS_STEP) as u8).min(Self::MOST_STEPS))
     }
 
-    pub(crate) fn fresh_for(self) -> Duration {
+    pub fn fresh_for(self) -> Duration {
         LEAST_FRESHNESS + i64::from(self.0.min(Self::MOST_STEPS)) * FRESHNESS_STEP
     }
 }
@@ -136,7 +136,7 @@ pub struct Silent(pub BTreeMap<SensorNo, Silence>);
 
 impl Silent {
     /// What turns `self` into `newer`, in order. `None` is a sensor that speaks again.
-    pub(crate) fn changes_to(&self, newer: &Silent) -> Vec<(SensorNo, Option<Silence>)> {
+    pub fn changes_to(&self, newer: &Silent) -> Vec<(SensorNo, Option<Silence>)> {
         let woken = self.0.keys().filter(|sensor| !newer.0.contains_key(sensor)).map(|&sensor| (sensor, None));
         let quiet = newer.0.iter().filter(|(sensor, silence)| self.0.get(sensor) != Some(silence));
         let mut changes: Vec<_> = woken.chain(quiet.map(|(&sensor, &silence)| (sensor, Some(silence)))).collect();
@@ -144,7 +144,7 @@ impl Silent {
         changes
     }
 
-    pub(crate) fn apply(&mut self, changes: &[(SensorNo, Option<Silence>)]) {
+    pub fn apply(&mut self, changes: &[(SensorNo, Option<Silence>)]) {
         for &(sensor, silence) in changes {
             match silence {
                 Some(silence) => self.0.insert(sensor, silence),

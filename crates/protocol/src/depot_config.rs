@@ -50,7 +50,7 @@ impl DepotConfig {
     }
 
     /// After a restore, a config may have the digest of another that differs only in its labels.
-    pub(crate) fn is_named_in(&self, welcome: &crate::message::Welcome) -> bool {
+    pub fn is_named_in(&self, welcome: &crate::message::Welcome) -> bool {
         self.digest == welcome.digest && (welcome.labels == 0 || welcome.labels == self.layout.labels.tag())
     }
 
@@ -60,11 +60,11 @@ impl DepotConfig {
     }
 }
 
-pub(crate) fn digest_of_tokens(tokens: &[Token]) -> Digest {
+pub fn digest_of_tokens(tokens: &[Token]) -> Digest {
     tokens.iter().map(hash).fold(0, Digest::wrapping_add)
 }
 
-pub(crate) fn digest_of_revoked(serials: &[u64]) -> Digest {
+pub fn digest_of_revoked(serials: &[u64]) -> Digest {
     hash(&serials)
 }
 
@@ -76,14 +76,14 @@ fn hash(value: &impl Serialize) -> Digest {
 /// For each measure of `new`, the measure of `old` that had the same value at every cursor reported under `old`.
 ///
 /// Measures split when a sensor is added but never join, so any one shared cell identifies it.
-pub(crate) fn ancestors(old: &Layout, new: &Layout) -> Vec<Option<MeasureNo>> {
+pub fn ancestors(old: &Layout, new: &Layout) -> Vec<Option<MeasureNo>> {
     let fed_by: foldhash::HashMap<Cell, MeasureNo> =
         (0..).zip(&old.measures).flat_map(|(no, measure)| measure.feeds.iter().map(move |f| (f.cell, no))).collect();
     new.measures.iter().map(|measure| measure.feeds.iter().find_map(|feed| fed_by.get(&feed.cell).copied())).collect()
 }
 
 /// Turns a depot's values by measure into its parts of the cells that exist for it at `version`.
-pub(crate) fn by_cell<'a>(
+pub fn by_cell<'a>(
     layout: &'a Layout,
     version: Version,
     spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)> + 'a,

@@ -16,9 +16,9 @@ pub type PublicKey = [u8; 32];
 pub type RequestId = u16;
 
 /// The most requests in one message.
-pub(crate) const MOST_REQUESTS: usize = 16;
+pub const MOST_REQUESTS: usize = 16;
 /// The longest certificate, name, release or address in a request.
-pub(crate) const LONGEST_FIELD: usize = 1024;
+pub const LONGEST_FIELD: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -77,7 +77,7 @@ pub struct NodeFacts {
 }
 
 impl Request {
-    pub(crate) fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         match self {
             Request::Join(join) => join.depot.len() <= LONGEST_FIELD,
             Request::Renew(certificate) => certificate.len() <= LONGEST_FIELD,
@@ -87,7 +87,7 @@ impl Request {
 }
 
 impl NodeFacts {
-    pub(crate) fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         let is_plain = |text: &String| text.len() <= LONGEST_FIELD && text.bytes().all(|byte| byte.is_ascii_graphic());
         [&self.release].into_iter().chain(&self.address).all(is_plain) && (0..1 << 40).contains(&self.expires)
     }

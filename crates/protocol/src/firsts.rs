@@ -20,15 +20,15 @@ pub struct Firsts {
     /// The end of the lost range that they follow.
     loss: Time,
     /// They are the first but for any among so many first readings of the era's log.
-    pub(crate) after: u64,
+    pub after: u64,
     /// The cursor's `readings` at the end of the last list. One that does not follow on from there may not have the first.
     readings: u64,
-    pub(crate) times: BTreeMap<SensorNo, Time>,
+    pub times: BTreeMap<SensorNo, Time>,
 }
 
 impl Firsts {
     /// Takes in a list of the last readings that `cursor` counts. The first list after damage begins anew.
-    pub(crate) fn note(firsts: &mut Option<Firsts>, times: &Times, cursor: Cursor) {
+    pub fn note(firsts: &mut Option<Firsts>, times: &Times, cursor: Cursor) {
         let count = times.len() as u64;
         let after = cursor.mark.and_then(|mark| mark.count.checked_sub(count));
         let Some((after, readings)) = after.zip(cursor.readings.checked_sub(count)) else { return };
@@ -50,7 +50,7 @@ impl Firsts {
         }
     }
 
-    pub(crate) fn fits(&self) -> bool {
+    pub fn fits(&self) -> bool {
         self.times.len() <= MOST_SENSORS
     }
 }

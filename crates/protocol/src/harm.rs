@@ -21,7 +21,7 @@ pub struct Harm {
 
 impl Harm {
     /// Call with each cursor that the root accepts.
-    pub(crate) fn note(&mut self, cursor: Cursor) {
+    pub fn note(&mut self, cursor: Cursor) {
         if self.is_incomplete {
             return;
         }
@@ -41,27 +41,27 @@ impl Harm {
         }
     }
 
-    pub(crate) fn fits(&self, time: Time) -> bool {
+    pub fn fits(&self, time: Time) -> bool {
         let mut ranges = self.lost.iter().map(|it| it.0).chain(self.unarchived.iter().copied());
         self.lost.len().max(self.unarchived.len()) <= MOST
             && ranges.all(|it| [it.0, it.1].iter().all(|at| (0..=time).contains(at)))
     }
 
-    pub(crate) fn is_lost(&self, time: Time) -> bool {
+    pub fn is_lost(&self, time: Time) -> bool {
         self.lost.iter().any(|(range, _)| (range.0..=range.1).contains(&time))
     }
 
     /// Whether nothing in `after < time <= to` can have been listed as lost.
-    pub(crate) fn spares(&self, after: Time, to: Time) -> bool {
+    pub fn spares(&self, after: Time, to: Time) -> bool {
         !self.is_incomplete && self.lost.iter().all(|(range, _)| range.1 <= after || to < range.0)
     }
 
-    pub(crate) fn damaged(&self) -> impl Iterator<Item = LostRange> + Clone {
+    pub fn damaged(&self) -> impl Iterator<Item = LostRange> + Clone {
         self.lost.iter().filter(|it| it.1).map(|it| it.0)
     }
 
     /// The log times whose readings counted, and are not in the archive.
-    pub(crate) fn holes(&self) -> Ranges {
+    pub fn holes(&self) -> Ranges {
         let of = |(from, to): LostRange| (from - 1, to);
         Ranges::from_iter(self.unarchived.iter().copied().map(of))
             .without(&self.lost.iter().map(|it| of(it.0)).collect())

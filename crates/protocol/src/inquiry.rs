@@ -17,7 +17,7 @@ pub const MOST_SAMPLES: u16 = 500;
 /// The longest stretch of history in one question. A depot reads it in a few seconds.
 pub const LONGEST_HISTORY: Millis = 31 * 86_400_000;
 /// For a maximum or minimum, only the depots that lead it are asked.
-pub(crate) const LEADING_DEPOTS: usize = 20;
+pub const LEADING_DEPOTS: usize = 20;
 
 /// What an operator asks the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +90,7 @@ pub struct Stretches {
 }
 
 impl Stretches {
-    pub(crate) fn of(question: Question) -> Option<Stretches> {
+    pub fn of(question: Question) -> Option<Stretches> {
         let Question::History { sensor, from, to, points } = question else { return None };
         let length = (to.saturating_sub(from).max(0) / Time::from(points.clamp(1, MOST_SAMPLES))).saturating_add(1);
         Some(Stretches { sensor, period: from..to.saturating_add(1), length, samples: BTreeMap::new() })
@@ -110,7 +110,7 @@ impl Stretches {
         }
     }
 
-    pub(crate) fn merge(&mut self, samples: Vec<Sample>) {
+    pub fn merge(&mut self, samples: Vec<Sample>) {
         samples.iter().for_each(|it| [it.least, it.greatest].into_iter().for_each(|value| self.add(it.time, value)));
     }
 
@@ -131,7 +131,7 @@ pub struct Responses {
 
 impl Question {
     /// Puts `samples` in order and keeps as many as were asked for. Returns whether there were more.
-    pub(crate) fn select<T>(self, samples: &mut Vec<T>, sample: impl Fn(&T) -> Sample) -> bool {
+    pub fn select<T>(self, samples: &mut Vec<T>, sample: impl Fn(&T) -> Sample) -> bool {
         let most = match self {
             Question::Units { most, lowest, .. } => {
                 samples.sort_by_key(|item| if lowest { sample(item).least } else { !sample(item).greatest });

@@ -22,7 +22,7 @@ pub struct Intervals<I>(Shared<Vec<(Key<I>, MovingInterval)>>);
 
 /// An interval that moves in a straight line. Most stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MovingInterval {
+pub struct MovingInterval {
     pub origin: Span,
     /// Beats since `origin`. Counted only for predicted keys.
     age: u32,
@@ -53,7 +53,7 @@ impl Slope {
 
 /// All of a [`MovingInterval`] but its origin.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Motion {
+pub struct Motion {
     pub age: u32,
     pub value: i64,
     pub count: i32,
@@ -116,24 +116,28 @@ impl<I: Ord + Copy> Intervals<I> {
         self.windows(id).map(|(key, interval)| (*key, interval.after(0)))
     }
 
-    pub(crate) fn keys(&self) -> impl Iterator<Item = Key<I>> + Clone + '_ {
+    pub fn keys(&self) -> impl Iterator<Item = Key<I>> + Clone + '_ {
         self.0.iter().map(|&(key, _)| key)
     }
 
-    pub(crate) fn rows(&self) -> BTreeMap<Key<I>, MovingInterval> {
+    pub fn rows(&self) -> BTreeMap<Key<I>, MovingInterval> {
         self.0.iter().copied().collect()
     }
 
-    pub(crate) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.0.len()
     }
 
-    pub(crate) fn retain(&mut self, keep: impl Fn(Key<I>) -> bool) {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(Key<I>) -> bool) {
         self.0.retain(|&(key, _)| keep(key));
     }
 
     /// Replaces an interval outside the flow of reports, and returns the old one. The other copy must then be replaced.
-    pub(crate) fn set(&mut self, key: Key<I>, span: Option<Span>) -> Option<Span> {
+    pub fn set(&mut self, key: Key<I>, span: Option<Span>) -> Option<Span> {
         let place = self.find(key);
         let old = place.ok().map(|at| self.0[at].1);
         match (place, span) {
@@ -159,7 +163,7 @@ impl<I: Ord + Copy> Intervals<I> {
 
     /// The changes that make these tracks contain `truth` once `beats` have passed, each no wider than its allowance
     /// unless the truth itself is.
-    pub(crate) fn drifted(
+    pub fn drifted(
         &self,
         split: Split,
         beats: u32,
@@ -198,7 +202,7 @@ impl<I: Ord + Copy> Intervals<I> {
 
     /// How far each of `changes` is from where its interval would have been after `beats`, for each reading if it
     /// counts them. A change that only resizes an interval is no jump.
-    pub(crate) fn jumps<'a>(&'a self, beats: u32, changes: &'a Changes<I>) -> impl Iterator<Item = (I, f32)> + 'a {
+    pub fn jumps<'a>(&'a self, beats: u32, changes: &'a Changes<I>) -> impl Iterator<Item = (I, f32)> + 'a {
         changes.iter().filter_map(move |&(key, new)| {
             let (old, new) = (self.interval(key)?.after(beats), new?);
             let has_left = old.count == new.count && !(old.low <= new.low && new.high <= old.high);
@@ -207,7 +211,7 @@ impl<I: Ord + Copy> Intervals<I> {
     }
 
     /// Lets `beats` pass and applies `changes`. Calls `moved` with the old and new interval of whatever moves.
-    pub(crate) fn advance(
+    pub fn advance(
         &mut self,
         beats: u32,
         changes: &Changes<I>,
@@ -265,18 +269,18 @@ impl<I: Ord + Copy> Intervals<I> {
 }
 
 impl Intervals<MeasureNo> {
-    pub(crate) fn renumber(&mut self, renumbering: &Renumbering) {
+    pub fn renumber(&mut self, renumbering: &Renumbering) {
         self.0 = renumbering.apply(&self.0).into();
     }
 }
 
 /// Adds `span` to `spans[key]`.
-pub(crate) fn merge_into<I: Ord>(spans: &mut Spans<I>, key: Key<I>, rule: Rule, span: Span) {
+pub fn merge_into<I: Ord>(spans: &mut Spans<I>, key: Key<I>, rule: Rule, span: Span) {
     spans.entry(key).and_modify(|old| *old = rule.fold.merge(*old, span)).or_insert(span);
 }
 
 /// Whether a peer's interval is one that `rule` could have produced. Anything within `limit` can be summed safely.
-pub(crate) fn is_sane<I>(key: Key<I>, span: Span, rule: Rule, limit: i128) -> bool {
+pub fn is_sane<I>(key: Key<I>, span: Span, rule: Rule, limit: i128) -> bool {
     let window = match (key.window, rule.every) {
         (Some(start), Some(every)) => (0..crate::cursor::END_OF_TIME).contains(&start) && start % every == 0,
         (window, every) => window.is_none() && every.is_none(),
@@ -310,7 +314,7 @@ fn widen(truth: Span, width: i128, before: Option<Span>) -> Span {
 
 /// The largest of 100, 200, 500, 1,000 and so on that is at most five sixths of `width`. On a finer grid, a value is so
 /// often round by chance that rounding it would save nothing.
-pub(crate) fn grid(width: i128) -> Option<i128> {
+pub fn grid(width: i128) -> Option<i128> {
     let most = Some(width / 6 * 5).filter(|&most| most >= 100)?;
     let power = 10_i128.pow(most.ilog10());
     Some([5, 2].into_iter().find(|&digit| digit <= most / power).unwrap_or(1) * power)
@@ -325,7 +329,7 @@ fn rounded(span: Span, before: Option<Span>) -> Span {
 }
 
 /// The step between the middles that a mean's interval of this `width` is given. Its sum has far more digits than matter.
-pub(crate) fn mean_grid(width: i128) -> Option<i128> {
+pub fn mean_grid(width: i128) -> Option<i128> {
     Some(width / 3).filter(|&grid| grid > 1)
 }
 

@@ -87,11 +87,11 @@ pub struct Traffic {
 }
 
 /// What fits in one packet, with the headers of TLS.
-pub(crate) const PART_BYTES: usize = 1400;
+pub const PART_BYTES: usize = 1400;
 
 /// Collects a step's effects.
 #[derive(Debug, Default)]
-pub(crate) struct Outbox {
+pub struct Outbox {
     actions: Vec<Effect>,
     dialled: u64,
     tail_probes: Vec<Conn>,

@@ -28,7 +28,7 @@ pub type LastChanges = Vec<(SensorNo, Option<Last>)>;
 pub type ExactLasts = Vec<(SensorNo, Time)>;
 
 /// A report has no more of those, so that a slow link is not filled with them.
-pub(crate) const MOST_EXACT: usize = 256;
+pub const MOST_EXACT: usize = 256;
 
 /// An entry speaks for every sensor that has had its sensor's name at this depot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct Lasts(pub BTreeMap<SensorNo, Last>);
 
 impl Last {
     /// The bound at `cursor`, for a sensor with this entry or none.
-    pub(crate) fn at(last: Option<Last>, cursor: Cursor) -> Time {
+    pub fn at(last: Option<Last>, cursor: Cursor) -> Time {
         let own = last.map_or(Time::MAX, |last| match last {
             Last::By(time) => time,
             Last::Within(lead) => cursor.time.saturating_add(lead),
@@ -46,13 +46,13 @@ impl Last {
 }
 
 impl Lasts {
-    pub(crate) fn with(&self, exact: &ExactLasts) -> Lasts {
+    pub fn with(&self, exact: &ExactLasts) -> Lasts {
         let mut lasts = self.clone();
         lasts.0.extend(exact.iter().map(|&(sensor, time)| (sensor, Last::By(time))));
         lasts
     }
 
-    pub(crate) fn changes_to(&self, newer: &Lasts) -> LastChanges {
+    pub fn changes_to(&self, newer: &Lasts) -> LastChanges {
         let gone = self.0.keys().filter(|sensor| !newer.0.contains_key(sensor)).map(|&sensor| (sensor, None));
         let changed = newer.0.iter().filter(|(sensor, last)| self.0.get(sensor) != Some(last));
         let mut changes: Vec<_> = gone.chain(changed.map(|(&sensor, &last)| (sensor, Some(last)))).collect();
@@ -62,7 +62,7 @@ impl Lasts {
 
     /// Call with each report that moves the cursor. One with no list at all came through release 0.2.0, which vouches only
     /// for `newest`.
-    pub(crate) fn apply(&mut self, changes: Option<&LastChanges>) {
+    pub fn apply(&mut self, changes: Option<&LastChanges>) {
         let Some(changes) = changes else { return self.0.clear() };
         for &(sensor, last) in changes {
             match last {

@@ -58,23 +58,23 @@ impl Losses {
     }
 
     /// The range that the next one would push out.
-    pub(crate) fn oldest_if_full(self) -> Option<LostRange> {
+    pub fn oldest_if_full(self) -> Option<LostRange> {
         self.latest[0]
     }
 
-    pub(crate) fn push(&mut self, range: LostRange) {
+    pub fn push(&mut self, range: LostRange) {
         self.latest[0] = Some(range);
         self.latest.rotate_left(1);
     }
 
     /// The last range that starts by `time`.
-    pub(crate) fn last_by(self, time: Time) -> Option<LostRange> {
+    pub fn last_by(self, time: Time) -> Option<LostRange> {
         self.ranges().rfind(|range| range.0 <= time)
     }
 
     /// Whether the ranges are in order, and those that `earlier` lacks lie in `after < time <= to`. Coverage that has been
     /// given is never taken back.
-    pub(crate) fn can_follow(self, earlier: Losses, after: Time, to: Time) -> bool {
+    pub fn can_follow(self, earlier: Losses, after: Time, to: Time) -> bool {
         self.ranges().is_sorted_by(|a, b| a.1 < b.0)
             && self.ranges().all(|range| {
                 earlier.latest.contains(&Some(range)) || (after < range.0 && range.0 <= range.1 && range.1 <= to)

@@ -119,38 +119,38 @@ pub struct LogTimes {
 
 impl LogTimes {
     /// What comes back in [`HubToDepot::Declined`], in place of a restore id, to say that a round has been heard.
-    pub(crate) fn answer_to(boot: u64, round: u32) -> u64 {
+    pub fn answer_to(boot: u64, round: u32) -> u64 {
         boot.wrapping_add(round.into())
     }
 }
 
 impl Offer {
     /// The claims of about 70 sensors. The rest go in the next.
-    pub(crate) const MOST_BYTES: usize = 8 << 10;
+    pub const MOST_BYTES: usize = 8 << 10;
     /// What an empty one is charged, for its restore id and its depot's name.
     const EMPTY_BYTES: usize = 32;
 
-    pub(crate) fn basis_of(layout: &Layout) -> (Version, usize, usize) {
+    pub fn basis_of(layout: &Layout) -> (Version, usize, usize) {
         (layout.fleet, layout.sensors.len(), layout.ended.len())
     }
 
     /// An empty one says only that its depot has had other roots. The complement of its restore id comes back in
     /// [`HubToDepot::Declined`], to say that it has been heard.
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.claims.is_empty() && self.log_times.is_none()
     }
 
-    pub(crate) fn size_of(claim: &Claim) -> usize {
+    pub fn size_of(claim: &Claim) -> usize {
         postcard::to_stdvec(claim).expect("a claim can be serialised").len()
     }
 
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         let times = |it: &LogTimes| size_of_val(it) + size_of_val(&it.starts.earlier[..]);
         let size = self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.as_ref().map_or(0, times);
         if self.is_empty() { Offer::EMPTY_BYTES } else { size }
     }
 
-    pub(crate) fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         let are_times = |it: &LogTimes| {
             let starts = it.starts.earlier.iter().chain([&it.starts.last]).flat_map(|&(from, to)| [from, to]);
             [it.began, it.now, it.most_lead.as_millis()].into_iter().chain(starts).all(is_time)
@@ -424,7 +424,7 @@ pub struct Standby {
 }
 
 /// Enough of a digest to guess whether a hub has a config. A hub that is given the wrong one asks again.
-pub(crate) fn tag(digest: Digest) -> u16 {
+pub fn tag(digest: Digest) -> u16 {
     digest as u16
 }
 
@@ -488,11 +488,11 @@ pub struct Withheld {
 }
 
 impl Withheld {
-    pub(crate) fn has(&self, cell: Cell, cursor: Time) -> bool {
+    pub fn has(&self, cell: Cell, cursor: Time) -> bool {
         cursor <= self.until && self.lists(cell)
     }
 
-    pub(crate) fn lists(&self, cell: Cell) -> bool {
+    pub fn lists(&self, cell: Cell) -> bool {
         self.cells.get(self.cells.partition_point(|run| run.1 < cell)).is_some_and(|run| run.0 <= cell)
     }
 }
@@ -720,7 +720,7 @@ pub struct ReportedState {
 }
 
 impl ReportedState {
-    pub(crate) fn at(cursor: Cursor) -> ReportedState {
+    pub fn at(cursor: Cursor) -> ReportedState {
         ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default(), lasts: Lasts::default() }
     }
 }
@@ -761,7 +761,7 @@ pub struct Usage(pub [u8; 6]);
 
 impl Usage {
     /// What is certainly still in the minute, so much later.
-    pub(crate) fn after(self, time: Duration) -> Usage {
+    pub fn after(self, time: Duration) -> Usage {
         let parts = (time.as_millis().max(0) as usize).div_ceil(10_000);
         Usage(std::array::from_fn(|part| part.checked_sub(parts).map_or(0, |earlier| self.0[earlier])))
     }

@@ -13,14 +13,14 @@ use crate::tally::PAGE;
 use crate::{Cursor, Firsts, Harm, Last, Lasts, Losses, Tally, Times};
 
 /// Beyond this many, the oldest two are joined, and no disk can then show that it holds them.
-pub(crate) const MOST_ERAS: usize = 8;
+pub const MOST_ERAS: usize = 8;
 /// A copy from before so many starts of its depot cannot tell which of its readings were covered.
-pub(crate) const MOST_STARTS: usize = 128;
+pub const MOST_STARTS: usize = 128;
 /// A hub remembers this many, which need only be those since the roots' last backup.
-pub(crate) const MOST_MARKS: usize = 16;
+pub const MOST_MARKS: usize = 16;
 /// An era's `short_at` if release 0.2.0 began it, and so did not say whether damage before that had left its marks short.
 /// It is below any real one.
-pub(crate) const UNSAID: Time = -1;
+pub const UNSAID: Time = -1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Era {
@@ -55,7 +55,7 @@ pub struct Past(pub Vec<Era>);
 
 /// The root's record of one depot's eras.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Chronicle {
+pub struct Chronicle {
     past: Past,
     /// The floor that `past` leads up to, and how many readings had counted by then.
     start: Option<(Floor, u64)>,
@@ -73,7 +73,7 @@ pub(crate) struct Chronicle {
 
 impl Past {
     /// For a disk that is empty or retired, and so has no readings for a long tally to settle.
-    pub(crate) fn without_long_tallies(&self) -> Past {
+    pub fn without_long_tallies(&self) -> Past {
         let short = |era: &Era| era.tally.clone().filter(|tally| tally.bytes() <= PAGE);
         Past(self.0.iter().map(|era| Era { tally: short(era), ..era.clone() }).collect())
     }
@@ -103,7 +103,7 @@ impl Era {
     }
 
     /// Whether a log that has this boot also has any gap that damage had left before the era began.
-    pub(crate) fn has_begun_by(&self, boot: u64) -> bool {
+    pub fn has_begun_by(&self, boot: u64) -> bool {
         let place = |boot| self.marks.iter().position(|known| known.0.boot == boot);
         // A first reporter that is no longer among the marks came before them all.
         self.first_reporter.is_some_and(|first| place(first) <= place(boot))

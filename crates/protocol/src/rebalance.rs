@@ -33,7 +33,7 @@ const MOST_TRANSFERS: usize = 8;
 
 /// How one value has moved lately, in the units of its allowance.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Motion {
+pub struct Motion {
     changes: f32,
     /// Sums of the squares of jumps, and of the part of each square that was more than it takes to leave the interval.
     squares: f32,
@@ -80,7 +80,7 @@ fn exit_square(width: Allowance) -> f32 {
 
 /// What may be spent on rebalancing, counted in the bytes of reports that earned it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RebalanceBudget(u64);
+pub struct RebalanceBudget(u64);
 
 impl RebalanceBudget {
     const GRANT: u64 = GRANT_BYTES * EARNED_BY;
@@ -95,7 +95,7 @@ impl RebalanceBudget {
 }
 
 /// One of those that a cell's allowance is divided among.
-pub(crate) struct Party {
+pub struct Party {
     pub share: Allowance,
     /// How many grants it takes to change its share.
     pub grants: u64,
@@ -103,7 +103,7 @@ pub(crate) struct Party {
 
 /// Makes the transfers that pay, and returns whether there were any. The sum of the shares stays the same.
 /// `cost(party, share)` is in changes a millisecond.
-pub(crate) fn improve(
+pub fn improve(
     parties: &mut [Party],
     rebalance_budget: &mut RebalanceBudget,
     cost: impl Fn(usize, Allowance) -> f32,

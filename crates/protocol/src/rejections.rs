@@ -9,11 +9,11 @@ use tiertrack_query::Time;
 use utoipa::ToSchema;
 
 /// For each reason.
-pub(crate) const MOST_SAMPLES: usize = 3;
+pub const MOST_SAMPLES: usize = 3;
 /// In each list of names.
-pub(crate) const MOST_NAMES: usize = 40;
+pub const MOST_NAMES: usize = 40;
 /// In bytes. With the two limits above, an answer is under 25 kB, and is usually under 2 kB.
-pub(crate) const LONGEST_TEXT: usize = 200;
+pub const LONGEST_TEXT: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -106,7 +106,7 @@ pub struct NameTally {
 
 impl Rejections {
     /// Whether it is no larger than an honest depot's.
-    pub(crate) fn is_bounded(&self) -> bool {
+    pub fn is_bounded(&self) -> bool {
         let samples = self.reasons.iter().flat_map(|tally| &tally.samples).flat_map(|it| [&it.what, &it.why]);
         let names = self.unknown_sensors.iter().chain(&self.unused_fields).map(|it| &it.name);
         self.reasons.is_sorted_by(|a, b| a.reason < b.reason)

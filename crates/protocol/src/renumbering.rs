@@ -19,7 +19,7 @@ struct Run {
 
 impl Renumbering {
     /// From the old number, if any, of each new measure. `None` if all `old_count` keep theirs, and none is split.
-    pub(crate) fn of(ancestors: impl IntoIterator<Item = Option<MeasureNo>>, old_count: usize) -> Option<Renumbering> {
+    pub fn of(ancestors: impl IntoIterator<Item = Option<MeasureNo>>, old_count: usize) -> Option<Renumbering> {
         let mut runs = Vec::<Run>::new();
         for (new, old) in (0..).zip(ancestors).filter_map(|(new, old)| Some((new, old?))) {
             match runs.last_mut() {
@@ -31,7 +31,7 @@ impl Renumbering {
     }
 
     /// Takes and gives values in order of key. Those of a measure that is gone are dropped, and of one that is split, copied.
-    pub(crate) fn apply<T: Copy>(&self, values: &[(Key<MeasureNo>, T)]) -> Vec<(Key<MeasureNo>, T)> {
+    pub fn apply<T: Copy>(&self, values: &[(Key<MeasureNo>, T)]) -> Vec<(Key<MeasureNo>, T)> {
         let mut renumbered = Vec::with_capacity(values.len());
         for &Run { old, new, length } in &self.0 {
             let from_old = values[values.partition_point(|(key, _)| key.id < old)..].iter();
@@ -43,7 +43,7 @@ impl Renumbering {
     }
 
     /// The first of a measure's new numbers.
-    pub(crate) fn follow(&self, measure: MeasureNo) -> Option<MeasureNo> {
+    pub fn follow(&self, measure: MeasureNo) -> Option<MeasureNo> {
         let run = self.0.iter().find(|run| (run.old..run.old + run.length).contains(&measure))?;
         Some(run.new + (measure - run.old))
     }

@@ -42,11 +42,11 @@ type ByDepot = BTreeMap<String, (ProcessId, Reported)>;
 /// All that a hub remembers. It outlasts the depots' membership, and a restore.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memory {
-    pub(crate) own: ByDepot,
+    pub own: ByDepot,
     /// By the name of the watched hub that it was reported to. It is not passed on.
     heard: BTreeMap<String, ByDepot>,
     /// By the depots' names.
-    pub(crate) trails: BTreeMap<String, Trail>,
+    pub trails: BTreeMap<String, Trail>,
 }
 
 impl Reported {
@@ -67,7 +67,7 @@ impl Reported {
 }
 
 impl Memory {
-    pub(crate) fn note(&mut self, depot: &str, process: ProcessId, cursor: Cursor, restore_id: u64) {
+    pub fn note(&mut self, depot: &str, process: ProcessId, cursor: Cursor, restore_id: u64) {
         let Cursor { time: seen_at, floor, archival, .. } = cursor;
         let archived = (archival.missed.map_or(-1, |missed| missed.to), archival.to);
         let marks = cursor.losses.start.into_iter().chain(cursor.mark);
@@ -76,7 +76,7 @@ impl Memory {
         entry.1.merge(marks.map(|mark| ReportedMark { mark, seen_at, restore_id, floor, archived }));
     }
 
-    pub(crate) fn hear(&mut self, hub: &str, depot: String, process: ProcessId, marks: Vec<ReportedMark>) {
+    pub fn hear(&mut self, hub: &str, depot: String, process: ProcessId, marks: Vec<ReportedMark>) {
         let heard = self.heard.entry(hub.to_owned()).or_default();
         if heard.len() < MOST_HEARD || heard.contains_key(&depot) {
             let entry = heard.entry(depot).or_default();
@@ -86,7 +86,7 @@ impl Memory {
     }
 
     /// What to tell a process, which has all that it has reported itself.
-    pub(crate) fn for_process(&self, depot: &str, process: ProcessId) -> Option<Reported> {
+    pub fn for_process(&self, depot: &str, process: ProcessId) -> Option<Reported> {
         let entries = self.heard.values().chain([&self.own]).filter_map(|by_depot| by_depot.get(depot));
         let mut marks = Vec::from_iter(entries.filter(|it| it.0 != process).flat_map(|it| it.1.0.iter().copied()));
         marks.sort_by_key(|it| it.seen_at);

@@ -13,13 +13,13 @@ use tiertrack_query::{SensorNo, Time};
 use crate::Cursor;
 
 /// Eight minutes of a Coldway depot, in about 70 kB at the root.
-pub(crate) const MOST_TALLIED: usize = 20_000;
+pub const MOST_TALLIED: usize = 20_000;
 /// A reading mostly takes three or four.
 const MOST_BYTES: usize = 5 * MOST_TALLIED;
 /// No tally begins, or grows by another page, while the root's tallies take this much between them.
-pub(crate) const MOST_BYTES_IN_ALL: usize = 32 << 20;
-pub(crate) const PAGE: usize = 4096;
-pub(crate) const CHECK_BITS: u32 = 4;
+pub const MOST_BYTES_IN_ALL: usize = 32 << 20;
+pub const PAGE: usize = 4096;
+pub const CHECK_BITS: u32 = 4;
 /// Once this many more have counted, a tally would settle little of what is in doubt, and is dropped.
 const OUTWEIGHED: u64 = 10 * MOST_TALLIED as u64;
 
@@ -27,7 +27,7 @@ const OUTWEIGHED: u64 = 10 * MOST_TALLIED as u64;
 pub type Times = Vec<(SensorNo, Time, u8)>;
 
 /// A few bits that show most cases of two disks that were sent different values for one time.
-pub(crate) fn check(value: i64) -> u8 {
+pub fn check(value: i64) -> u8 {
     (xxhash_rust::xxh3::xxh3_64(&value.to_le_bytes()) % (1 << CHECK_BITS)) as u8
 }
 
@@ -35,11 +35,11 @@ pub(crate) fn check(value: i64) -> u8 {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// Any that counted in the era before the stretch is among so many first readings of the era's log.
-    pub(crate) after: u64,
+    pub after: u64,
     /// The cursor's `readings` at the stretch's start and end.
     readings: (u64, u64),
     /// It runs to the end of an era that is over.
-    pub(crate) is_to_the_end: bool,
+    pub is_to_the_end: bool,
     /// Each sensor, its time less the one before, and its check.
     packed: Vec<u8>,
     last: Time,
@@ -47,7 +47,7 @@ pub struct Tally {
 
 impl Tally {
     /// An empty tally that `times` can begin, which they can if they are all that has counted in an era or been logged by a process.
-    pub(crate) fn begin(times: &Times, cursor: Cursor, readings_before_era: u64) -> Option<Tally> {
+    pub fn begin(times: &Times, cursor: Cursor, readings_before_era: u64) -> Option<Tally> {
         let (count, before) = (times.len() as u64, cursor.readings.checked_sub(times.len() as u64)?);
         let after = if before == readings_before_era { 0 } else { cursor.mark?.count.checked_sub(count)? };
         let is_start = after <= cursor.losses.start.map_or(0, |start| start.count);
@@ -55,13 +55,13 @@ impl Tally {
         (is_start && tally.is_followed_by(times, cursor)).then_some(tally)
     }
 
-    pub(crate) fn is_followed_by(&self, times: &Times, cursor: Cursor) -> bool {
+    pub fn is_followed_by(&self, times: &Times, cursor: Cursor) -> bool {
         let (start, end) = self.readings;
         cursor.readings.checked_sub(times.len() as u64) == Some(end) && cursor.readings - start <= MOST_TALLIED as u64
     }
 
     /// Takes all of them, or else none, which ends it.
-    pub(crate) fn extend(&mut self, times: &Times, has_room: impl FnOnce() -> bool) {
+    pub fn extend(&mut self, times: &Times, has_room: impl FnOnce() -> bool) {
         let (mut packed, mut last) = (Vec::new(), self.last);
         for &(sensor, time, check) in times {
             let entry = (sensor, time.wrapping_sub(std::mem::replace(&mut last, time)), check);
@@ -74,24 +74,24 @@ impl Tally {
         }
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.packed.len()
     }
 
-    pub(crate) fn ending_at(self, cursor: Cursor) -> Tally {
+    pub fn ending_at(self, cursor: Cursor) -> Tally {
         Tally { is_to_the_end: self.readings.1 == cursor.readings, ..self }
     }
 
-    pub(crate) fn is_outweighed_at(&self, cursor: Cursor) -> bool {
+    pub fn is_outweighed_at(&self, cursor: Cursor) -> bool {
         cursor.readings.saturating_sub(self.readings.1) > OUTWEIGHED
     }
 
-    pub(crate) fn fits(&self) -> bool {
+    pub fn fits(&self) -> bool {
         self.packed.len() <= MOST_BYTES
     }
 
     /// `None` if it is malformed.
-    pub(crate) fn times(&self) -> Option<Times> {
+    pub fn times(&self) -> Option<Times> {
         let (mut times, mut rest, mut time) = (Vec::new(), &self.packed[..], 0_i64);
         while !rest.is_empty() {
             let ((sensor, step, check), after) = postcard::take_from_bytes(rest).ok()?;
@@ -103,7 +103,7 @@ impl Tally {
 }
 
 /// Guesses each of a report's times from those before it. Sensors tend to read together, and at a steady pace.
-pub(crate) struct TimeGuesser {
+pub struct TimeGuesser {
     sensor: Option<SensorNo>,
     first: Time,
     last: Time,
@@ -129,7 +129,7 @@ impl TimeGuesser {
 }
 
 /// About how many bytes these take on the wire.
-pub(crate) fn cost(times: &Times, cursor: Cursor) -> i64 {
+pub fn cost(times: &Times, cursor: Cursor) -> i64 {
     let mut guesser = TimeGuesser::new(cursor);
     let bits = times.iter().map(|&(sensor, time, _)| {
         let miss = time.abs_diff(guesser.guess(sensor));

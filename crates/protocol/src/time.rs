@@ -149,7 +149,7 @@ impl Mono {
     }
 
     /// For a coder that reads and writes in place.
-    pub(crate) fn millis_mut(&mut self) -> &mut i64 {
+    pub fn millis_mut(&mut self) -> &mut i64 {
         &mut self.0
     }
 }

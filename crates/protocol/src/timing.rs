@@ -37,73 +37,73 @@ const fn hours(count: i64) -> Duration {
 // ---- Links, failures and moves ----
 
 /// What one lost packet adds on a wired link.
-pub(crate) const WIRED_LOSS: Duration = millis(250);
+pub const WIRED_LOSS: Duration = millis(250);
 /// The longest that a hub waits for a depot's answer or report: a cellular round trip and one lost packet.
-pub(crate) const GATHER: Duration = millis(650);
+pub const GATHER: Duration = millis(650);
 /// A node that has not answered within this time, on top of the link's own delay, is doubted.
-pub(crate) const ANSWER: Duration = secs(1);
+pub const ANSWER: Duration = secs(1);
 /// A depot doubts a hub only after this long. The root finds a failed hub sooner, and a depot that doubts starts to dial,
 /// which is the last thing that a busy machine needs.
-pub(crate) const HUB_DOUBTED: Duration = secs(2);
+pub const HUB_DOUBTED: Duration = secs(2);
 /// A link on which a question has gone unanswered for this long is closed. An overdue depot is called no more often.
-pub(crate) const GIVE_UP: Duration = secs(6);
+pub const GIVE_UP: Duration = secs(6);
 /// An answer that came this quickly gives a good enough reading of the parent's clock to confirm in by.
-pub(crate) const TIMELY: Duration = millis(450);
+pub const TIMELY: Duration = millis(450);
 
 /// A dial that has not reached the other machine is given up after its second SYN has had a second.
-pub(crate) const DIAL_LIFE: Duration = millis(1900);
+pub const DIAL_LIFE: Duration = millis(1900);
 /// But one dial in this many is given [`GIVE_UP`], in case the path is merely slow.
-pub(crate) const PATIENT_DIALS: usize = 4;
+pub const PATIENT_DIALS: usize = 4;
 /// The pace of a depot's dials while it has no hub: one to its home, and one to the next on its list. Forty take 24 s.
-pub(crate) const DIAL_EVERY: Duration = millis(600);
+pub const DIAL_EVERY: Duration = millis(600);
 /// The pace at which a missing standby link is dialled again.
-pub(crate) const REDIAL_EVERY: Duration = secs(5);
+pub const REDIAL_EVERY: Duration = secs(5);
 /// A lone hub with no record of its last run waits this long before it dials. A handshake this often is half of its limit.
-pub(crate) const UNKNOWN_DEBT_WAIT: Duration = secs(6);
+pub const UNKNOWN_DEBT_WAIT: Duration = secs(6);
 /// A depot's idle link is tried this often, so that address translators on the way keep it. That costs 1.1 B/s.
-pub(crate) const KEEPALIVE: Duration = secs(180);
+pub const KEEPALIVE: Duration = secs(180);
 
 /// The longest that a root says nothing on a hub's active link. Each heartbeat costs the hub an acknowledgement.
 /// A grant of credit is a heartbeat too, and comes about every five beats, so this is just too long to add another.
-pub(crate) const ROOT_TO_HUB_HEARTBEAT: Duration = secs(11);
+pub const ROOT_TO_HUB_HEARTBEAT: Duration = secs(11);
 /// How often each root tells the leader that it is there.
 pub const ROOT_TO_LEADER_HEARTBEAT: Duration = millis(150);
 /// A root that the leader has not heard for this long has its hubs switched to their standby links. It is as long as
 /// the leader itself may be silent before an election.
-pub(crate) const ROOT_SILENCE: Duration = millis(900);
+pub const ROOT_SILENCE: Duration = millis(900);
 /// Longer than an election takes. A root or hub that has had no leader for this long sends its children looking. The
 /// root waits as long for a hub whose root has failed to find another, and for a move to be carried out.
-pub(crate) const LEADERLESS: Duration = secs(3);
+pub const LEADERLESS: Duration = secs(3);
 
 /// A hub that watches another asks it for an echo this often, and tells the root if one takes longer than this. The root
 /// then gives the hub this long to answer a probe. So a silent hub is down within 1.5 s, and a pause of 1.1 s is forgiven.
-pub(crate) const WATCH_EVERY: Duration = millis(300);
-pub(crate) const WATCH_SILENCE: Duration = millis(600);
-pub(crate) const PROBE_SILENCE: Duration = WIRED_LOSS.times(2);
+pub const WATCH_EVERY: Duration = millis(300);
+pub const WATCH_SILENCE: Duration = millis(600);
+pub const PROBE_SILENCE: Duration = WIRED_LOSS.times(2);
 /// While the leader is behind, a hub may be silent for this long, since moves would add to the leader's work. By then its
 /// depots are stale.
-pub(crate) const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
+pub const SILENCE_WHILE_BEHIND: Duration = STALE_AFTER;
 
 /// How long a depot that asks at a fallback is left to reach its own hub, if that is well: one more dial and a handshake.
-pub(crate) const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
+pub const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
 /// The same for a depot that is stale already. Thousands may be coming back with it, so its handshake may be slow, and a
 /// needless move costs the root more than anything else. After the 24 s of forty dials, it is still current within 30 s.
-pub(crate) const HOME_FIRST_WHEN_STALE: Duration = secs(4);
+pub const HOME_FIRST_WHEN_STALE: Duration = secs(4);
 /// How long a hub must have been well before its depots are sent back to it.
-pub(crate) const STEADY: Duration = secs(15);
+pub const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.
-pub(crate) const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
+pub const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
 
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and
     /// the next wait for a slow depot and then lose a packet. It is 2.9 s by default.
-    pub(crate) fn hub_overdue(self) -> Duration {
+    pub fn hub_overdue(self) -> Duration {
         self.beat + GATHER + WIRED_LOSS
     }
 
     /// A depot whose last confirmation is this old when its hub reports is overdue. One missed beat makes it `beat` plus
     /// at most [`GATHER`] old, which is tolerated, and two make it twice `beat`. It is 3.3 s by default.
-    pub(crate) fn depot_overdue(self) -> Duration {
+    pub fn depot_overdue(self) -> Duration {
         self.beat + (GATHER + self.beat) / 2
     }
 }
@@ -111,76 +111,76 @@ impl Tuning {
 // ---- Reporting ----
 
 /// The contract's: the traffic limit holds over every stretch of this length.
-pub(crate) const MINUTE: Duration = secs(60);
+pub const MINUTE: Duration = secs(60);
 /// The contract's too: a depot that is further behind than this may be left to catch up out of spare budget.
-pub(crate) const LONG_BACKLOG: Duration = hours(1);
+pub const LONG_BACKLOG: Duration = hours(1);
 /// One entry that is later than that may go in an ordinary report this often: four times as often as Coldway's windows end.
-pub(crate) const OLD_ENTRY_EVERY: Duration = millis(500);
+pub const OLD_ENTRY_EVERY: Duration = millis(500);
 /// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
-pub(crate) const PIECE_TAKES: Duration = millis(500);
+pub const PIECE_TAKES: Duration = millis(500);
 /// With no budget to spare, a backlog may slow its hub's reports until they are this far apart. One more such gap, while a piece
 /// waits for credit, still leaves depots within [`LEAST_FRESHNESS`].
-pub(crate) const PROMPT_REPORTS: Duration = millis(2700);
+pub const PROMPT_REPORTS: Duration = millis(2700);
 /// How long a hub keeps the pieces of a backlog whose depot has gone away.
-pub(crate) const PIECES_KEPT: Duration = hours(1);
+pub const PIECES_KEPT: Duration = hours(1);
 /// How long a backlog that is all at the root waits for its depot's next report: a round trip and a few lost packets.
-pub(crate) const FOLLOW_UP_WAIT: Duration = ANSWER.times(2);
+pub const FOLLOW_UP_WAIT: Duration = ANSWER.times(2);
 /// More than the time that the root forgets old windows by trails a current depot. It moves once a minute.
-pub(crate) const TODAY_LAGS: Duration = MINUTE.times(5);
+pub const TODAY_LAGS: Duration = MINUTE.times(5);
 /// The period of the command that tells the replicated state that time has passed. It has no other clock.
 pub const TICK: Duration = millis(500);
 /// How long the first of a burst waits for others that are expected: about one lost cellular packet.
-pub(crate) const BURST_WAIT: Duration = millis(450);
+pub const BURST_WAIT: Duration = millis(450);
 /// The pause that ends a burst, when nobody else is expected.
-pub(crate) const BURST_LULL: Duration = millis(20);
+pub const BURST_LULL: Duration = millis(20);
 /// A member is parked once it has been away this long: four beats. Until then, its hub's death would leave all the hub's
 /// width with that member, and could hold rows.
-pub(crate) const PARK_AFTER: Duration = secs(8);
+pub const PARK_AFTER: Duration = secs(8);
 /// The same while the budget is short, since parking costs a large report and a sync.
-pub(crate) const PARK_AFTER_WHEN_SHORT: Duration = secs(40);
+pub const PARK_AFTER_WHEN_SHORT: Duration = secs(40);
 /// Parking is never urgent, so a hub parks at most one absent member in this time.
-pub(crate) const PARK_EVERY: Duration = secs(10);
+pub const PARK_EVERY: Duration = secs(10);
 /// How soon to look again, when a report cannot yet be vouched for.
-pub(crate) const POSTPONE_REPORT: Duration = millis(100);
+pub const POSTPONE_REPORT: Duration = millis(100);
 /// Each packet costs its hub an acknowledgement, so the revisions from a run of changes go together, this far apart.
-pub(crate) const REVISE_EVERY: Duration = secs(1);
+pub const REVISE_EVERY: Duration = secs(1);
 /// How often a split of allowance is reconsidered.
-pub(crate) const REBALANCE_EVERY: Duration = secs(30);
+pub const REBALANCE_EVERY: Duration = secs(30);
 /// A depot's slices grow no more often than they are reconsidered, since each change costs a packet.
-pub(crate) const LEND_EVERY: Duration = REBALANCE_EVERY;
+pub const LEND_EVERY: Duration = REBALANCE_EVERY;
 /// Clock readings that are only lower bounds are rounded down to this, since a round number is nearly free to send.
-pub(crate) const CLOCK_GRAIN: Duration = millis(25);
+pub const CLOCK_GRAIN: Duration = millis(25);
 
 // ---- Freshness ----
 
 /// The promise that the rest serve: a depot or a sensor that has not been covered for this long is shown as stale or silent.
-pub(crate) const STALE_AFTER: Duration = secs(10);
+pub const STALE_AFTER: Duration = secs(10);
 /// A sensor is listed as silent after this long.
-pub(crate) const SENSOR_QUIET: Duration = secs(3);
+pub const SENSOR_QUIET: Duration = secs(3);
 /// How far a true log clock may be ahead of the root's. A sensor with a period is listed as silent this long after twice
 /// that, so that it is not early by either. With the most that a depot stays fresh, that is within [`STALE_AFTER`].
-pub(crate) const LOG_TIME_ERROR: Duration = millis(250);
+pub const LOG_TIME_ERROR: Duration = millis(250);
 /// A reason for rejecting readings is reported for this long after it was last seen, and twice the sensor's period. So a
 /// fault that recurs raises one alarm.
-pub(crate) const REJECTION_CURRENT: Duration = secs(300);
+pub const REJECTION_CURRENT: Duration = secs(300);
 /// A cursor may trail the clock by this much in order to be exactly one beat after the last, which costs no bytes.
-pub(crate) const CURSOR_ROUNDING: Duration = millis(80);
+pub const CURSOR_ROUNDING: Duration = millis(80);
 /// The least that a depot stays fresh after a cursor, about 6.8 s. It is what is left of [`STALE_AFTER`] after both of
 /// those, even if the log clock is being slowed.
-pub(crate) const LEAST_FRESHNESS: Duration = STALE_AFTER.minus(LogClock::longest(SENSOR_QUIET.plus(CURSOR_ROUNDING)));
+pub const LEAST_FRESHNESS: Duration = STALE_AFTER.minus(LogClock::longest(SENSOR_QUIET.plus(CURSOR_ROUNDING)));
 /// A depot whose sensors have all spoken lately stays fresh for longer, in steps of this length.
-pub(crate) const FRESHNESS_STEP: Duration = millis(250);
+pub const FRESHNESS_STEP: Duration = millis(250);
 /// Coverage this old may be shown as stale, even by a root whose clock is a little behind.
-pub(crate) const MAY_BE_STALE: Duration = secs(8);
+pub const MAY_BE_STALE: Duration = secs(8);
 /// How far ahead of a root the coverage of a depot with a true clock may be.
-pub(crate) const COVERAGE_SKEW: Duration = secs(1);
+pub const COVERAGE_SKEW: Duration = secs(1);
 /// How long an ended window waits for its slowest depot: the 10 s after which a depot is stale, and time for one move.
 pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
 /// A rule that is put takes effect this much later, so that a hub that is well has no report past then without it. That is a commit
 /// and a message with a lost packet, the quarter of a beat in which a hub starts no revision, and 250 ms of a depot's clock.
 pub const RULE_NOTICE: Duration = millis(1500);
 /// How long a hub's report waits for a depot that is past that time to report under the rule: two round trips, each with a lost packet.
-pub(crate) const RULE_REPORT_WAIT: Duration = GATHER.times(2);
+pub const RULE_REPORT_WAIT: Duration = GATHER.times(2);
 /// How long a new rule's `since` waits for logs that are ahead. A depot has the rule within a beat or two, and reports under it
 /// in the next. The request waits too, and clients commonly give up after 10 s.
 pub const RULE_START_WAIT: Duration = secs(7);
@@ -189,43 +189,43 @@ pub const RULE_START_WAIT: Duration = secs(7);
 
 /// A depot may report coverage this far past its last write, and after a restart logs nothing within it. With a batch
 /// every second, sealing then needs no write of its own.
-pub(crate) const SEAL_LEASE: Duration = millis(1200);
+pub const SEAL_LEASE: Duration = millis(1200);
 /// Hubs may be starting too, so a depot that has just started tries only its home for this long.
-pub(crate) const FIRST_START_WAIT: Duration = secs(5);
+pub const FIRST_START_WAIT: Duration = secs(5);
 /// The same for a depot that has run before, whose home is most likely up.
-pub(crate) const RESTART_WAIT: Duration = millis(1500);
+pub const RESTART_WAIT: Duration = millis(1500);
 /// How long a depot that has just started, and finds the roots restored, waits to hear what other hubs remember. It is time for
 /// a handshake and a hello on a poor link, with a packet resent.
-pub(crate) const RECALL_WAIT: Duration = secs(4);
+pub const RECALL_WAIT: Duration = secs(4);
 /// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
-pub(crate) const CLOCK_WAIT: Duration = millis(2500);
+pub const CLOCK_WAIT: Duration = millis(2500);
 
 /// How often to see whether the log can be trimmed.
-pub(crate) const TRIM_EVERY: Duration = secs(60);
+pub const TRIM_EVERY: Duration = secs(60);
 /// The same on a full disk, which refuses its sensors meanwhile.
-pub(crate) const TRIM_WHEN_FULL_EVERY: Duration = secs(4);
+pub const TRIM_WHEN_FULL_EVERY: Duration = secs(4);
 
 // ---- The archive ----
 
 /// How much log time goes in a piece, unless it is tuned down. A piece is stored about 12 s after it ends, and is promised
 /// within [`ARCHIVE_EVERY`] more, which leaves room for a move and a slow store.
-pub(crate) const ARCHIVE_EVERY: Duration = secs(60);
+pub const ARCHIVE_EVERY: Duration = secs(60);
 /// How long the first archive that a hub offers waits for a second hub's. Their first pieces end at one time, and come within a root's
 /// heartbeat and a hub's. That piece is still stored well within the promised two minutes.
 pub const SECOND_ARCHIVE_OFFER: Duration = secs(20);
 /// Another hub is asked to store sensors' moves if the last has not done so in this time.
 pub const MOVES_RETRY: Duration = Duration::from_secs(10);
 /// The least time between a piece's chunks, which keeps them well under a hub's limit on messages.
-pub(crate) const CHUNK_EVERY: Duration = millis(20);
+pub const CHUNK_EVERY: Duration = millis(20);
 /// How soon a depot tries again to read a piece from its log.
-pub(crate) const PIECE_RETRY: Duration = secs(5);
+pub const PIECE_RETRY: Duration = secs(5);
 /// How long a piece of a backlog waits for others to be stored with. The next one cannot come until it has been.
-pub(crate) const GATHER_BACKLOG: Duration = millis(500);
+pub const GATHER_BACKLOG: Duration = millis(500);
 
 impl Tuning {
     /// How long any other piece waits, since a store charges for each write. Depots hear that the root has confirmed a
     /// piece's end within a few heartbeats of one another.
-    pub(crate) fn gather_pieces(self) -> Duration {
+    pub fn gather_pieces(self) -> Duration {
         self.archive_every / 6
     }
 }
@@ -233,104 +233,104 @@ impl Tuning {
 // ---- Copied depots and suspect hubs ----
 
 /// The process that reports for a depot keeps its place until it would be shown as stale.
-pub(crate) const OWNER_HOLD: Duration = STALE_AFTER;
+pub const OWNER_HOLD: Duration = STALE_AFTER;
 /// A depot that is merely out of reach is not reset until another process has asked for its place for this long. An image that
 /// is switched on by mistake, and off again, then changes nothing. Promise 6 leaves room for no more: such a process repeats
 /// its claim only every [`REDIAL_EVERY`], and the reset and its first report follow.
-pub(crate) const RESET_WAIT: Duration = secs(12);
+pub const RESET_WAIT: Duration = secs(12);
 /// How long a reset then waits for the depot's old hub, if that is down and has other members. It is time for one dial, and with the
 /// time that it takes to find a hub silent it still fits in promise 6.
-pub(crate) const RESET_AWAITS_HUB: Duration = secs(5);
+pub const RESET_AWAITS_HUB: Duration = secs(5);
 /// Its silence proves less while its move, or a hub's word of it, may be waiting for budget.
-pub(crate) const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
+pub const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
 /// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that
 /// has been refused stays out for as long, even if the roots are restored and forget it.
-pub(crate) const OWNER_HOLD_AGAINST_COPY: Duration = hours(1);
+pub const OWNER_HOLD_AGAINST_COPY: Duration = hours(1);
 /// A copy that is running dials again within 20 s, so one that has missed two turns has been switched off.
-pub(crate) const COPY_GONE: Duration = secs(45);
+pub const COPY_GONE: Duration = secs(45);
 /// How long a depot refuses a welcome that is far in the future. That is time enough to reach another hub, and short
 /// enough that a depot whose own clock is wrong is current within 30 s.
-pub(crate) const SUSPECT_LEAP_WAIT: Duration = secs(10);
+pub const SUSPECT_LEAP_WAIT: Duration = secs(10);
 /// How long it refuses one with an older fleet. A hub has the newest config within seconds of reaching a root.
-pub(crate) const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
+pub const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
 /// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.
-pub(crate) const SUSPICION_LAPSES: Duration = secs(45);
+pub const SUSPICION_LAPSES: Duration = secs(45);
 
 // ---- Wrong clocks ----
 
 /// One machine's word moves time no further than this: more than any time zone, far less than a wrong year.
-pub(crate) const LONGEST_LEAP: Duration = hours(25);
+pub const LONGEST_LEAP: Duration = hours(25);
 /// A clock that says that its machine was off for longer than this is not believed without a second opinion.
-pub(crate) const LONGEST_DOWNTIME: Duration = hours(7 * 24);
+pub const LONGEST_DOWNTIME: Duration = hours(7 * 24);
 /// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted at least this long.
-pub(crate) const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
+pub const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
 /// A depot that restarts keeps its readings up to this much longer, until that is made up.
-pub(crate) const SAVE_CALENDAR_EVERY: Duration = hours(1);
+pub const SAVE_CALENDAR_EVERY: Duration = hours(1);
 /// A depot's clock and the root's agree if they are this close, given the time that the root's took to arrive.
-pub(crate) const CLOCKS_AGREE: Duration = secs(2);
+pub const CLOCKS_AGREE: Duration = secs(2);
 /// Word from the root can be this old, so a wall clock that is ahead of it by less may well be right.
-pub(crate) const ROOT_TIME_DELAY: Duration = secs(30);
+pub const ROOT_TIME_DELAY: Duration = secs(30);
 /// How long the root must disagree with a depot's clock before the depot gives way. It is then current within 30 s.
-pub(crate) const DEPOT_CLOCK_WAIT: Duration = secs(12);
+pub const DEPOT_CLOCK_WAIT: Duration = secs(12);
 /// How long a depot whose clock has leapt turns down welcomes that lack the root's time. A root that has one hub's word has
 /// decided after [`GATHER_VOTES`] and [`WAIT_FOR_VOTERS`]. With a [`REDIAL_EVERY`] more, the depot is current within 30 s.
-pub(crate) const ROOT_TIME_WAIT: Duration = secs(18);
+pub const ROOT_TIME_WAIT: Duration = secs(18);
 /// A wall clock that is behind the log by less than this is merely in need of NTP.
-pub(crate) const SLOW_WALL_CLOCK: Duration = secs(60);
+pub const SLOW_WALL_CLOCK: Duration = secs(60);
 /// How far ahead of the depot's clock a reading may be.
 pub const READING_AHEAD: Duration = secs(60);
 /// A root follows a step of its wall clock at once if it is no larger than this.
-pub(crate) const SMALL_CLOCK_STEP: Duration = secs(2);
+pub const SMALL_CLOCK_STEP: Duration = secs(2);
 /// A larger step must last this long, so that a mistake can be corrected before any log has followed it.
-pub(crate) const ROOT_CLOCK_WAIT: Duration = secs(600);
+pub const ROOT_CLOCK_WAIT: Duration = secs(600);
 /// Depots hear of a step forward this long before answers show it: their own wait, and time for heartbeats to come down
 /// and reports to go up.
-pub(crate) const CLOCK_STEP_NOTICE: Duration = DEPOT_CLOCK_WAIT.plus(secs(18));
+pub const CLOCK_STEP_NOTICE: Duration = DEPOT_CLOCK_WAIT.plus(secs(18));
 /// How long a root that doubts its clock, and has nobody to ask, refuses to answer. Operators may need it in order to
 /// bring hubs back.
-pub(crate) const WAIT_FOR_VOTERS: Duration = secs(10);
+pub const WAIT_FOR_VOTERS: Duration = secs(10);
 /// How long after the first answer the others are waited for. Hubs redial a root that is back at about this pace.
-pub(crate) const GATHER_VOTES: Duration = secs(2);
+pub const GATHER_VOTES: Duration = secs(2);
 /// A clock this close to a root's seconds it. That allows for a slow link, and a commit.
-pub(crate) const CLOCKS_SECOND: Duration = secs(5);
+pub const CLOCKS_SECOND: Duration = secs(5);
 /// How long changes wait for some machine to second a clock that fits the recorded time, or to object. Hubs have redialled by then.
 pub const WAIT_FOR_SECOND: Duration = secs(4);
 /// How long after a start the other roots' heartbeats have brought their clocks.
-pub(crate) const FIRST_OPINION: Duration = millis(500);
+pub const FIRST_OPINION: Duration = millis(500);
 /// How often a leader asks again, while no other clock has agreed with its own. It costs each hub three packets.
-pub(crate) const POLL_EVERY: Duration = secs(30);
+pub const POLL_EVERY: Duration = secs(30);
 /// Two clocks this close are not both wrong by chance.
-pub(crate) const VOTES_AGREE: Duration = secs(60);
+pub const VOTES_AGREE: Duration = secs(60);
 
 // ---- Drill-down ----
 
 /// How long a hub waits for its depots and for spare budget. The root waits [`ANSWER`] longer.
-pub(crate) const INQUIRY_TIMEOUT: Duration = secs(6);
+pub const INQUIRY_TIMEOUT: Duration = secs(6);
 /// How long depots have to say which units they have.
-pub(crate) const UNITS_TIMEOUT: Duration = secs(2);
+pub const UNITS_TIMEOUT: Duration = secs(2);
 /// How long it waits for a history, from the depot and the archive. That leaves a second to find spare budget in.
-pub(crate) const HISTORY_TIMEOUT: Duration = INQUIRY_TIMEOUT.minus(secs(1));
+pub const HISTORY_TIMEOUT: Duration = INQUIRY_TIMEOUT.minus(secs(1));
 /// A depot that has not given a history by then may be dead, so the archive is asked too.
-pub(crate) const ASK_ARCHIVE_AFTER: Duration = secs(2);
+pub const ASK_ARCHIVE_AFTER: Duration = secs(2);
 
 // ---- Joining, renewal and the list of nodes ----
 
 /// How long a node waits for the root's reply through a hub, before it asks again.
 pub const ENROLMENT_TIMEOUT: Duration = secs(10);
 /// A hub sends requests no more often than this, so that those which come together share a packet.
-pub(crate) const ENROLMENT_GATHER: Duration = secs(1);
+pub const ENROLMENT_GATHER: Duration = secs(1);
 /// A request that has waited at a hub for this long is dropped, since its reply would come too late.
-pub(crate) const ENROLMENT_QUEUE: Duration = secs(8);
+pub const ENROLMENT_QUEUE: Duration = secs(8);
 /// A hub passes on one join in this time, on average, so strangers can cost it about 40 bytes/s.
-pub(crate) const JOIN_GAP: Duration = secs(5);
+pub const JOIN_GAP: Duration = secs(5);
 /// How long news of a node waits for that of others, which restart or reconnect with it.
-pub(crate) const FACTS_GATHER: Duration = secs(3);
+pub const FACTS_GATHER: Duration = secs(3);
 /// A hub sends such news at most this often, so a rolling upgrade costs it under 10 bytes/s.
-pub(crate) const FACTS_GAP: Duration = secs(15);
+pub const FACTS_GAP: Duration = secs(15);
 /// With no budget to spare it waits this much longer, which outlasts a recovery.
-pub(crate) const FACTS_WITHOUT_SPARE: Duration = secs(20);
+pub const FACTS_WITHOUT_SPARE: Duration = secs(20);
 /// After this long, a depot's next handshake is reported even if it shows nothing new.
-pub(crate) const FACTS_REFRESH: Duration = hours(1);
+pub const FACTS_REFRESH: Duration = hours(1);
 
 // ---- Alarms ----
 
@@ -340,6 +340,6 @@ pub const LOSS_STANDS_FOR: Millis = 86_400_000;
 // ---- Alerts for excursions ----
 
 /// An alert's end is repeated for this long, in case a deposed leader's last delivery lands after it.
-pub(crate) const REPEAT_RESOLVED: Duration = secs(300);
+pub const REPEAT_RESOLVED: Duration = secs(300);
 /// An excursion that has ended waits this long for the roots to be given an Alertmanager.
-pub(crate) const ALERT_WAITS: Duration = hours(24);
+pub const ALERT_WAITS: Duration = hours(24);

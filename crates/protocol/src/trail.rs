@@ -17,19 +17,19 @@ use crate::{Archival, Cursor, Last, Lasts};
 /// Five minutes of a Coldway depot whose sensors keep no step.
 const MOST_BYTES: usize = 32 << 10;
 /// A report that counts more readings has no sum.
-pub(crate) const MOST_SUMMED: u64 = 20_000;
+pub const MOST_SUMMED: u64 = 20_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trail {
-    pub(crate) restore_id: u64,
-    pub(crate) floor: Floor,
+    pub restore_id: u64,
+    pub floor: Floor,
     /// Oldest first.
-    pub(crate) steps: VecDeque<Footprint>,
+    pub steps: VecDeque<Footprint>,
 }
 
 /// One report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Footprint {
+pub struct Footprint {
     pub time: Time,
     pub newest: Time,
     pub mark: Mark,
@@ -40,7 +40,7 @@ pub(crate) struct Footprint {
 
 /// A trail's last step, for a watcher.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LastStep {
+pub struct LastStep {
     restore_id: u64,
     floor: Floor,
     /// The time of the first that is still needed.
@@ -49,14 +49,14 @@ pub(crate) struct LastStep {
 }
 
 /// Drops the trail that ended first, if there are more than this.
-pub(crate) fn keep_at_most(trails: &mut BTreeMap<String, Trail>, most: usize) {
+pub fn keep_at_most(trails: &mut BTreeMap<String, Trail>, most: usize) {
     if trails.len() > most {
         let oldest = trails.iter().min_by_key(|(_, trail)| trail.end()).map(|(name, _)| name.clone());
         oldest.into_iter().for_each(|name| _ = trails.remove(&name));
     }
 }
 
-pub(crate) fn hash(sensor: &str, Reading { time, value, .. }: Reading) -> u32 {
+pub fn hash(sensor: &str, Reading { time, value, .. }: Reading) -> u32 {
     let bytes = (i128::from(time) << 64 | i128::from(value as u64)).to_le_bytes();
     xxhash_rust::xxh3::xxh3_64_with_seed(&bytes, xxhash_rust::xxh3::xxh3_64(sensor.as_bytes())) as u32
 }
@@ -68,7 +68,7 @@ impl Default for Trail {
 }
 
 impl Trail {
-    pub(crate) fn note(&mut self, restore_id: u64, cursor: Cursor, lasts: &Lasts, sum: Option<u32>) {
+    pub fn note(&mut self, restore_id: u64, cursor: Cursor, lasts: &Lasts, sum: Option<u32>) {
         let Cursor { time, newest, floor, mark: Some(mark), archival: Archival { is_on: true, .. }, .. } = cursor
         else {
             return;
@@ -94,13 +94,13 @@ impl Trail {
         }
     }
 
-    pub(crate) fn last_step(&self) -> Option<LastStep> {
+    pub fn last_step(&self) -> Option<LastStep> {
         let (from, step) = (self.steps.front()?.time, self.steps.back()?.clone());
         Some(LastStep { restore_id: self.restore_id, floor: self.floor, from, step })
     }
 
     /// Adds what another hub has noted.
-    pub(crate) fn follow(&mut self, LastStep { restore_id, floor, from, step }: LastStep) {
+    pub fn follow(&mut self, LastStep { restore_id, floor, from, step }: LastStep) {
         if (self.restore_id, self.floor) != (restore_id, floor) {
             *self = Trail { restore_id, floor, steps: VecDeque::new() };
         }
@@ -112,7 +112,7 @@ impl Trail {
     }
 
     /// Of two hubs' trails of one depot, the one that ends later, led by what the other has from before it.
-    pub(crate) fn joined(self, other: Trail) -> Trail {
+    pub fn joined(self, other: Trail) -> Trail {
         let (earlier, mut later) = if self.end() < other.end() { (self, other) } else { (other, self) };
         if (earlier.restore_id, earlier.floor) == (later.restore_id, later.floor) {
             let start = later.steps.front().map(|first| first.time);
@@ -129,11 +129,11 @@ impl Trail {
         later
     }
 
-    pub(crate) fn end(&self) -> Option<Time> {
+    pub fn end(&self) -> Option<Time> {
         self.steps.back().map(|last| last.time)
     }
 
-    pub(crate) fn fits(&self) -> bool {
+    pub fn fits(&self) -> bool {
         self.steps.iter().map(|step| size_of::<Footprint>() + step.packed.len()).sum::<usize>() <= MOST_BYTES
     }
 }

@@ -94,39 +94,39 @@ impl Tuning {
     }
 
     /// Whether every number is one that [`Tuning::set`] allows.
-    pub(crate) fn is_valid(self) -> bool {
+    pub fn is_valid(self) -> bool {
         BEATS.contains(&self.beat.as_millis())
             && HEARTBEATS.contains(&self.beats_per_heartbeat)
             && self.lend_percent <= 100
             && (Duration::from_secs(1)..=ARCHIVE_EVERY).contains(&self.archive_every)
     }
 
-    pub(crate) fn heartbeat(self) -> Duration {
+    pub fn heartbeat(self) -> Duration {
         self.beats_per_heartbeat * self.beat
     }
 
-    pub(crate) fn uses_allowance(self) -> bool {
+    pub fn uses_allowance(self) -> bool {
         matches!(self.split, Split::Even | Split::Adaptive)
     }
 
     /// Whether a hub lends out part of its grant for such a cell. Depots' sums can differ in sign, and then fractions
     /// of them do not add up to a fraction of the whole.
-    pub(crate) fn lends_grants(self, rule: Rule) -> bool {
+    pub fn lends_grants(self, rule: Rule) -> bool {
         !self.is_per_depot(rule) && (rule.scale != Scale::Relative || rule.fold.is_extreme())
     }
 
-    pub(crate) fn predicts(self, rule: Rule) -> bool {
+    pub fn predicts(self, rule: Rule) -> bool {
         self.predict && rule.every.is_some() && !rule.fold.is_extreme()
     }
 
     /// The slice that a measure has without borrowing. Nobody above needs any of a per-depot one's allowance.
-    pub(crate) fn own_slice(self, measure: &Measure) -> Allowance {
+    pub fn own_slice(self, measure: &Measure) -> Allowance {
         if self.is_per_depot(measure.rule) { measure.tightest } else { 0 }
     }
 
     /// Whether the root keeps each depot's part of such a cell, rather than each cohort's. A maximum over `latest` cannot
     /// be subtracted, so a depot that left a cohort would leave its row unprovable.
-    pub(crate) fn is_per_depot(self, rule: Rule) -> bool {
+    pub fn is_per_depot(self, rule: Rule) -> bool {
         rule.every.is_none() && rule.fold.is_extreme()
     }
 }

@@ -134,7 +134,7 @@ cp /dev/shm/soak/usage.csv benchmarks/two-hours/ && benchmarks/two-hours/plot
 `tiertrack-lab sim --first 14000000 --seeds 100000` at 9f020d5 and `--first 15000000 --seeds 30000` at cdfa194, on seeds never used before, had no violation.
 At most 120 and 69 of their seeds meet a [known limit](../../../docs/api.md#known-limits), which is excused. **But seeds from earlier sweeps are not fixed:** 12037509 and 9079619 hold a row for good,
 and [13061945](../stale-seeds.md#four-more-seeds) and 9013533 leave a depot stale. None has a wrong value.
-`crates/lab/planted/run` caught all 14 planted bugs at 095f1ff. [The seeds, and earlier runs](../simulation.md).
+`crates/sim/planted/run` caught all 14 planted bugs at 095f1ff. [The seeds, and earlier runs](../simulation.md).
 
 ## Against the baseline
 

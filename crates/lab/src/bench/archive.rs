@@ -17,11 +17,11 @@ use super::client::{Api, Nodes, Role};
 use super::clock::{Stopwatch, now};
 use super::plan::{Plan, Scenario};
 use super::schedule::LULL_EVERY;
-use crate::check::Ms;
-use crate::check::api::Frame;
-use crate::check::archive::{self, Holdings};
-use crate::check::fleet::Fleet;
-use crate::check::violation::{Kind, Violations};
+use tiertrack_check::Ms;
+use tiertrack_check::api::Frame;
+use tiertrack_check::archive::{self, Holdings};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::violation::{Kind, Violations};
 
 /// In chaos, the archive is away for this part of the time between lulls. It is long enough to leave a backlog.
 const OUTAGE: Range<Ms> = 130_000..290_000;

@@ -6,9 +6,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::schedule::{Planned, Target};
-use crate::check::Ms;
-use crate::check::faults::Fault;
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::faults::Fault;
+use tiertrack_check::fleet::Fleet;
 
 /// The first round falls in the minute that has already paid for the network's start.
 const FIRST_ROUND: Ms = 15_000;

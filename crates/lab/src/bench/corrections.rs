@@ -9,9 +9,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::plan::{Dice, Plan};
 use super::schedule::{self, Target};
-use crate::check::Ms;
-use crate::check::corrections::{self, Correction};
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::corrections::{self, Correction};
+use tiertrack_check::fleet::Fleet;
 
 const EVERY: Ms = 12_000;
 /// One sensor in four has a period.

@@ -22,10 +22,10 @@ use super::corrections;
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::WARM_UP;
 use super::watcher::Watcher;
-use crate::check::api::Frame;
-use crate::check::observer::Event;
-use crate::check::questions::{Definition, Within};
-use crate::check::{self, Ms};
+use tiertrack_check::api::Frame;
+use tiertrack_check::observer::Event;
+use tiertrack_check::questions::{Definition, Within};
+use tiertrack_check::{self as check, Ms};
 
 /// A query is left alone for this many edits after its last, by when no copy of that request can still be on its way.
 const LEFT_ALONE: usize = 4;

@@ -12,10 +12,10 @@ use super::feeder::Feed;
 use super::plan::Plan;
 use super::traffic::Traffic;
 use super::usage::Usage;
-use crate::check::Ms;
-use crate::check::faults::Outage;
-use crate::check::record::Watched;
-use crate::check::violation::Violations;
+use tiertrack_check::Ms;
+use tiertrack_check::faults::Outage;
+use tiertrack_check::record::Watched;
+use tiertrack_check::violation::Violations;
 
 #[derive(Serialize, Deserialize)]
 pub struct Evidence {

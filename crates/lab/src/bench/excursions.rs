@@ -18,11 +18,11 @@ use super::client::Api;
 use super::clock::now;
 use super::plan::{Plan, Variant};
 use super::watcher::Watcher;
-use crate::check::Ms;
-use crate::check::api::Frame;
-use crate::check::excursions::{Excursions, Listed, Listing, Rule};
-use crate::check::fleet::Fleet;
-use crate::check::questions::Definition;
+use tiertrack_check::Ms;
+use tiertrack_check::api::Frame;
+use tiertrack_check::excursions::{Excursions, Listed, Listing, Rule};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::questions::Definition;
 
 const LIST_EVERY: Duration = Duration::from_secs(3);
 /// A long list is read less often, so that reading it takes at most this part of the time.

@@ -17,13 +17,13 @@ use super::client::Api;
 use super::clock::{Stopwatch, now};
 use super::plan::{Dice, Scenario};
 use super::workload::Workload;
-use crate::check::api::{Posted, Receipt};
-use crate::check::corrections::Step;
-use crate::check::history::{Batch, Loss, Reading, Sent};
-use crate::check::losses::Destroyed;
-use crate::check::record::Timeline;
-use crate::check::violation::{Kind, Violations};
-use crate::check::{LOG_TIME_SLACK, Ms};
+use tiertrack_check::api::{Posted, Receipt};
+use tiertrack_check::corrections::Step;
+use tiertrack_check::history::{Batch, Loss, Reading, Sent};
+use tiertrack_check::losses::Destroyed;
+use tiertrack_check::record::Timeline;
+use tiertrack_check::violation::{Kind, Violations};
+use tiertrack_check::{LOG_TIME_SLACK, Ms};
 
 /// A backlog goes in batches of at most this many seconds.
 const MOST_SECONDS: u32 = 10;

@@ -7,7 +7,7 @@ use super::feeder::PATIENCE;
 use super::plan::{Scenario, Variant};
 use super::report::{READING_BYTES, Report};
 use super::watcher::CLOSE_THROTTLED_WITHIN;
-use crate::check::Ms;
+use tiertrack_check::Ms;
 
 /// The contract's limit on share, and what it allows a hub in a fleet of small hubs, in bytes per second.
 const SHARE_LIMIT: f64 = 0.02;

@@ -12,9 +12,9 @@ use rand::seq::IndexedRandom;
 use super::network::Network;
 use super::plan::Plan;
 use super::schedule::{self, COPY_AGE, LULL_EVERY, Planned, Planner, REST, Target};
-use crate::check::faults::Fault;
-use crate::check::fleet::Fleet;
-use crate::check::{GRACE, Ms};
+use tiertrack_check::faults::Fault;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::{GRACE, Ms};
 
 /// Each costs a loop device.
 const RIGGED_DEPOTS: usize = 50;

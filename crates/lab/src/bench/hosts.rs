@@ -21,10 +21,10 @@ use super::plan::{Dice, Plan, Scenario};
 use super::traffic::Traffic;
 use super::workload::Workload;
 use super::{archive, report, timeline, until_signalled, watcher};
-use crate::check::faults::Outage;
-use crate::check::fleet::Fleet;
-use crate::check::questions::Definition;
-use crate::check::{Ms, Observer};
+use tiertrack_check::faults::Outage;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::questions::Definition;
+use tiertrack_check::{Ms, Observer};
 
 /// The watcher cannot know when the last batch was acknowledged, and allows this long for it.
 const LAST_BATCH: Ms = 1000;

@@ -17,7 +17,7 @@ use super::network::Network;
 use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
-use crate::check::Ms;
+use tiertrack_check::Ms;
 
 /// Processes are looked at in one second out of this many.
 const USAGE_EVERY: Ms = 5;

@@ -1,4 +1,4 @@
-//! `tiertrack-lab bench`: starts a real network, loads it, injects faults, and has [`crate::check`] judge it.
+//! `tiertrack-lab bench`: starts a real network, loads it, injects faults, and has [`tiertrack_check`] judge it.
 //!
 //! The system is a black box here. The lab starts it with `tiertrack up`, speaks its HTTP API, signals its processes
 //! and drops its packets. The only code shared with it is the model that makes up the fleet and its readings.
@@ -50,9 +50,9 @@ use self::load::Load;
 use self::network::Network;
 use self::plan::{Plan, Scenario, Variant};
 use self::workload::Workload;
-use crate::check::fleet::Fleet;
-use crate::check::questions::Definition;
-use crate::check::{Ms, Observer};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::questions::Definition;
+use tiertrack_check::{Ms, Observer};
 
 /// From every node being ready to the first reading.
 const LEAD: Ms = 500;

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{GRACE, Ms};
+use tiertrack_check::{GRACE, Ms};
 
 /// How long `nation` takes to go through its cases once.
 const ROUND: Ms = 320_000;

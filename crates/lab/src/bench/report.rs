@@ -16,14 +16,14 @@ use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
 use super::{archive, feeder, gates};
-use crate::check::faults::{Fault, Faults, Node, Outage};
-use crate::check::fleet::Fleet;
-use crate::check::history::Sent;
-use crate::check::record::Watched;
-use crate::check::throttling::Ingress;
-use crate::check::timing::{Incident, RecoveryFrom};
-use crate::check::violation::Kind;
-use crate::check::{self, GRACE, Ms, throttling};
+use tiertrack_check::faults::{Fault, Faults, Node, Outage};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::history::Sent;
+use tiertrack_check::record::Watched;
+use tiertrack_check::throttling::Ingress;
+use tiertrack_check::timing::{Incident, RecoveryFrom};
+use tiertrack_check::violation::Kind;
+use tiertrack_check::{self as check, GRACE, Ms, throttling};
 
 /// Raw volume, for each sensor in each second.
 pub const READING_BYTES: f64 = 16.0;

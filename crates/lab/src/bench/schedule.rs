@@ -10,9 +10,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::cascade;
 use super::plan::{Dice, Plan, Scenario, Variant};
-use crate::check::Ms;
-use crate::check::faults::Fault;
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::faults::Fault;
+use tiertrack_check::fleet::Fleet;
 
 /// Outside chaos and cascades, no fault comes before every depot is owed progress.
 pub const WARM_UP: Ms = 35_000;

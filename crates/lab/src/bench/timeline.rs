@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 
 use super::evidence::Evidence;
-use crate::check::Ms;
-use crate::check::fleet::Fleet;
-use crate::check::record::Sighting;
+use tiertrack_check::Ms;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::record::Sighting;
 
 /// A depot that is simply keeping up gets a line only when its slowest row has stood still for longer than this.
 const STALL: Ms = 10_000;

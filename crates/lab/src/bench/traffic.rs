@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Node;
 use super::firewall::Flow;
-use crate::check::Ms;
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::fleet::Fleet;
 
 /// A little short, because samples are a few milliseconds off their seconds.
 const MINUTE: Ms = 60_000 - 50;

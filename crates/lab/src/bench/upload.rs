@@ -10,8 +10,8 @@ use rand::seq::SliceRandom;
 
 use super::plan::{Dice, Plan, Variant};
 use super::schedule::{Planned, Target, WARM_UP};
-use crate::check::Ms;
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::fleet::Fleet;
 
 pub const MINUTE: Ms = 60_000;
 /// Three days, which for 40 sensors is 172,800 readings of the 250,000 that a request may have.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::client::{Nodes, Role};
-use crate::check::Ms;
-use crate::check::violation::{Kind, Violations};
+use tiertrack_check::Ms;
+use tiertrack_check::violation::{Kind, Violations};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usage {

@@ -19,10 +19,10 @@ use super::edits::Additions;
 use super::edits::{self, Editor};
 use super::evidence::Evidence;
 use super::excursions::Lister;
-use crate::check::api::Frame;
-use crate::check::observer::{Client, Event};
-use crate::check::record::{Form, Watched};
-use crate::check::{Ms, Observer};
+use tiertrack_check::api::Frame;
+use tiertrack_check::observer::{Client, Event};
+use tiertrack_check::record::{Form, Watched};
+use tiertrack_check::{Ms, Observer};
 
 const STREAM: &str = "/api/v1/answers/stream";
 const POLL_EVERY: Ms = 2000;

@@ -18,10 +18,10 @@ use super::harsh::{self, HISTORY_AGE, HISTORY_READINGS_PER_SECOND, HISTORY_SECON
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::{self, Planned, Target};
 use super::upload::{MINUTE, Upload};
-use crate::check::Ms;
-use crate::check::faults::Fault;
-use crate::check::fleet::Fleet;
-use crate::check::history::Reading;
+use tiertrack_check::Ms;
+use tiertrack_check::faults::Fault;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::history::Reading;
 
 /// The outage whose readings a storm must buffer, however short its cut.
 const STORM_SECONDS: u32 = 1200;

@@ -15,8 +15,8 @@ use flate2::write::GzEncoder;
 use super::promql::{CUSTOMER, LABELS, OPENINGS, VALUE};
 use crate::bench::clock::{Stopwatch, now};
 use crate::bench::workload::Workload;
-use crate::check::Ms;
-use crate::check::fleet::Fleet;
+use tiertrack_check::Ms;
+use tiertrack_check::fleet::Fleet;
 
 #[derive(Clone)]
 pub struct Exporter(Arc<Mutex<State>>);

@@ -31,10 +31,10 @@ use crate::bench::plan::{Plan, Scenario};
 use crate::bench::schedule::{Planned, Target};
 use crate::bench::until_signalled;
 use crate::bench::workload::Workload;
-use crate::check::faults::Fault;
-use crate::check::fleet::Fleet;
-use crate::check::questions::{Definition, Question};
-use crate::check::{GRACE, Ms};
+use tiertrack_check::faults::Fault;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::questions::{Definition, Question};
+use tiertrack_check::{GRACE, Ms};
 
 /// Nothing is measured before this, so start-up is left out and the slowest federation has had its first scrape.
 const WARM_UP: Ms = 90_000;

@@ -12,8 +12,8 @@ use super::truth::{Score, Truth};
 use crate::bench::clock::{Stopwatch, now};
 use crate::bench::schedule::Target;
 use crate::bench::workload::Workload;
-use crate::check::Ms;
-use crate::check::questions::Question;
+use tiertrack_check::Ms;
+use tiertrack_check::questions::Question;
 
 /// Neither is a multiple or a fraction of a round interval, so that the looks fall at every phase of one.
 const COVERAGE_EVERY: Ms = 370;

@@ -16,8 +16,8 @@ use crate::bench::client::{Api, Nodes, Role};
 use crate::bench::firewall::namespace;
 use crate::bench::network::Network;
 use crate::bench::workload::Workload;
-use crate::check::Ms;
-use crate::check::questions::Question;
+use tiertrack_check::Ms;
+use tiertrack_check::questions::Question;
 
 const PORT: u16 = 9090;
 const TOP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 
-use crate::check::questions::{Aggregate, Question, Within};
+use tiertrack_check::questions::{Aggregate, Question, Within};
 
 /// What the exporter calls a sensor's last value, and the number of times that it went from 0 to 1.
 pub const VALUE: &str = "value";
@@ -189,8 +189,8 @@ impl Translation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::check::fleet::Fleet;
-    use crate::check::questions::Definition;
+    use tiertrack_check::fleet::Fleet;
+    use tiertrack_check::questions::Definition;
 
     fn translate(sql: &[&str]) -> Result<(Vec<String>, Translation)> {
         let fleet = Fleet::parse("depot,hub,region\nd,h,r", "sensor,depot,kind,product_line,unit\ns,d,t,a,u")?;

@@ -6,10 +6,10 @@ use anyhow::Result;
 
 use super::prometheus::Top;
 use crate::bench::client::Api;
-use crate::check::Ms;
-use crate::check::api::{Frame, Source};
-use crate::check::fleet::Fleet;
-use crate::check::questions::Question;
+use tiertrack_check::Ms;
+use tiertrack_check::api::{Frame, Source};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::questions::Question;
 
 pub enum System {
     Prometheus(Top),

@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use super::system::Shown;
 use crate::bench::workload::{Trace, Workload};
-use crate::check::Ms;
-use crate::check::questions::{Aggregate, Question, also_select, sensor_table};
+use tiertrack_check::Ms;
+use tiertrack_check::questions::{Aggregate, Question, also_select, sensor_table};
 
 /// Follows the workload, forward only.
 pub struct Truth<'a> {

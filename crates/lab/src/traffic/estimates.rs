@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_protocol::root::State;
 use tiertrack_query::Millis;
+use tiertrack_root::State;
 
 /// Two costs below this, in bytes a second, are both as good as nothing.
 const NEGLIGIBLE: f64 = 1.0;

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use tiertrack::workload::sensors::DepotTrace;
-use tiertrack_protocol::depot::{Depot, Incoming};
-use tiertrack_protocol::hub::Hub;
-use tiertrack_protocol::root::{Change, Command, Solo, State};
+use tiertrack_depot::{Depot, Incoming};
+use tiertrack_hub::Hub;
 use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
+use tiertrack_root::{Change, Command, Solo, State};
 
 use super::parts::Taps;
 use super::tape::Tape;

@@ -7,9 +7,11 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::json;
 use tiertrack::workload::sensors::Traces;
-use tiertrack_protocol::root::{Change, Command, Solo, State};
-use tiertrack_protocol::{Route, Tuning, depot, hub};
+use tiertrack_depot as depot;
+use tiertrack_hub as hub;
+use tiertrack_protocol::{Route, Tuning};
 use tiertrack_query::{Catalog, Fleet, FleetHub, MemoryLog, Millis, Queries, Within};
+use tiertrack_root::{Change, Command, Solo, State};
 
 use super::lags::Lags;
 use super::network::{LATENCY, Network};

@@ -13,8 +13,8 @@ use anyhow::Context;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tiertrack_protocol::message::HubToRoot;
-use tiertrack_protocol::root::{Command, State};
 use tiertrack_query::Millis;
+use tiertrack_root::{Command, State};
 
 use crate::bench::usage;
 

@@ -9,7 +9,7 @@ use crate::{Cursor, DepotConfig, Era, Past, Reported, ReportedMark};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
-pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), Fault> {
+pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), Fault> {
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
@@ -23,7 +23,7 @@ pub(crate) fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Resul
 }
 
 /// Whether a depot would take these from a hub that has heard them from another, whatever its clock says.
-pub(crate) fn is_fit_to_pass_on(depot: &str, marks: &[ReportedMark]) -> bool {
+pub fn is_fit_to_pass_on(depot: &str, marks: &[ReportedMark]) -> bool {
     depot.len() <= LONGEST_NAME && are_sane(marks, Horizon(0))
 }
 

@@ -13,26 +13,26 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
 
-pub(crate) use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
-pub(crate) use self::upward::from_hub_to_root;
+pub use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
+pub use self::upward::from_hub_to_root;
 use crate::Cursor;
 use crate::cursor::END_OF_TIME;
 use crate::time::Duration;
 
 /// Why a message cannot be believed.
-pub(crate) type Fault = &'static str;
+pub type Fault = &'static str;
 
 const DAY: Millis = 86_400_000;
 /// Windows that one measure can have open at one depot. A clock that is a day ahead opens 8,640 of the shortest.
-pub(crate) const MOST_OPEN_WINDOWS: usize = 10_000;
+pub const MOST_OPEN_WINDOWS: usize = 10_000;
 /// Entries that a hub, and the root for that hub, hold for one backlog: every window that is kept, of 400 rows. They hold as
 /// many events.
-pub(crate) const MOST_STAGED: usize = 4_000_000;
+pub const MOST_STAGED: usize = 4_000_000;
 /// Longer than any node's name or address.
 const LONGEST_NAME: usize = 300;
 
 /// The same for a depot that has a part in this many rows. Whatever its log holds, the windows that are kept of them must fit.
-pub(crate) fn most_staged(rows: usize) -> usize {
+pub fn most_staged(rows: usize) -> usize {
     MOST_STAGED.max(rows * 2 * MOST_OPEN_WINDOWS)
 }
 
@@ -41,7 +41,7 @@ fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
 }
 
 /// Whether sums and differences of a few such times are safe.
-pub(crate) fn is_time(time: Time) -> bool {
+pub fn is_time(time: Time) -> bool {
     (-END_OF_TIME..END_OF_TIME).contains(&time)
 }
 
@@ -50,7 +50,7 @@ fn has_sane_losses(cursor: Cursor) -> bool {
 }
 
 /// Whether a depot with this many `sensors` could have had these events by `cursor`.
-pub(crate) fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize) -> bool {
+pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize) -> bool {
     events.iter().all(|event| {
         let is_range = |Extremes { min, max }| -MAX_VALUE <= min && min <= max && max <= MAX_VALUE;
         let is_reading = match event.stage {
@@ -65,7 +65,7 @@ pub(crate) fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors
 }
 
 /// Whether no measure has more than its share of open windows among these keys.
-pub(crate) fn has_few_windows<I: Ord>(keys: impl Iterator<Item = Key<I>> + Clone) -> bool {
+pub fn has_few_windows<I: Ord>(keys: impl Iterator<Item = Key<I>> + Clone) -> bool {
     let mut counts = BTreeMap::<I, usize>::new();
     keys.clone().count() <= MOST_OPEN_WINDOWS || {
         keys.for_each(|key| *counts.entry(key.id).or_default() += 1);
@@ -86,24 +86,24 @@ impl Horizon {
     /// A log time costs no memory and can never be taken back, so a log that a wrong clock has dated is still heard.
     const LOG_AHEAD: Millis = 1000 * 365 * DAY;
 
-    pub(crate) fn advance(&mut self, elapsed: Duration, wall: Time) {
+    pub fn advance(&mut self, elapsed: Duration, wall: Time) {
         self.0 = (self.0 + elapsed).max(wall.min(END_OF_TIME));
     }
 
     /// What the root allows a hub. It is more than a hub allows a depot, so that no depot can get its hub refused.
-    pub(crate) fn for_hubs(self) -> Horizon {
+    pub fn for_hubs(self) -> Horizon {
         Horizon(self.0 + DAY)
     }
 
-    pub(crate) fn admits_window<I>(self, key: Key<I>) -> bool {
+    pub fn admits_window<I>(self, key: Key<I>) -> bool {
         key.window.is_none_or(|start| start <= self.0 + Self::READINGS_AHEAD)
     }
 
-    pub(crate) fn admits_log_time(self, time: Time) -> bool {
+    pub fn admits_log_time(self, time: Time) -> bool {
         time <= self.0 + Self::LOG_AHEAD
     }
 
-    pub(crate) fn admits(self, cursor: Cursor) -> bool {
+    pub fn admits(self, cursor: Cursor) -> bool {
         cursor.newest <= self.0 + Self::READINGS_AHEAD && self.admits_log_time(cursor.time) && has_sane_losses(cursor)
     }
 }

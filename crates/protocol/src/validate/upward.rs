@@ -13,7 +13,7 @@ const MOST_DEPOTS: usize = 16_384;
 /// Bytes. It is more than any one message can cost.
 const MOST_WANTED: u64 = 1 << 32;
 
-pub(crate) fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
+pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
         HubToRoot::Presence(changes) => check_presence(changes),
         HubToRoot::BothRunning(pairs) => require(

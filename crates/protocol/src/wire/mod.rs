@@ -31,7 +31,7 @@ pub const VERSION: u8 = 18;
 pub const OLDER_VERSION: u8 = 17;
 
 /// A byte that says nothing. It may follow any frame.
-pub(crate) const FILLER: u8 = 0;
+pub const FILLER: u8 = 0;
 /// Starts a short frame in plain postcard, which touches no model. See [`Encoder::aside`].
 const ASIDE: u8 = 1;
 /// A frame starts with its length plus this, so that it cannot be taken for either mark.
@@ -184,28 +184,24 @@ impl<M: Message> Decoder<M> {
     }
 
     /// Whether a whole frame waits that [`Decoder::decode_within`] had no allowance for.
-    pub(crate) fn has_left_over(&self) -> bool {
+    pub fn has_left_over(&self) -> bool {
         self.left_over.is_some()
     }
 
     /// A decoder that holds just that frame, to decode it elsewhere. This one only keeps bytes until it is given back.
-    pub(crate) fn lend(&mut self) -> Option<Decoder<M>> {
+    pub fn lend(&mut self) -> Option<Decoder<M>> {
         let rest = self.buffer.split_off(self.left_over.take()?);
         let (memory, buffer) = (self.memory.take(), std::mem::replace(&mut self.buffer, rest));
         self.is_lent = true;
         Some(Decoder { memory, buffer, is_older: self.is_older, ..Decoder::default() })
     }
 
-    pub(crate) fn take_back(&mut self, lent: Decoder<M>) {
+    pub fn take_back(&mut self, lent: Decoder<M>) {
         (self.memory, self.is_lent) = (lent.memory, false);
     }
 
     /// Takes each frame's size out of `allowance`, and stops before one that it does not cover.
-    pub(crate) fn decode_within(
-        &mut self,
-        mut bytes: &[u8],
-        allowance: &mut usize,
-    ) -> Result<Vec<(M, usize)>, WireError> {
+    pub fn decode_within(&mut self, mut bytes: &[u8], allowance: &mut usize) -> Result<Vec<(M, usize)>, WireError> {
         if self.buffer.len() > 2 * M::MOST_BYTES {
             return Err(WireError::TooLarge(self.buffer.len()));
         }

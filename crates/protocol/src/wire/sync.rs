@@ -57,7 +57,7 @@ impl LastSync {
             (take(&mut sync.intervals), take(&mut sync.grants), take(&mut sync.members));
         coder.plain(sync);
         sync.members = self.members(coder, members);
-        if self.intervals.len() == 0 {
+        if self.intervals.is_empty() {
             coder.plain(&mut intervals);
         } else {
             moved(coder, Table::new(Sort::Main, 0), &self.intervals, &mut intervals);
@@ -98,7 +98,7 @@ impl LastSync {
                 reported.lasts = old.lasts;
                 reported.lasts.apply(changes.as_ref());
             }
-            if old.per_depot.len() == 0 {
+            if old.per_depot.is_empty() {
                 strangers.push((*depot, take(&mut reported.per_depot)));
             } else {
                 moved(coder, Table::new(Sort::Direct, *depot), &old.per_depot, &mut reported.per_depot);

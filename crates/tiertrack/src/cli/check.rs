@@ -18,7 +18,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for (_, ExcursionRule { name, text, .. }) in catalog.rules.in_force() {
         catalog.rule_warnings(text).iter().for_each(|warning| eprintln!("warning: rule `{name}`: {warning}"));
     }
-    tiertrack_protocol::root::State::check_founding(&catalog)?;
+    tiertrack_root::State::check_founding(&catalog)?;
     let rows: usize = catalog.queries.values().map(|query| query.groups.len()).sum();
     let (hubs, depots, sensors) = (fleet.hubs.len(), fleet.depots.len(), fleet.sensors.len());
     println!("ok: {hubs} hubs, {depots} depots, {sensors} sensors, {} queries with {rows} groups", queries.len());

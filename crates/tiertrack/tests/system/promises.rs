@@ -1,4 +1,4 @@
-//! `PROMISES.md` names only tests that exist, and the README names every one that is expected to fail.
+//! `PROMISES.md` names only tests that exist, and `docs/known-issues` names every one that is expected to fail.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
@@ -26,7 +26,7 @@ fn every_promise_names_a_test_that_exists() {
     let mut tests = HashSet::new();
     collect_tests(&repository.join("crates"), &mut tests);
     // One test runs all the failure scripts.
-    let stories = fs::read_dir(repository.join("crates/protocol/scripts")).unwrap();
+    let stories = fs::read_dir(repository.join("crates/sim/scripts")).unwrap();
     tests.extend(stories.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
     let [promises, script] = ["PROMISES.md", "test"].map(|name| fs::read_to_string(repository.join(name)).unwrap());
 
@@ -45,23 +45,26 @@ fn every_promise_names_a_test_that_exists() {
     assert!(count > 50);
 }
 
-/// The names of expected failures that a file quotes.
+/// The names of expected failures that a file quotes, or any file under a folder.
 fn known_issues_in(path: &Path) -> BTreeSet<String> {
+    if path.is_dir() {
+        return fs::read_dir(path).unwrap().flat_map(|entry| known_issues_in(&entry.unwrap().path())).collect();
+    }
     let text = fs::read_to_string(path).unwrap();
     text.split('`').filter(|word| word.starts_with(PREFIX) && *word != PREFIX).map(str::to_owned).collect()
 }
 
 #[test]
-fn the_readme_names_every_expected_failure_and_no_other() {
+fn the_known_issues_name_every_expected_failure_and_no_other() {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut tests = HashSet::new();
     collect_tests(&repository.join("crates"), &mut tests);
     let tests = BTreeSet::from_iter(tests.into_iter().filter(|name| name.starts_with(PREFIX)));
-    let listed = known_issues_in(&repository.join("README.md"));
+    let listed = known_issues_in(&repository.join("docs/known-issues"));
     let unmatched = Vec::from_iter(tests.symmetric_difference(&listed));
-    assert!(unmatched.is_empty(), "these are not both a test and a known issue in the README: {unmatched:?}");
+    assert!(unmatched.is_empty(), "these are not both a test and a known issue: {unmatched:?}");
 
-    let excused = known_issues_in(&repository.join("crates/lab/src/sim/gap.rs"));
+    let excused = known_issues_in(&repository.join("crates/sim/src/gap.rs"));
     let unlisted = Vec::from_iter(excused.difference(&listed));
     assert!(!excused.is_empty() && unlisted.is_empty(), "the simulation excuses what is no known issue: {unlisted:?}");
 }

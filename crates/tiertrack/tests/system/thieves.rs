@@ -7,10 +7,11 @@ use std::time::Duration;
 use tiertrack::enrolment::{self, Ask};
 use tiertrack::link::{Dialer, Listener, Remote, Stream};
 use tiertrack::pki::{Applicant, Identity, Issuer, Peer, Role};
+use tiertrack_depot as depot;
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
-use tiertrack_protocol::{DepotConfig, Route, Token, depot};
+use tiertrack_protocol::{DepotConfig, Route, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 

@@ -13,7 +13,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::check::faults::Fault;
+use tiertrack_check::faults::Fault;
 
 const TABLE: &str = "inet tiertrack_lab";
 

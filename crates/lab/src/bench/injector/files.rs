@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::proof::files;
-use crate::check::Ms;
+use tiertrack_check::Ms;
 
 /// The magic word, the version, and the first frame's header.
 const HEAD_AT: usize = 4 + 1 + 12;

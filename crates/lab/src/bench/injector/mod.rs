@@ -32,11 +32,11 @@ use super::harsh;
 use super::network::Network;
 use super::plan::{Dice, Plan};
 use super::schedule::{COPY_AGE, LULL_EVERY, Planned, Target};
-use crate::check::faults::{Fault, Outage};
-use crate::check::fleet::Fleet;
-use crate::check::losses::{Cause, Destroyed};
-use crate::check::violation::{Kind, Violations};
-use crate::check::{GRACE, Ms};
+use tiertrack_check::faults::{Fault, Outage};
+use tiertrack_check::fleet::Fleet;
+use tiertrack_check::losses::{Cause, Destroyed};
+use tiertrack_check::violation::{Kind, Violations};
+use tiertrack_check::{GRACE, Ms};
 
 /// How long a healthy depot may take to finish the batch that it has in hand.
 const BATCH_WITHIN: Duration = Duration::from_secs(15);

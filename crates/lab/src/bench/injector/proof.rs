@@ -14,8 +14,8 @@ use tokio::task::JoinHandle;
 use crate::bench::client::Api;
 use crate::bench::clock::now;
 use crate::bench::firewall::{Cuts, Firewall};
-use crate::check::Ms;
-use crate::check::faults::Fault;
+use tiertrack_check::Ms;
+use tiertrack_check::faults::Fault;
 
 /// A signal is delivered at once, but on a busy machine the process may wait this long for a processor to act on it.
 const SIGNAL_WITHIN: Duration = Duration::from_secs(3);

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::bench::client::{Api, Node, Nodes, Role};
 use crate::bench::edits::Additions;
 use crate::bench::watcher::Watcher;
-use crate::check::observer::Event;
+use tiertrack_check::observer::Event;
 
 const RETRY: Duration = Duration::from_millis(300);
 /// Every root has been well for some seconds when a restore begins, so any edit or backup under way is about to end.

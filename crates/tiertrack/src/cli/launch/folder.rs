@@ -127,7 +127,7 @@ impl Folder {
         );
         let life = plan.certificate_life.unwrap_or(Duration::from_secs(DEFAULT_DAYS as u64 * 86_400));
         let count = |role| plan.sites.iter().filter(|site| site.role == role).count();
-        let life = life.max(tiertrack_protocol::hub::least_certificate_life(count(Role::Depot), count(Role::Hub)));
+        let life = life.max(tiertrack_hub::least_certificate_life(count(Role::Depot), count(Role::Hub)));
         let issue = |site: &Site| -> Result<(), pki::Error> {
             let (tls, end) = (self.tls(site), time::OffsetDateTime::now_utc() + life);
             Peer::from_folder(&tls).or_else(|_| authority.issue_until(site.role, &site.name, end, &tls))?;

@@ -149,8 +149,7 @@ impl Plan {
                     }
                     roots.iter().for_each(|root| option("--root", &root.remote(1)));
                     let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
-                    tiertrack_protocol::hub::to_watch(place, hubs.len())
-                        .for_each(|it| option("--watch", &hubs[it].remote(1)));
+                    tiertrack_hub::to_watch(place, hubs.len()).for_each(|it| option("--watch", &hubs[it].remote(1)));
                     self.archive.iter().for_each(|url| option("--archive", url));
                 }
                 Role::Depot => {

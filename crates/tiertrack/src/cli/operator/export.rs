@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::from_value;
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_protocol::inquiry::History;
-use tiertrack_protocol::root::kept_for;
+use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
 

@@ -3,8 +3,8 @@
 use std::fmt::Write;
 use std::io;
 
+use tiertrack_depot::LogOrder;
 use tiertrack_log::Reader;
-use tiertrack_protocol::depot::LogOrder;
 use tiertrack_query::{Layout, Reading, Time};
 
 use super::parse::Thousandths;

@@ -27,9 +27,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, bail};
+use tiertrack_depot::{Config, Depot};
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Route;
-use tiertrack_protocol::depot::{Config, Depot};
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
 

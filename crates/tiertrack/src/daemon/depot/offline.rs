@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use tiertrack_depot::{LogOrder, layout_in_note, log_order_in_note};
 use tiertrack_log::{Directory, DiskLog, Reader};
-use tiertrack_protocol::depot::{LogOrder, layout_in_note, log_order_in_note};
 use tiertrack_query::{Gap, Layout, Log, Time};
 use tracing::subscriber::{NoSubscriber, set_default};
 

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use tiertrack_depot::{Depot, IntakeError, LogOrder, Malformed, Receipt};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
-use tiertrack_protocol::depot::{Depot, IntakeError, LogOrder, Malformed, Receipt};
 use tiertrack_protocol::rejections::Rejections;
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time};

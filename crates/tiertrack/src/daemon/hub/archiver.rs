@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
-use tiertrack_protocol::hub::{ArchiveReply, ArchiveRequest, Recorded};
+use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
 use tokio::sync::{Notify, mpsc, watch};

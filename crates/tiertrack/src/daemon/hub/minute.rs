@@ -5,8 +5,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tiertrack_hub::Minute;
 use tiertrack_protocol::Now;
-use tiertrack_protocol::hub::Minute;
 use tiertrack_protocol::time::{Duration, Mono};
 
 pub(super) struct MinuteFile {

@@ -19,8 +19,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_archive::Location;
+use tiertrack_hub::{Config, Hub, Status};
 use tiertrack_protocol::Traffic;
-use tiertrack_protocol::hub::{Config, Hub, Status};
 use tiertrack_query::Time;
 use tokio::sync::mpsc;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use tiertrack_hub::Hub;
 use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
-use tiertrack_protocol::hub::Hub;
 use tokio::sync::oneshot;
 
 use crate::enrolment::{self, Ask, Desk, Visit, renewal};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use tiertrack_protocol::TokenHash;
-use tiertrack_protocol::root::{Change, ExcursionId, Outcome};
+use tiertrack_root::{Change, ExcursionId, Outcome};
 
 use super::Root;
 use super::vetting::Author;

@@ -10,8 +10,8 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
-use tiertrack_protocol::root::{Change, Command, Outcome, State, TokenEntry};
 use tiertrack_protocol::{Role as TokenRole, Token};
+use tiertrack_root::{Change, Command, Outcome, State, TokenEntry};
 
 use super::revocations;
 use crate::files::{self, Readers};

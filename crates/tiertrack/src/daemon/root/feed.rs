@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tiertrack_protocol::answers::{Answers, Row, Source};
-use tiertrack_protocol::root::{Selection, SelectionError, State};
+use tiertrack_root::{Selection, SelectionError, State};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::change::{Change, Names};

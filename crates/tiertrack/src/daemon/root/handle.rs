@@ -10,10 +10,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
-use tiertrack_protocol::root::{Applied, Command, Forward, LeaderClock, Outcome, State};
 use tiertrack_protocol::timing::WAIT_FOR_SECOND;
-use tiertrack_protocol::{Now, SteadyClock, time};
+use tiertrack_protocol::{Now, time};
 use tiertrack_query::Time;
+use tiertrack_root::SteadyClock;
+use tiertrack_root::{Applied, Command, Forward, LeaderClock, Outcome, State};
 use tokio::sync::{mpsc, oneshot};
 
 use super::alarms::Health;

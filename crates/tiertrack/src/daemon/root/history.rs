@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tiertrack_protocol::answers::Answer;
-use tiertrack_protocol::root::{Position, ReadSnapshot, Selection};
+use tiertrack_root::{Position, ReadSnapshot, Selection};
 
 use super::Root;
 use super::feed::refusal;

@@ -17,9 +17,10 @@ use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tiertrack_group::{Leader, Question, Unavailable};
-use tiertrack_protocol::root::{Change, Command, LeaderClock, Sequencer};
-use tiertrack_protocol::{SteadyClock, Traffic, Tuning};
+use tiertrack_protocol::{Traffic, Tuning};
 use tiertrack_query::Time;
+use tiertrack_root::SteadyClock;
+use tiertrack_root::{Change, Command, LeaderClock, Sequencer};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -75,7 +76,7 @@ impl Founding {
         let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
         ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
         let catalog = Box::new(tiertrack_query::load_catalog(&self.fleet)?);
-        tiertrack_protocol::root::State::check_founding(&catalog)?;
+        tiertrack_root::State::check_founding(&catalog)?;
         Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
     }
 }

@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tiertrack_protocol::root::LeaderClock;
 use tiertrack_protocol::time;
+use tiertrack_root::LeaderClock;
 
 /// More than can follow one another in the few seconds for which a confirmation counts.
 const KEPT: usize = 8;

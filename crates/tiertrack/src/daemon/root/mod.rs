@@ -40,7 +40,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tiertrack_group::{Config, Group};
-use tiertrack_protocol::{SteadyClock, Tuning};
+use tiertrack_protocol::Tuning;
+use tiertrack_root::SteadyClock;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tiertrack_protocol::Route;
 use tiertrack_protocol::enrolment::{Issued, Join, PublicKey, Reply, Request, RequestId};
-use tiertrack_protocol::root::{Command, RegistryChange, State};
 use tiertrack_query::{DepotId, HubId, Time};
+use tiertrack_root::{Command, RegistryChange, State};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -59,7 +59,7 @@ impl Registrar {
 fn least_life(state: &State) -> Duration {
     let catalog = state.catalog();
     let depots = catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).count();
-    tiertrack_protocol::hub::least_certificate_life(depots, catalog.hubs.iter().filter(|hub| !hub.retired).count())
+    tiertrack_hub::least_certificate_life(depots, catalog.hubs.iter().filter(|hub| !hub.retired).count())
 }
 
 fn cannot_sign(error: crate::pki::Error) -> ApiError {

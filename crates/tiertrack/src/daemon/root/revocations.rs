@@ -14,8 +14,8 @@ use std::{fs, io};
 
 use ring::digest::{SHA256, digest};
 use tiertrack_protocol::TokenHash;
-use tiertrack_protocol::root::{Change, Command, Revocations, State};
 use tiertrack_query::Time;
+use tiertrack_root::{Change, Command, Revocations, State};
 use tokio::sync::Mutex;
 
 use super::Root;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tiertrack_protocol::answers::{Answer, Row};
-use tiertrack_protocol::root::Selection;
 use tiertrack_query::{Millis, QueryId, Time};
+use tiertrack_root::Selection;
 use utoipa::ToSchema;
 
 use super::Root;

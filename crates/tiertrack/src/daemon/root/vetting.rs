@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiertrack_protocol::TokenHash;
-use tiertrack_protocol::root::{Change, Command, Outcome, State};
 use tiertrack_query::Version;
+use tiertrack_root::{Change, Command, Outcome, State};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 

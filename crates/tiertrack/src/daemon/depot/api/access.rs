@@ -3,8 +3,8 @@
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use tiertrack_depot::IntakeError;
 use tiertrack_protocol::Role;
-use tiertrack_protocol::depot::IntakeError;
 
 use super::Api;
 use crate::http::{ApiError, Bearer, hash_token};

@@ -15,7 +15,7 @@ use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use tiertrack_protocol::depot::IntakeError;
+use tiertrack_depot::IntakeError;
 use tiertrack_protocol::rejections::Rejections;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;

@@ -13,8 +13,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tiertrack_depot::Incoming;
 use tiertrack_log::{Directory, Disk};
-use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::{Millis, Time};
 
 use crate::files::{self, Readers};

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
+use tiertrack_depot::{EARLY, Incoming, READ_ELSEWHERE};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
-use tiertrack_protocol::depot::{EARLY, Incoming, READ_ELSEWHERE};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
 

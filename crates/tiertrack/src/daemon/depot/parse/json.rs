@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
-use tiertrack_protocol::depot::Incoming;
+use tiertrack_depot::Incoming;
 
 use super::{BadBody, Batch, Flaw, decimal, excerpt};
 

@@ -12,7 +12,7 @@ use std::borrow::Cow;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use serde::Deserialize;
-use tiertrack_protocol::depot::Incoming;
+use tiertrack_depot::Incoming;
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Flaw, decimal, excerpt};

@@ -1,7 +1,7 @@
 //! Messages in a gateway's own shape, read by one of the fleet's mappings.
 
+use tiertrack_depot::Incoming;
 use tiertrack_mapping::{Captures, Extracted, Mapping};
-use tiertrack_protocol::depot::Incoming;
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Flaw, decimal, excerpt};

@@ -15,9 +15,9 @@ pub use decimal::Thousandths;
 pub use json::json;
 pub use lines::{Precision, line_protocol};
 pub use mapped::mapped;
+use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
-use tiertrack_protocol::depot::{Incoming, Malformed};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_NAME, Time};
 

@@ -13,10 +13,10 @@ use reqwest::header::DATE;
 use reqwest::redirect::{Attempt, Policy};
 use reqwest::{Response, StatusCode, Url};
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{
+use tiertrack_query::{Millis, Time};
+use tiertrack_root::{
     ALARM_MEMORY, AlarmRecord, AlertId, Command, Description, Episode, State, Subject, Trouble, Verdicts,
 };
-use tiertrack_query::{Millis, Time};
 use tokio::time::sleep;
 
 use super::contact::{Contact, Notifications, period};
@@ -308,7 +308,7 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use axum::routing::{any, get};
-    use tiertrack_protocol::root::RowName;
+    use tiertrack_root::RowName;
 
     use super::*;
 

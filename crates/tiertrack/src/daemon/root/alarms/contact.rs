@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use tiertrack_protocol::root::ALARM_MEMORY;
 use tiertrack_query::{Millis, Time};
+use tiertrack_root::ALARM_MEMORY;
 
 use crate::utc::rfc3339;
 

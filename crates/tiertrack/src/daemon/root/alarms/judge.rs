@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_protocol::root::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 use tiertrack_query::{Millis, Time};
+use tiertrack_root::{Account, AlarmRecord, Cause, Subject, Trouble, Verdicts};
 
 use super::rows::is_above;
 use super::signs::{Sign, Signs};
@@ -141,7 +141,7 @@ impl Judge {
 #[cfg(test)]
 mod tests {
     use tiertrack_protocol::answers::Answers;
-    use tiertrack_protocol::root::{Breach, Episode, RowName};
+    use tiertrack_root::{Breach, Episode, RowName};
 
     use super::*;
 

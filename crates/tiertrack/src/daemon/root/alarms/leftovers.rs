@@ -10,8 +10,8 @@
 use std::collections::{HashMap, HashSet};
 
 use serde_json::{Value, json};
-use tiertrack_protocol::root::ExcursionRecord;
 use tiertrack_query::{Catalog, Time};
+use tiertrack_root::ExcursionRecord;
 
 use super::contact::period;
 

@@ -19,7 +19,7 @@ mod signs;
 
 use std::time::{Duration, Instant};
 
-use tiertrack_protocol::root::Command;
+use tiertrack_root::Command;
 use tokio::time::sleep;
 
 pub(super) use self::alertmanager::Alertmanager;

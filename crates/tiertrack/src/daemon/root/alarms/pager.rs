@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tiertrack_protocol::root::{Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
 use tiertrack_query::{Catalog, Time};
+use tiertrack_root::{Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
 use tokio::time::sleep;
 
 use super::ROUND;

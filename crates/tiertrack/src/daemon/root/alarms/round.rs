@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tiertrack_protocol::root::{
-    AlarmRecord, Breach, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts, WindowRun,
-    kept_for,
-};
+use tiertrack_protocol::retention::kept_for;
 use tiertrack_query::{Millis, QueryId, Rule};
+use tiertrack_root::{
+    AlarmRecord, Breach, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts, WindowRun,
+};
 
 use super::judge::Judge;
 use super::rows::Table;

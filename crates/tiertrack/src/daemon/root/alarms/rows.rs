@@ -9,8 +9,8 @@
 
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::{Answer, Row};
-use tiertrack_protocol::root::{AlarmRecord, Breach, Lifetime, RowName, Trouble};
 use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
+use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Trouble};
 
 use super::signs::{STARTING_FOR, Sign, Signs};
 use crate::utc::rfc3339;

@@ -8,9 +8,9 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source, Unarchived};
-use tiertrack_protocol::root::{Cause, Trouble};
 use tiertrack_protocol::timing::LOSS_STANDS_FOR;
 use tiertrack_query::{Millis, Time};
+use tiertrack_root::{Cause, Trouble};
 
 use crate::daemon::root::api::nodes::ListedNode;
 use crate::pki::Role;

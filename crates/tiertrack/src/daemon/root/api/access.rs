@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::root::{Change, TokenEntry};
 use tiertrack_protocol::{Role, Token};
+use tiertrack_root::{Change, TokenEntry};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Admin, Refusal, parse};

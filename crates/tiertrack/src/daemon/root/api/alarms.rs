@@ -7,7 +7,7 @@ use std::mem::discriminant;
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{AlarmRecord, Description, Episode, Subject, Trouble};
+use tiertrack_root::{AlarmRecord, Description, Episode, Subject, Trouble};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Viewer};

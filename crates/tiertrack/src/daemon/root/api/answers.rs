@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use tiertrack_protocol::answers::Answers;
-use tiertrack_protocol::root::{Selection, SelectionError};
+use tiertrack_root::{Selection, SelectionError};
 use utoipa::IntoParams;
 
 use super::{Refusal, Viewer, leased};

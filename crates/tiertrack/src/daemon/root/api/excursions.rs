@@ -8,8 +8,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Outcome};
 use tiertrack_query::Catalog;
+use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Outcome};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Responder, Viewer, parse};

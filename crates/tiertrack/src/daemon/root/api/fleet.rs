@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use bytes::Bytes;
-use tiertrack_protocol::root::{Change, Outcome};
 use tiertrack_query::{Fleet, FleetDiff};
+use tiertrack_root::{Change, Outcome};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::MemberStatus;
 use tiertrack_protocol::enrolment::NodeFacts;
-use tiertrack_protocol::root::{self, Command, RegistryChange};
 use tiertrack_query::Time;
+use tiertrack_root::{self as root, Command, RegistryChange};
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, parse};

@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::Serialize;
 use tiertrack_protocol::answers::CostEstimate;
-use tiertrack_protocol::root::{Change, Outcome};
 use tiertrack_query::{Query, QueryId, QueryText};
+use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, parse};

@@ -7,9 +7,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::root::{Change, ExcursionRecord, Outcome};
 use tiertrack_protocol::timing::{RULE_NOTICE, RULE_START_WAIT};
 use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
+use tiertrack_root::{Change, ExcursionRecord, Outcome};
 use utoipa::ToSchema;
 
 use super::{Admin, Refusal, Viewer, parse};

@@ -1,0 +1,204 @@
+//! Offers restored roots the sensors that they have forgotten, before anything is reported to them.
+//!
+//! The depot takes up their fleet at once, and goes on logging. If they cannot take an offer, or its labels were never
+//! noted, the stretches of log that hold those readings are listed as lost. No reading is covered without being counted.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use tiertrack_query::{Claim, Layout, Log, SensorNo, Time};
+
+use super::Depot;
+use super::fleet_history::FleetHistory;
+use super::numbering::Numbering;
+use tiertrack_protocol::message::{DepotToHub, Offer, Welcome};
+use tiertrack_protocol::{Conn, DepotConfig, LostRange, Now};
+
+/// Each takes up to 11 bytes.
+const MOST_REVIVED: usize = Offer::MOST_BYTES / 11;
+/// A cursor holds so many lost ranges. More would keep the depot stale while the root confirmed them.
+const MOST_STRETCHES: usize = 4;
+
+impl<L: Log> Depot<L> {
+    /// Answers a welcome with an offer, if there is one to make, and returns whether it did.
+    pub(super) fn offers_sensors(
+        &mut self,
+        now: Now,
+        conn: Conn,
+        welcome: &Welcome,
+        config: &Arc<DepotConfig>,
+        was_declined: bool,
+    ) -> io::Result<bool> {
+        let (cursor, layout, old) = (welcome.cursor, &config.layout, self.numbering.incarnations.clone());
+        let is_restored = old.restore_id != welcome.restore_id;
+        // A restore may have made these roots forget a column, which they have now been given with other texts.
+        let is_refilled = !was_declined && layout.labels.filled_in > cursor.fleet && old.has_other_texts(layout);
+        let may_offer = is_restored || old.is_unsettled || is_refilled;
+        let is_in_force = !self.unsaved.is_put_off();
+        let Some(note) = self.note.as_mut().filter(|_| may_offer) else { return Ok(false) };
+        let (floor, restore_id) = (note.floor, note.restore_id);
+        self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
+        if is_restored {
+            // The versions that were in force until now mean nothing to these roots, which may give them to other fleets.
+            // But if they have the very fleet that this depot has, that has been in force since the depot took it up.
+            let own = &note.config.layout;
+            let is_same = own.applied.is_some()
+                && (own.applied, own.fleet, &own.sensors) == (layout.applied, layout.fleet, &layout.sensors);
+            // So has an earlier one of theirs. Saving the note will end that.
+            let is_earlier = own.fleet > cursor.fleet && is_in_force && has_led_to(own, layout);
+            let until = if is_same || is_earlier { note.fleets.last_change() } else { self.sealed };
+            note.fleets = FleetHistory::default();
+            note.fleets.end(cursor.fleet, until, self.confirmed);
+        }
+
+        let mut numbering = self.renumber(now, layout, welcome.restore_id, true)?;
+        let mut claims = numbering.incarnations.claims(layout, cursor, self.log.tip());
+        if claims.is_empty() || was_declined || !layout.labels.are_known() {
+            claims.clear();
+            let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
+            settled.vouch(layout, cursor, self.sealed);
+            let ranges = stretches_of(&self.log, &settled.unplaced(cursor.time, self.log.tip()), cursor.time);
+            if !ranges.is_empty() {
+                tracing::error!(
+                    ?ranges,
+                    "the root cannot be told which sensors these readings are of, so they are lost"
+                );
+                self.history.unplaced = ranges;
+            }
+            settled.is_unsettled = false;
+            let settled = settled.follow(layout, welcome.restore_id, self.sealed);
+            numbering = Numbering::new(layout, settled)?.with_period_changes(numbering.period_changes);
+        }
+        self.save_note(config.clone(), numbering.into(), floor, restore_id)?;
+        if claims.is_empty() {
+            return Ok(false);
+        }
+        tracing::warn!(claims = claims.len(), "offering the root sensors that it has forgotten");
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims, log_times: None };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        Ok(true)
+    }
+
+    /// The same for sensors that the root takes for over, and that have readings still to be reported. Later queries lack those.
+    pub(super) fn offers_revived_sensors(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
+        // Nodes of release 0.2.0 send no labels, and take no offers.
+        let Some(layout) = self.config().map(|it| it.layout.clone()).filter(|_| welcome.labels != 0) else {
+            return false;
+        };
+        let cursor = welcome.cursor;
+        let settling = self.history.settlement(cursor.floor).filter(|it| cursor.time < it.end());
+        let covered_to = settling.map_or(cursor.time, |settlement| settlement.shared_to.min(cursor.time));
+        let sensors = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.numbering.incarnations.in_log);
+        let claims = sensors.filter(|it| it.0.1.is_retired_by(cursor.fleet)).filter_map(|((sensor, _), &no)| {
+            let last = self.log.tip().last.get(usize::from(no)).copied().flatten()?;
+            let is_news = last.logged_at > covered_to && layout.revived.get(&sensor) < Some(&last.time);
+            is_news.then_some(Claim::Revived { sensor, newest: last.time })
+        });
+        let claims = Vec::from_iter(claims.take(MOST_REVIVED));
+        if claims.is_empty() {
+            return false;
+        }
+        tracing::warn!(
+            claims = claims.len(),
+            "telling the root of retired sensors that this disk has gone on logging for"
+        );
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims, log_times: None };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        true
+    }
+
+    /// For a driver that goes on using the mappings of former roots until a fleet is applied.
+    pub fn keep_mappings(&mut self) {
+        self.keeps_mappings = true;
+    }
+
+    /// Tells roots that were founded anew that there were others, so that applying their own folder counts as a change.
+    pub(super) fn tells_of_former_roots(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
+        let (layout, restore_id) = (&self.numbering.layout, welcome.restore_id);
+        let is_first_fleet = layout.fleet == 0 && layout.applied.is_some_and(|it| it.restore_id == restore_id);
+        let is_news =
+            self.numbering.incarnations.has_had_other_roots() && self.told_of_former_roots != Some(restore_id);
+        if !(self.keeps_mappings && is_first_fleet && is_news && self.restore_id() == restore_id) {
+            return false;
+        }
+        let offer = Offer { restore_id, ..Offer::default() };
+        self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
+        true
+    }
+}
+
+/// Whether one layout's fleet came before another's, which means the same by its version. It does if the same roots applied both,
+/// since those have only one past, and no restore has changed the sensors of either.
+fn has_led_to(earlier: &Layout, later: &Layout) -> bool {
+    let [then, since] = [earlier, later].map(|layout| {
+        let sensors = layout.sensors.iter().filter(|it| it.added <= earlier.fleet);
+        Vec::from_iter(sensors.map(|it| (&it.name, it.added, it.retired.filter(|&version| version <= earlier.fleet))))
+    });
+    let has_same_roots = earlier.applied.zip(later.applied).is_some_and(|(a, b)| a.restore_id == b.restore_id);
+    let is_untouched = earlier.ended.is_empty() && later.ended.is_empty();
+    earlier.fleet < later.fleet && has_same_roots && is_untouched && then == since
+}
+
+/// Ranges of log time that hold all of these sensors' readings after `time`, and as few of the others' as they can.
+fn stretches_of(log: &dyn Log, sensors: &[bool], time: Time) -> Vec<LostRange> {
+    let lasts = log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);
+    let Some(end) = lasts.map(|last| last.logged_at).max().filter(|&end| end > time) else { return Vec::new() };
+    // Each has the number of readings that lie between it and the one before.
+    let (mut ranges, mut between, mut read_to) = (Vec::<(LostRange, usize)>::new(), 0, time + 1);
+    let mut add = |(from, to): LostRange, between: usize| {
+        match ranges.last_mut().filter(|(last, _)| between == 0 || last.1 >= from) {
+            Some((last, _)) => last.1 = to,
+            None => ranges.push(((from, to), between)),
+        }
+        if let Some(place) = (1..ranges.len()).min_by_key(|&it| ranges[it].1).filter(|_| ranges.len() > MOST_STRETCHES)
+        {
+            ranges[place - 1].0.1 = ranges.remove(place).0.1;
+        }
+    };
+    let (mut found_to, is_whole) = (time, log.gaps().iter().all(|gap| gap.to <= time));
+    // Damage only makes them longer, and is dealt with when the log is next read.
+    let outcome = log.replay(time, end, &mut |logged_at, batch| {
+        if batch.iter().any(|it| sensors.get(usize::from(it.reading.sensor)) == Some(&true)) {
+            add((logged_at, logged_at), std::mem::take(&mut between));
+            found_to = logged_at;
+        } else if is_whole {
+            between += batch.len();
+        }
+        read_to = logged_at;
+        ControlFlow::Continue(())
+    });
+    if outcome.is_err() || found_to < end {
+        add((read_to, end), between);
+    }
+    ranges.into_iter().map(|it| it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{MemoryLog, Reading};
+
+    use super::*;
+
+    /// What is lost after log time 0 of a log with one reading at each time, in which `x` cannot be placed.
+    fn lost_of(readings: &str) -> Vec<LostRange> {
+        let mut log = MemoryLog::default();
+        for (time, sensor) in (0..).zip(readings.chars()) {
+            log.append(time, 7, &[Reading { sensor: (sensor == 'x').into(), time, value: 0 }]).unwrap();
+        }
+        stretches_of(&log, &[false, true], 0)
+    }
+
+    #[test]
+    fn other_sensors_readings_are_spared_in_the_longest_pauses_of_one_that_cannot_be_placed() {
+        assert_eq!(lost_of("x.."), []);
+        assert_eq!(lost_of("x.xx.x."), [(2, 3), (5, 5)]);
+        assert_eq!(lost_of(".x.x...x.x..x....x.x"), [(1, 3), (7, 9), (12, 12), (17, 19)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "another sensor's readings are lost")]
+    fn known_issue_a_sensor_that_cannot_be_placed_costs_others_their_readings_if_it_read_often() {
+        assert!(lost_of(".x.x.x.x.x").iter().all(|it| it.0 == it.1), "another sensor's readings are lost");
+    }
+}

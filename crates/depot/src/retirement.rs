@@ -1,0 +1,94 @@
+//! A depot that has been retired gets no more configs, so it would never hear that a token was revoked. It therefore
+//! gives up all of them, and takes no more readings. Its log stays as it is, and what counts of it is still archived.
+//! It says how far its readings go, since it may have taken some after its last report. The root lists those as lost.
+//!
+//! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
+//! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Floor, Log, Sensor, SensorNo};
+
+use super::counting_history::CountingHistory;
+use super::{Depot, Settlement};
+use tiertrack_protocol::message::{DepotToHub, Need};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::{Conn, Cursor, DepotConfig, Era, Now, Past};
+
+impl<L: Log> Depot<L> {
+    pub(super) fn retire(&mut self, now: Now, conn: Conn) -> io::Result<()> {
+        let mono = now.mono;
+        if let Some(own) = self.session.as_ref().map(|session| session.conn).filter(|&own| own != conn) {
+            // A welcome from another hub may be the newer news, unless that hub has lost the root, as it does if it was retired
+            // too. A hub says this once on a link, so the depot comes again to ask.
+            if self.parents.need(mono, None) == Need::Standby {
+                self.parents.hang_up(mono, conn, &mut self.out);
+                return Ok(());
+            }
+            self.seek_again(mono, own);
+        }
+        if let Some(time) = self.log.tip().last.iter().flatten().map(|last| last.logged_at).max() {
+            self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
+        }
+        // No welcome follows, so a clock that has leapt need not be believed.
+        if !self.clock.is_tentative() {
+            self.seal_old_fleet(now, None);
+        }
+        let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired()) else { return Ok(()) };
+        tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");
+        let config = Arc::new(DepotConfig::new(note.config.layout.clone(), Vec::new(), note.config.revoked.clone()));
+        let (floor, restore_id) = (note.floor, note.restore_id);
+        let saved = self.save_note(config.clone(), self.numbering.clone(), floor, restore_id);
+        // It holds for this run even if the disk is full, and the next run is told again.
+        self.note.iter_mut().for_each(|note| note.config = config.clone());
+        saved
+    }
+
+    /// Only the disk that the cursor was made from knows which readings counted.
+    pub(super) fn drain(
+        &mut self,
+        mono: Mono,
+        conn: Conn,
+        (cursor, restore_id): (Cursor, u64),
+        sensors: &[String],
+        past: Option<&Past>,
+    ) -> io::Result<()> {
+        if self.session.is_some() || self.note.is_none() || cursor.time < 0 || !self.has_place(cursor).unwrap_or(false)
+        {
+            return Ok(());
+        }
+        self.history.welcomed(cursor, restore_id);
+        let settled = past.map_or(Ok(None), |past| self.settled_for_draining((cursor.floor, restore_id), past))?;
+        // Roots that were restored since its last config may number its sensors otherwise. The archive needs only their names.
+        let by_name: HashMap<_, _> = sensors.iter().zip(0..=SensorNo::MAX).collect();
+        let key = |(sensor, no): (&Sensor, SensorNo)| {
+            let is_same = |key: &SensorNo| sensors.get(usize::from(*key)) == Some(&sensor.name);
+            self.numbering.at_root(no).filter(is_same).or_else(|| by_name.get(&sensor.name).copied())
+        };
+        let keys = self.numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).map(key).collect();
+        self.archiver.follow_roots(mono, restore_id);
+        self.archiver.drain(conn, cursor, keys, settled);
+        Ok(())
+    }
+
+    /// A depot that was brought back and retired again while it was away has never heard of that reset, and would take all before it
+    /// for another disk's. Nothing will count by this settlement, so it is not saved.
+    fn settled_for_draining(&self, at: (Floor, u64), past: &Past) -> io::Result<Option<CountingHistory>> {
+        if self.history.settlement(at.0).is_some() {
+            return Ok(None);
+        }
+        // What restored roots say of single sensors may be under other numbers.
+        let is_restored = self.note.as_ref().is_some_and(|note| note.restore_id != at.1);
+        let by_marks = |era: &Era| Era { lasts: BTreeMap::new(), tally: None, firsts: None, ..era.clone() };
+        let eras = if is_restored { past.0.iter().map(by_marks).collect() } else { past.0.clone() };
+        if is_restored && eras.iter().any(|era| era.is_settled && self.history.settlement(era.floor).is_none()) {
+            return Ok(None);
+        }
+        let mut history = self.history.clone();
+        let settlement = Settlement::new(&self.log, &self.numbering, &mut history, at, (&eras, None))?;
+        history.add(settlement);
+        Ok(Some(history))
+    }
+}

@@ -1,0 +1,437 @@
+//! A depot's reports, from one welcome until the next.
+//!
+//! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
+//! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip};
+
+use super::archive::Archiver;
+use super::counted::Counted;
+use super::counting_history::CountingHistory;
+use super::drill_down::DrillDown;
+use super::fleet_history::FleetHistory;
+use super::last_times::LastTimes;
+use super::numbering::Numbering;
+use super::recount::Recount;
+use super::settlement::{MOST_BOOTS, Search};
+use super::silence::{freshness, silent};
+use super::tallying::{Tallying, with_an_arrival};
+use super::upload::{Trickle, Upload};
+use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
+use tiertrack_protocol::clock::PeerClock;
+use tiertrack_protocol::intervals::merge_into;
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, Received, Welcome};
+use tiertrack_protocol::rejections::{Reasons, Rejections};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
+use tiertrack_protocol::trail::{MOST_SUMMED, hash};
+use tiertrack_protocol::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
+
+/// The first step of a long catch-up is small, since only the later ones wait for spare budget.
+const FIRST_STEP_ENTRIES: usize = 50;
+/// The last step of a long catch-up takes a whole hour, unless that has more entries than this.
+const LAST_STEP_ENTRIES: usize = 200_000;
+/// A backlog with fewer entries than this takes in what follows it, up to as many. It is one piece from a hub at its largest.
+const SMALL_BACKLOG: usize = 20_000;
+/// One step of a catch-up is a few tenths of a second of work, so that the depot keeps taking readings.
+const STEP_READINGS: u64 = 1_000_000;
+
+pub(super) struct Session {
+    pub conn: Conn,
+    tuning: Tuning,
+    numbering: Arc<Numbering>,
+    hub: PeerClock,
+    /// The time of the welcome's cursor.
+    opened_at: Time,
+    pub cursor: Cursor,
+    pub evaluator: Evaluator,
+    recount: Recount,
+    /// The hub's copies.
+    intervals: Intervals<MeasureNo>,
+    silent: Silent,
+    lasts: Lasts,
+    loan: u32,
+    slices: Vec<Allowance>,
+    /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
+    next_beat: Mono,
+    hold: bool,
+    /// The cursor of its last report, if that was `behind` and the hub has yet to take it.
+    untaken: Option<Time>,
+    /// Whether that report is to go in pieces.
+    is_backlog: bool,
+    upload: Option<Upload>,
+    /// The size that the last one's pieces had reached.
+    piece_bytes: usize,
+    /// What the hub has of a backlog from an earlier session, until the first report.
+    received: Option<Received>,
+    /// Where a backlog ends that the root has part of, until the first report.
+    staged_through: Option<Time>,
+    trickle: Trickle,
+    has_reported: bool,
+    /// It is catching up or cannot seal its log, so it would be no more current at another hub.
+    pub is_held_up: bool,
+    /// Its hub is not of release 0.2.0, so a reset there would bring a settlement.
+    pub can_settle: bool,
+    pub drill_down: DrillDown,
+}
+
+impl Session {
+    pub fn open(
+        conn: Conn,
+        hub: PeerClock,
+        welcome: &Welcome,
+        numbering: Arc<Numbering>,
+        (evaluator, recount): (Evaluator, Recount),
+        log: &dyn Log,
+    ) -> io::Result<(Session, DepotToHub)> {
+        let layout = &numbering.layout;
+        // The root may subtract these from another hub's part, so they must be just what went into that.
+        let (cursor, mut values) =
+            (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet)?);
+        recount.add_to_open(layout, cursor.time, &mut values);
+        let is_per_depot =
+            |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
+        values.retain(|key, _| !is_per_depot(key.id));
+        let per_depot = welcome.per_depot.iter().filter(|(key, _)| is_per_depot(key.id));
+        let silent = silent(&numbering, &evaluator, cursor.fleet);
+        let session = Session {
+            conn,
+            tuning: welcome.tuning,
+            hub,
+            opened_at: cursor.time,
+            cursor,
+            intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
+            silent: silent.clone(),
+            lasts: Lasts::default(),
+            loan: 0,
+            slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
+            next_beat: welcome.heartbeat.clock,
+            hold: false,
+            untaken: None,
+            is_backlog: false,
+            upload: None,
+            piece_bytes: 0,
+            received: welcome.received,
+            staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
+            trickle: Trickle::default(),
+            has_reported: false,
+            is_held_up: welcome.is_staging,
+            can_settle: welcome.labels != 0,
+            drill_down: DrillDown::default(),
+            numbering,
+            evaluator,
+            recount,
+        };
+        Ok((session, DepotToHub::Opening { session: welcome.session, values, silent }))
+    }
+
+    pub fn hub_clock(&self) -> PeerClock {
+        self.hub
+    }
+
+    pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
+        self.hub.hear(heartbeat.clock, mono);
+        // A heartbeat that crossed with the report knows nothing of it.
+        self.hold = heartbeat.hold || self.untaken.is_some();
+    }
+
+    /// Call with each report. Returns it, unless it is a backlog and goes in pieces.
+    pub fn upload_if_backlog(&mut self, mono: Mono, report: DepotReport) -> Option<DepotReport> {
+        let received = self.received.take();
+        if !self.is_backlog {
+            return Some(report);
+        }
+        self.upload = Some(Upload::new(report, received, mono).with_piece_bytes(self.piece_bytes));
+        None
+    }
+
+    pub fn piece_due_at(&self) -> Option<Mono> {
+        self.upload.as_ref()?.due_at()
+    }
+
+    /// What is due of the backlog, if anything.
+    pub fn next_piece(&mut self, mono: Mono) -> Vec<DepotToHub> {
+        let is_due = |upload: &&mut Upload| upload.due_at().is_some_and(|at| at <= mono);
+        let Some((piece, report)) = self.upload.as_mut().filter(is_due).map(|upload| upload.next(mono)) else {
+            return Vec::new();
+        };
+        self.piece_bytes = self.upload.take_if(|_| report.is_some()).map_or(self.piece_bytes, |it| it.piece_bytes());
+        [piece].into_iter().chain(report.map(DepotToHub::Report)).collect()
+    }
+
+    pub fn piece_taken(&mut self, mono: Mono) {
+        self.upload.iter_mut().for_each(|upload| upload.piece_taken(mono));
+    }
+
+    pub fn report_taken(&mut self, time: Time) {
+        self.untaken.take_if(|own| *own == time);
+    }
+
+    pub fn borrow(&mut self, number: u32, slices: &[(MeasureNo, Allowance)]) {
+        self.loan = number;
+        for &(measure, amount) in slices {
+            if let Some(slice) = self.slices.get_mut(measure as usize) {
+                *slice = amount;
+            }
+        }
+    }
+
+    pub fn answer_inquiry(
+        &mut self,
+        log: &dyn Log,
+        rejections: impl FnOnce() -> Rejections,
+    ) -> io::Result<Option<DepotToHub>> {
+        self.drill_down.work(log, &self.numbering, &self.evaluator, self.cursor.floor, rejections)
+    }
+
+    /// Whether the link is free for what can wait.
+    pub fn is_current(&self) -> bool {
+        self.has_reported && !self.hold
+    }
+
+    /// Tries again shortly.
+    pub fn postpone(&mut self, mono: Mono) {
+        self.next_beat = self.hub.at(mono) + POSTPONE_REPORT;
+    }
+
+    pub fn hurry(&mut self, mono: Mono) {
+        self.next_beat = self.hub.at(mono);
+    }
+
+    pub fn due_at(&self, mono: Mono) -> Option<Mono> {
+        (!self.hold).then(|| mono + (self.next_beat - self.hub.at(mono)))
+    }
+
+    /// The log time to seal and report next. A step of just one beat is the cheapest to send, so it is rounded back to
+    /// that, or to leave room for that next time. The first report ends an outage and is off the beat, so it covers all it can.
+    pub fn next_time(&self, log_time: Time) -> Time {
+        if !self.has_reported {
+            return log_time.max(self.cursor.time + 1);
+        }
+        let regular = self.cursor.time + self.tuning.beat;
+        if (log_time - CURSOR_ROUNDING..=log_time).contains(&regular) {
+            return regular;
+        }
+        (log_time - CURSOR_ROUNDING / 4).max(self.cursor.time + 1)
+    }
+
+    /// The next report should go no further than this.
+    pub fn furthest(&self) -> Time {
+        self.staged_through.unwrap_or(Time::MAX)
+    }
+
+    pub fn reported(&self) -> Time {
+        self.cursor.time
+    }
+
+    /// Its floor, if the root is known to cover one of its reports.
+    pub fn confirmed_floor(&self, confirmed: Time) -> Option<Floor> {
+        (self.opened_at + 1..=self.cursor.time).contains(&confirmed).then_some(self.cursor.floor)
+    }
+
+    /// Nothing more is due until the hub's next beat.
+    pub fn await_beat(&mut self, mono: Mono) {
+        self.next_beat = self.hub.at(mono).next_multiple(self.tuning.beat);
+    }
+
+    fn is_backlog_step(&self, step: &Step, since: Time) -> bool {
+        let (entries, excursions) = (step.entries.clone(), step.excursions.clone());
+        is_backlog(&self.numbering.layout, &DepotReport { entries, excursions, ..DepotReport::default() }, since)
+    }
+
+    /// How many values are open in windows that begin over an hour after the evaluator's time.
+    fn windows_far_ahead(&self) -> usize {
+        let far = Some(self.evaluator.time() + LONG_BACKLOG);
+        self.evaluator.open(self.cursor.fleet).keys().filter(|key| key.window > far).count()
+    }
+
+    /// Takes a step further towards `to`, by about so many entries at `most`.
+    fn extend(&mut self, step: &mut Step, log: &dyn Log, to: Time, most: usize) -> io::Result<()> {
+        let (rest, measures) = (self.evaluator.advance(log, to, most, STEP_READINGS)?, &self.numbering.layout.measures);
+        for (key, span) in rest.entries {
+            merge_into(&mut step.entries, key, measures[key.id as usize].rule, span);
+        }
+        (step.counted, step.newest) = (step.counted + rest.counted, step.newest.max(rest.newest));
+        step.excursions.extend(rest.excursions);
+        Ok(())
+    }
+
+    /// Moves towards `to`, but not past `limit`.
+    pub fn report(
+        &mut self,
+        mono: Mono,
+        (disk, history): (&dyn Log, &CountingHistory),
+        (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
+        (to, limit): (Time, Time),
+        (boot, first_mark): (u64, Option<Mark>),
+        (fleets, rejecting): (&FleetHistory, Reasons),
+    ) -> io::Result<DepotReport> {
+        let layout = self.numbering.layout.clone();
+        let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
+        let (old, measures) = (self.cursor, &layout.measures);
+        let arrivals = layout.read_elsewhere.keys().filter_map(|&no| self.numbering.in_log(no));
+        let unread = Vec::from_iter(arrivals.filter(|&no| self.evaluator.last(no).is_none()));
+        let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
+        let mut entries = Default::default();
+        if self.numbering.layout.version > old.version {
+            entries = self.evaluator.backfill(log, old.version)?;
+        }
+        let most = if self.has_reported || old.time >= to - LONG_BACKLOG { STEP_ENTRIES } else { FIRST_STEP_ENTRIES };
+        let mut step = self.evaluator.advance(log, to.min(limit), most, STEP_READINGS)?;
+        // Only a long backlog may keep a depot stale, so the step that would leave a short one takes that too. But not after
+        // a link has dropped in the middle of such a step: it ends at the present, so it would begin anew every time.
+        let has_more = self.evaluator.time() < to.min(limit);
+        let is_last_step = (old.time + 1..=self.evaluator.time()).contains(&(to - LONG_BACKLOG))
+            && has_more
+            && self.received.is_none();
+        let is_again = self.staged_through.take().is_some();
+        // Each backlog waits for the one before to count, so small ones that follow each other go as one.
+        let room = SMALL_BACKLOG.saturating_sub(step.entries.len() + step.excursions.len());
+        let may_grow = has_more && room > 0 && self.is_backlog && self.is_backlog_step(&step, old.time);
+        if is_last_step || (has_more && is_again) || may_grow {
+            let most = if is_last_step || is_again { LAST_STEP_ENTRIES } else { room };
+            self.extend(&mut step, log, to.min(limit), most)?;
+        }
+        // Readings are far ahead of their log times if the clock stood still and was put right in one outage. So many open windows
+        // would hold up a hub's other depots, or be refused. The step goes on to where they have ended, and they go as a backlog.
+        while self.evaluator.time() < to.min(limit) && self.windows_far_ahead() > MOST_OLD {
+            self.extend(&mut step, log, to.min(limit), LAST_STEP_ENTRIES)?;
+        }
+        for (key, span) in step.entries {
+            merge_into(&mut entries, key, measures[key.id as usize].rule, span);
+        }
+        let time = self.evaluator.time();
+        self.recount.add_to_entries(&self.numbering.layout, time, &mut entries);
+        // What is logged again is still of the fleet that it was first logged under.
+        let fleet_at = |time| fleets.at(log.log.logged_by(time), self.numbering.layout.fleet);
+        let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
+        self.cursor = Cursor {
+            time,
+            fleet,
+            rejecting,
+            version: old.version.max(self.numbering.layout.version),
+            readings: old.readings.wrapping_add(step.counted),
+            newest: old.newest.max(step.newest.unwrap_or(-1)),
+            mark: Some(tip.mark),
+            floor: old.floor,
+            losses: Losses {
+                start: if tip.mark.boot == boot { first_mark } else { None },
+                recounts_after: self.recount.after,
+                missed: history.missed(old.floor),
+                ..log.losses_at(time)?
+            },
+            freshness: freshness(&self.numbering, &self.evaluator, fleet),
+            archival: old.archival,
+        };
+        let mut boot_ends = Vec::new();
+        if old.mark.is_none_or(|mark| mark.boot != tip.mark.boot) {
+            boot_ends.extend(ends_of_boots(disk, log.log.logged_by(old.time), log.log.logged_by(time)));
+        }
+        self.cursor.archival = archiver.archival(disk, history, self.cursor);
+
+        // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
+        // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.
+        let layout = &self.numbering.layout;
+        let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
+            let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
+            let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
+            // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
+            let is_cut_short = event.at >= old.time
+                && !layout.ended.contains_key(&event.sensor)
+                && own_end().is_some_and(|ended| ended <= log.log.logged_by(old.time));
+            let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
+            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
+                && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
+            // The root has its end from one disk, and an old copy goes on until it hears of that.
+            let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
+                && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
+            let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
+            Some(ExcursionEvent { sensor, ..event })
+        });
+        let excursions = excursions.collect();
+
+        let beat = self.tuning.beat;
+        let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
+        let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
+        let mut open = self.evaluator.open(fleet);
+        self.recount.add_to_open(layout, time, &mut open);
+        let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
+        self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
+        let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
+        self.silent.apply(&silent);
+        let (lasts, exact) = last_times.at(self.cursor, &tip, &self.numbering);
+        let lasts = self.lasts.changes_to(lasts);
+        self.lasts.apply(Some(&lasts));
+
+        let sum =
+            if self.cursor.archival.is_on { sum_of_hashes(log, layout, (old.time, time), step.counted)? } else { None };
+
+        let mut times = tallying.times(log, &self.numbering, old, self.cursor)?;
+        if times.is_empty() && unread.iter().any(|&no| self.evaluator.last(no).is_some()) {
+            times = with_an_arrival(log, &self.numbering, old, self.cursor)?;
+        }
+
+        let hub_time = self.hub.at(mono);
+        let mut report = DepotReport {
+            cursor: self.cursor,
+            // A step of a catch-up vouches only for the moment that it reaches.
+            confirmed: (hub_time - Duration::between(time, to)).round_down(CLOCK_GRAIN),
+            beats,
+            changes,
+            entries,
+            excursions,
+            silent,
+            loan: self.loan,
+            behind: false,
+            wants_heartbeat: false,
+            lasts: Some(lasts),
+            times,
+            exact,
+            sum,
+            boot_ends,
+        };
+        self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
+            || is_backlog(layout, &report, old.time)
+            || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
+            || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);
+        report.behind = time < to || self.is_backlog;
+        self.untaken = report.behind.then_some(time);
+        (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);
+        if !report.behind {
+            self.await_beat(mono);
+        }
+        Ok(report)
+    }
+}
+
+/// Of the readings between two log times, if there are some and all of them have `counted`.
+fn sum_of_hashes(log: &Counted, layout: &Layout, (after, to): (Time, Time), counted: u64) -> io::Result<Option<u32>> {
+    let (mut sum, mut seen) = (None, 0);
+    if (1..=MOST_SUMMED).contains(&counted) {
+        log.replay_readings(after, to, &mut |_, batch| {
+            let name = |sensor| layout.sensors.get(usize::from(sensor)).map_or("", |it| it.name.as_str());
+            sum = batch.iter().map(|it| hash(name(it.reading.sensor), it.reading)).chain(sum).reduce(u32::wrapping_add);
+            seen += batch.len() as u64;
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(sum.filter(|_| seen == counted))
+}
+
+/// The last mark of each of the first boots that end between two log times, as far as the log still shows them.
+fn ends_of_boots(log: &dyn Log, mut from: Time, to: Time) -> impl Iterator<Item = Mark> {
+    let search = Search { log, gaps: log.gaps() };
+    let next_end = move || {
+        let (time, Tip { mark, .. }) = search.near(from).ok()?;
+        if time >= to || search.near(to).ok()?.1.mark.boot == mark.boot {
+            return None;
+        }
+        from = search.first(time + 1, to, |tip| tip.mark.boot != mark.boot).ok()?;
+        Some(Some(search.near(from - 1).ok()?.1.mark).filter(|end| end.boot == mark.boot && end.count > 0))
+    };
+    std::iter::from_fn(next_end).take(MOST_BOOTS).flatten()
+}

@@ -1,0 +1,126 @@
+//! The evaluator at recent cursors.
+//!
+//! The next welcome will almost always name one of them, and then a move to another hub reads nothing from disk, and a
+//! new layout only what it adds. One that the root has confirmed is also saved beside the log. A restart carries on from
+//! it, so open windows keep their totals even if the readings behind them have since been damaged.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
+
+use super::counted::Counted;
+use tiertrack_protocol::Cursor;
+
+/// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
+const TOTALS_VERSION: u8 = 5;
+/// That of release 0.2.0, which is read too.
+const OLDER_TOTALS_VERSION: u8 = 4;
+/// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
+/// part of a segment, which holds about 35 minutes or 80,000 readings.
+const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
+/// They are also saved as soon as all that has been logged is confirmed, since a quiet depot's answers rest on its last readings for
+/// long. Such saves write at most so many bytes a second, which is 43 MB a day, and may be so far ahead of that.
+const WHEN_QUIET: (i64, Millis) = (500, 60_000);
+/// A save writes a block more than it holds.
+const BLOCK: i64 = 4096;
+
+#[derive(Default)]
+pub(super) struct Snapshots {
+    kept: VecDeque<(Evaluator, Cursor)>,
+    /// The cursor of the totals that were last saved, or that there was an attempt to save.
+    attempted: Cursor,
+    saved_to: Option<Time>,
+    /// The log time by which the saves of a quiet depot will have been paid for.
+    paid_by: Time,
+}
+
+impl Snapshots {
+    /// The root confirms within five beats or so. Beyond this many, the oldest stays and the next ones go.
+    const MOST: usize = 12;
+
+    /// Starts with the saved totals, if they are readable and were made from this log.
+    pub fn load(log: &dyn Log) -> Snapshots {
+        let read = |bytes: Vec<u8>| {
+            let (&version, bytes) =
+                bytes.split_first().filter(|it| [TOTALS_VERSION, OLDER_TOTALS_VERSION].contains(it.0))?;
+            let (cursor, saved): (Cursor, SavedEvaluator) =
+                format::older_if(version == OLDER_TOTALS_VERSION, || postcard::from_bytes(bytes)).ok()?;
+            let is_ours = log.last_time().is_some() && Some(log.tip_at(cursor.time).ok()?.mark) == cursor.mark;
+            Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
+        };
+        let Some((evaluator, cursor)) = log.totals().and_then(read) else { return Snapshots::default() };
+        Snapshots { kept: [(evaluator, cursor)].into(), attempted: cursor, saved_to: Some(cursor.time), paid_by: 0 }
+    }
+
+    pub fn save_if_due(&mut self, log: &mut dyn Log, confirmed: Time) -> io::Result<()> {
+        let Some((evaluator, cursor)) = self.at_or_before(confirmed) else { return Ok(()) };
+        let (cursor, last) = (*cursor, self.attempted);
+        let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
+            && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
+        let is_due = !is_recent || (cursor.floor, cursor.losses) != (last.floor, last.losses);
+        let has_gone_quiet = cursor.readings != last.readings && cursor.mark == Some(log.tip().mark);
+        if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
+            return Ok(());
+        }
+        let bytes = postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator.save())).expect("totals can be serialised");
+        self.attempted = cursor;
+        if !is_due {
+            self.paid_by = self.paid_by.max(cursor.time) + (bytes.len() as i64 + BLOCK) * 1000 / WHEN_QUIET.0;
+        }
+        log.save_totals(cursor.time, &bytes)?;
+        self.saved_to = Some(cursor.time);
+        Ok(())
+    }
+
+    /// The log time of the saved totals.
+    pub fn saved_to(&self) -> Option<Time> {
+        self.saved_to
+    }
+
+    pub fn keep(&mut self, evaluator: &Evaluator, cursor: Cursor) {
+        self.kept.retain(|(_, kept)| kept.time < cursor.time && leads_to(*kept, cursor));
+        if self.kept.len() == Self::MOST {
+            self.kept.remove(1);
+        }
+        self.kept.push_back((evaluator.clone(), cursor));
+    }
+
+    pub fn forget_before(&mut self, confirmed: Time) {
+        while self.kept.get(1).is_some_and(|next| next.1.time <= confirmed) {
+            self.kept.pop_front();
+        }
+    }
+
+    /// Call when readings above this floor are to be counted anew.
+    pub fn forget_floor(&mut self, floor: Floor) {
+        self.kept.retain(|kept| kept.1.floor != floor);
+    }
+
+    pub fn at_or_before(&self, time: Time) -> Option<&(Evaluator, Cursor)> {
+        self.kept.iter().rfind(|kept| kept.1.time <= time)
+    }
+
+    pub fn rewind(&self, log: &Counted, layout: &Arc<Layout>, cursor: Cursor, floor: Floor) -> io::Result<Evaluator> {
+        if let Some((evaluator, kept)) =
+            self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
+        {
+            match evaluator.carried_to(&log.clone().with_lasts_of(evaluator), layout, cursor.time) {
+                Ok((evaluator, counted)) if kept.readings.wrapping_add(counted) == cursor.readings => {
+                    return Ok(evaluator);
+                }
+                Err(error) if !is_gone(&error) => return Err(error),
+                // Restored roots may have left out readings that it counts. And a gap since it may hold nothing that is needed.
+                _ => {}
+            }
+        }
+        Evaluator::at(log, layout.clone(), floor, cursor.time)
+    }
+}
+
+/// Whether both may count the same readings, as far as the earlier goes. A report that never arrived may have counted some
+/// that were then lost.
+fn leads_to(earlier: Cursor, later: Cursor) -> bool {
+    earlier.floor == later.floor && earlier.losses.last_by(earlier.time) == later.losses.last_by(earlier.time)
+}

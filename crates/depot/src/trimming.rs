@@ -1,0 +1,177 @@
+//! Forgetting old readings: only those that no answer needs, and that are in the archive unless the disk is full.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Time, is_gone};
+
+use super::Depot;
+use super::archive::needed_from;
+use super::counted::Counted;
+use super::full_disk::is_full;
+use tiertrack_protocol::calendar::Calendar;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{SAVE_CALENDAR_EVERY, TRIM_EVERY, TRIM_WHEN_FULL_EVERY};
+use tiertrack_protocol::{Cursor, Now};
+
+/// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
+const PARTS: i64 = 16;
+/// A remnant of so many readings fits in the reserve with its copy, and leaves room for a note. That is a day of one reading in 30 s.
+const FIT_IN_RESERVE: usize = 3000;
+
+/// The date that readings expire by. It is saved, so that no restart lets it leap.
+pub(super) struct Ageing {
+    calendar: Calendar,
+    started_at: Mono,
+    advanced_at: Mono,
+    /// What goes in the note.
+    pub saved: Calendar,
+    /// The newest reading of each remnant that is known to be on disk.
+    remnants: BTreeMap<SensorNo, Logged>,
+}
+
+impl Ageing {
+    pub fn new(now: Mono, saved: Calendar, last_logged: Option<Time>) -> Ageing {
+        let mut calendar = saved;
+        calendar.start_from(last_logged.unwrap_or(0));
+        Ageing { calendar, started_at: now, advanced_at: now, saved, remnants: BTreeMap::new() }
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// The time that every clock has reached. The root's decides where a new query's windows start.
+    fn earliest_clock(&self, now: Now) -> Time {
+        self.clock.at(now).min(now.wall.to_time()).min(self.root_time)
+    }
+
+    fn advance_calendar(&mut self, now: Now) {
+        // A start with no hub in reach must not undo all the time for which a lead has been watched.
+        let clock =
+            if self.root_time < 0 { self.clock.at(now).min(now.wall.to_time()) } else { self.earliest_clock(now) };
+        let newest = self.log.tip().last.iter().flatten().map(|last| last.time).max().unwrap_or(clock);
+        let kept_for = Duration::from_millis(self.retention);
+        let Ageing { calendar, started_at, advanced_at, saved, .. } = &mut self.ageing;
+        calendar.advance(now.mono - std::mem::replace(advanced_at, now.mono), clock, newest, kept_for);
+        // A restart loses what is not saved, so that is kept to a small part of any run, however short.
+        let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 16, SAVE_CALENDAR_EVERY);
+        if Duration::between(saved.passed(), calendar.passed()) >= may_lose {
+            *saved = *calendar;
+            if let Err(error) = self.save_history() {
+                tracing::warn!(%error, "cannot save the date that readings expire by");
+            }
+        }
+    }
+
+    /// Call with the error of a write.
+    pub(super) fn note_if_full(&mut self, error: &io::Error) {
+        self.is_full |= is_full(error);
+    }
+
+    pub(super) fn trim_if_due(&mut self, now: Now) {
+        // The calendar is kept early in a run as well, so that short runs add up to a round of trimming.
+        let Ageing { started_at, advanced_at: last, .. } = self.ageing;
+        let early = [8, 4, 2, 1].map(|part| started_at + TRIM_EVERY / part).into_iter().find(|&at| at > last);
+        if now.mono < if self.is_full { last + TRIM_WHEN_FULL_EVERY } else { early.unwrap_or(last + TRIM_EVERY) } {
+            return;
+        }
+        let rounds = self.ageing.calendar.watched() / TRIM_EVERY;
+        self.advance_calendar(now);
+        let is_full = std::mem::take(&mut self.is_full);
+        if !is_full && now.mono - started_at < TRIM_EVERY && self.ageing.calendar.watched() / TRIM_EVERY == rounds {
+            return;
+        }
+        let outcome = self
+            .trimmable(now, is_full)
+            .and_then(|it| it.map_or(Ok(()), |(time, cursor)| self.trim(time, cursor, is_full)));
+        if let Err(error) = outcome {
+            self.note_failure(&error, "cannot trim the log");
+        }
+    }
+
+    /// A time before which every reading has expired, and none is needed for an answer from this confirmed cursor on.
+    fn trimmable(&mut self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
+        // An older layout cannot say what this one's windows need.
+        let confirmed = self.snapshots.at_or_before(self.confirmed);
+        let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
+        else {
+            return Ok(None);
+        };
+        // Every clock must agree that a reading is old, and so must the calendar, since they can all be wrong together.
+        let expired = self.earliest_clock(now).min(self.ageing.calendar.passed()).saturating_sub(self.retention);
+        // A query that is yet to be added may start with a window that a reading from the future is already in.
+        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
+        let expired = expired.min(log.before(expired));
+        let mut silent = evaluator.long_silent(&log, cursor.fleet, expired, self.longest_for)?;
+        // A remnant is made while there is still room for it. One is made each time, since that is slow.
+        let (remnants, mut new) = (&mut self.ageing.remnants, None);
+        for &(sensor, last) in &silent {
+            if remnants.get(&sensor) == Some(&last)
+                || log.remnant(sensor)?.is_some_and(|it| it.readings.first() == Some(&last))
+            {
+                remnants.insert(sensor, last);
+            } else if new.is_none() {
+                new = Some((sensor, last, evaluator.remnant(&log, sensor, last, self.longest_for)?));
+            }
+        }
+        if let Some((sensor, last, remnant)) = new {
+            // The reserve gets its room back only if the log can then be trimmed, so it goes only to the last that is missing.
+            let missing = silent.iter().filter(|(sensor, last)| remnants.get(sensor) != Some(last)).count();
+            let may_use_reserve = is_full && missing == 1 && remnant.readings.len() <= FIT_IN_RESERVE;
+            let mut saved = self.log.save_remnant(sensor, &remnant);
+            if saved.is_err() && may_use_reserve && self.log.release_reserve() {
+                saved = self.log.save_remnant(sensor, &remnant);
+            }
+            match saved {
+                Ok(()) => drop(remnants.insert(sensor, last)),
+                Err(error) => tracing::warn!(%error, "cannot set aside the last readings of a silent sensor"),
+            }
+        }
+        // The log is of more use than a remnant, which only queries read.
+        let is_short = is_full || self.log.is_short_of_room();
+        silent.retain(|(sensor, last)| is_short && remnants.get(sensor) == Some(last));
+        let evaluator = &evaluator.sparing(&Vec::from_iter(silent.iter().map(|it| it.0)));
+        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
+        let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };
+        let time = search(evaluator, &log, cursor.version, cursor.fleet, expired, self.longest_for)?;
+        time.map(|time| log.trimmable(time).map(|time| (time, *cursor))).transpose()
+    }
+
+    /// Trims up to `time`, or less if that would part a lost range from what is before it.
+    fn trim_whole_ranges(&mut self, time: Time, cursor: Cursor) -> io::Result<()> {
+        let counted = Counted::new(&self.log, &self.numbering.layout, cursor, &self.history);
+        match counted.trimmable(time).map(|time| counted.log.logged_by(time - 1) + 1) {
+            // A full disk has been trimmed further already.
+            Err(error) if is_gone(&error) => Ok(()),
+            time => self.log.trim(time?),
+        }
+    }
+
+    fn trim(&mut self, time: Time, cursor: Cursor, is_full: bool) -> io::Result<()> {
+        // The root knows what is before this to be archived, so no welcome will ask for it again.
+        let safe = if cursor.archival.is_on { time.min(needed_from(&self.history, cursor)) } else { time };
+        let gaps = self.log.gaps();
+        self.trim_whole_ranges(safe, cursor)?;
+        if !is_full || safe >= time {
+            return Ok(());
+        }
+        let mut start = time;
+        self.log.replay(safe - 1, time, &mut |logged_at, _| {
+            start = logged_at;
+            ControlFlow::Break(())
+        })?;
+        // A log trims whole files, so the first parts may free nothing.
+        for part in 1..=PARTS {
+            if self.log.gaps() != gaps {
+                break;
+            }
+            self.trim_whole_ranges(start + (time - start) * part / PARTS, cursor)?;
+        }
+        if let Some(trimmed) =
+            self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))
+        {
+            tracing::error!(to = trimmed.to, "the disk is full, so readings were trimmed before they were archived");
+        }
+        Ok(())
+    }
+}

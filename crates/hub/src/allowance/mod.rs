@@ -1,0 +1,224 @@
+//! How a hub divides its grants between itself and its depots.
+//!
+//! A depot's slice spares its cellular link. What the hub keeps spares the root's link, and does more there, because
+//! depots' changes cancel. The hub's own part needs no books: it is whatever its members' intervals leave unused.
+//!
+//! Slices move as grants do at the root: shrink, confirm, grow. A depot that runs out sends a report, never a request.
+//! What each slice should be comes from [`self::planning`], or else from an even split.
+
+pub mod ceilings;
+pub mod planning;
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, QueryId, Rule};
+
+use self::planning::Planner;
+use super::cohort::member::Member;
+use tiertrack_protocol::Tuning;
+use tiertrack_protocol::rebalance::Motion;
+use tiertrack_protocol::time::Mono;
+
+/// One depot's slices, by measure. They end with its session.
+#[derive(Clone, Debug)]
+pub(crate) struct Loan {
+    pub number: u32,
+    slices: Vec<Allowance>,
+    /// The most that it may still be using.
+    reserves: Vec<Allowance>,
+    motions: Vec<Motion>,
+}
+
+impl Loan {
+    pub fn none(layout: &Layout, tuning: Tuning) -> Loan {
+        let slices: Vec<_> = layout.measures.iter().map(|measure| tuning.own_slice(measure)).collect();
+        Loan { number: 0, reserves: slices.clone(), motions: vec![Motion::default(); slices.len()], slices }
+    }
+
+    pub fn reserve(&self, measure: MeasureNo) -> Allowance {
+        self.reserves[measure as usize]
+    }
+
+    pub fn note(&mut self, measure: MeasureNo, jump: f32) {
+        self.motions[measure as usize].note(jump, self.slices[measure as usize]);
+    }
+
+    /// Ends a period of measurement.
+    pub fn age(&mut self) {
+        self.slices.iter().zip(&mut self.motions).for_each(|(&slice, motion)| motion.age(slice));
+    }
+
+    pub fn usage(&self, measure: MeasureNo) -> (Allowance, Motion) {
+        (self.slices[measure as usize], self.motions[measure as usize])
+    }
+
+    pub fn confirm(&mut self, number: u32) {
+        if number == self.number {
+            self.reserves.clone_from(&self.slices);
+        }
+    }
+
+    pub fn renumbered(&self, ancestors: &[Option<MeasureNo>]) -> Loan {
+        let reserves: Vec<_> = ancestors.iter().map(|ancestor| ancestor.map_or(0, |no| self.reserve(no))).collect();
+        Loan {
+            number: self.number,
+            slices: reserves.clone(),
+            reserves,
+            motions: vec![Motion::default(); ancestors.len()],
+        }
+    }
+}
+
+struct Account {
+    rule: Rule,
+    /// How many members have a part in it.
+    borrowers: u64,
+    /// Their reserves: the sum if they share one width, or else the greatest.
+    lent: Allowance,
+}
+
+impl Account {
+    fn with(&self, old: Allowance, new: Allowance) -> Allowance {
+        if self.rule.is_shared() { self.lent - old + new } else { self.lent.max(new) }
+    }
+}
+
+/// The hub's grants, and what it has lent of them. Every report looks up every cell of every member here.
+#[derive(Default)]
+pub(crate) struct Allowances {
+    grants: HashMap<Cell, Allowance>,
+    /// The number of the root's latest grant, and of the latest that every member has been within.
+    granted: u64,
+    honoured: u64,
+    /// The cells that adopted members have a part in.
+    accounts: HashMap<Cell, Account>,
+    planner: Planner,
+}
+
+impl Allowances {
+    pub fn rule(&self, cell: Cell) -> Option<Rule> {
+        self.accounts.get(&cell).map(|account| account.rule)
+    }
+
+    pub fn grant(&self, cell: Cell) -> Allowance {
+        self.grants.get(&cell).copied().unwrap_or(0)
+    }
+
+    /// The number of the latest grant that the hub and all its members have been within.
+    pub fn honoured(&self) -> u64 {
+        self.honoured
+    }
+
+    pub fn is_within_latest(&self) -> bool {
+        self.honoured == self.granted
+    }
+
+    /// Takes the grants that have changed.
+    pub fn amend(&mut self, number: u64, grants: Vec<(Cell, Allowance)>) {
+        self.granted = number;
+        self.grants.extend(grants);
+    }
+
+    /// Takes all the grants, from a sync.
+    pub fn replace(&mut self, number: u64, grants: BTreeMap<Cell, Allowance>) {
+        self.grants = grants.into_iter().collect();
+        self.granted = number;
+        self.honoured = 0;
+    }
+
+    /// A member has gone back to a time when it may have had more.
+    pub fn reconsider(&mut self) {
+        self.honoured = 0;
+    }
+
+    pub fn forget(&mut self, deleted: &[QueryId]) {
+        self.grants.retain(|cell, _| !deleted.contains(&cell.query));
+    }
+
+    /// Depots' messages pay for rebalancing.
+    pub fn earn(&mut self, bytes: u64) {
+        self.planner.rebalance_budget.earn(bytes);
+    }
+
+    pub fn review_if_due(&mut self, clock: Mono, tuning: Tuning, members: &mut BTreeMap<DepotId, Member>) {
+        self.planner.review_if_due(clock, tuning, &self.grants, members);
+    }
+
+    /// The hub is reporting a change.
+    pub fn note(&mut self, cell: Cell, jump: f32) {
+        if let Some(own) = self.accounts.get(&cell).map(|account| self.grant(cell).saturating_sub(account.lent)) {
+            self.planner.note(cell, jump, own);
+        }
+    }
+
+    /// Adds up what is lent, and confirms the latest grant if that is within it.
+    pub fn tally(&mut self, members: &BTreeMap<DepotId, Member>, tuning: Tuning) {
+        self.accounts.clear();
+        for member in members.values().filter(|member| member.is_adopted()) {
+            for (measure, &reserve) in member.config().layout.measures.iter().zip(&member.loan.reserves) {
+                for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
+                    let new = Account { rule: measure.rule, borrowers: 0, lent: 0 };
+                    let account = self.accounts.entry(feed.cell).or_insert(new);
+                    (account.borrowers, account.lent) = (account.borrowers + 1, account.with(0, reserve));
+                }
+            }
+        }
+        if self.accounts.iter().all(|(&cell, account)| account.lent <= self.grant(cell)) {
+            self.honoured = self.granted;
+        }
+    }
+
+    /// The changes to one member's slices. A message costs a packet, so they shrink only when they must, and grow only
+    /// if `may_grow` and they can double or a plan says so.
+    pub fn relend(
+        &mut self,
+        depot: DepotId,
+        member: &mut Member,
+        tuning: Tuning,
+        may_grow: bool,
+    ) -> Vec<(MeasureNo, Allowance)> {
+        let layout = member.config().layout.clone();
+        let (mut changes, loan) = (Vec::new(), &mut member.loan);
+        for (no, measure) in layout.measures.iter().enumerate() {
+            let (slice, reserve) = (loan.slices[no], loan.reserves[no]);
+            let (offer, ceiling) = self.offer(depot, measure, tuning);
+            let must_shrink = slice > ceiling;
+            let is_worthwhile = offer > slice && (offer >= 2 * slice || offer == ceiling);
+            let can_grow = may_grow && is_worthwhile && self.take(measure, reserve, offer);
+            if must_shrink || can_grow {
+                (loan.slices[no], loan.reserves[no]) = (offer, reserve.max(offer));
+                changes.push((no as MeasureNo, offer));
+            }
+        }
+        loan.number += u32::from(!changes.is_empty());
+        changes
+    }
+
+    /// The slice that a measure should have, and the most that it may keep.
+    fn offer(&self, depot: DepotId, measure: &Measure, tuning: Tuning) -> (Allowance, Allowance) {
+        if !tuning.lends_grants(measure.rule) {
+            return (tuning.own_slice(measure), tuning.own_slice(measure));
+        }
+        let of_cell = |cell| {
+            let (account, grant) = (&self.accounts[&cell], self.grant(cell));
+            let share = grant / if account.rule.is_shared() { account.borrowers } else { 1 };
+            let even = (u128::from(share) * u128::from(tuning.lend_percent) / 100) as Allowance;
+            self.planner.slice(cell, depot, grant).map_or((even, share.min(2 * even + 1)), |slice| (slice, slice))
+        };
+        let offers = measure.feeds.iter().map(|feed| of_cell(feed.cell));
+        offers.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1))).unwrap_or_default()
+    }
+
+    /// Reserves a larger slice, if every cell that it feeds has that much free.
+    fn take(&mut self, measure: &Measure, reserve: Allowance, slice: Allowance) -> bool {
+        let slice = slice.max(reserve);
+        let cells = || measure.feeds.iter().map(|feed| feed.cell);
+        let fits =
+            cells().all(|cell| self.accounts.get(&cell).is_none_or(|a| a.with(reserve, slice) <= self.grant(cell)));
+        for cell in cells().filter(|_| fits) {
+            self.accounts.entry(cell).and_modify(|account| account.lent = account.with(reserve, slice));
+        }
+        fits
+    }
+}

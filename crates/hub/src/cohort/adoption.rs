@@ -1,0 +1,81 @@
+//! Depots that have just arrived: asks the root for those that are not yet members, and then reports them all.
+
+use std::collections::BTreeMap;
+
+use tiertrack_query::{Span, Spans};
+
+use crate::Hub;
+use crate::uplink::schedule::Burst;
+
+use tiertrack_protocol::intervals::merge_into;
+use tiertrack_protocol::message::{Adoption, CohortId, HubToRoot};
+use tiertrack_protocol::time::Mono;
+
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    pub burst: Burst,
+    /// How many depots are thought to be left in each cohort that some have come from.
+    pub peers: BTreeMap<Option<CohortId>, u32>,
+}
+
+impl Hub {
+    /// Returns when to call again.
+    pub(crate) fn adopt_if_due(&mut self) -> Mono {
+        if self.arrivals.burst.due_at(true, false).is_none() {
+            return Mono::NEVER;
+        }
+        let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
+        let mut are_newcomers = true;
+        for (cohort, time) in self.members.values().filter_map(|member| member.adopting_from()) {
+            *groups.entry(cohort).or_default() += 1;
+            are_newcomers &= time < 0;
+        }
+        // A whole cohort moves without values, which costs next to nothing, so a large part of one waits for the rest.
+        let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
+        let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
+        let is_patient = are_newcomers && !groups.iter().all(is_whole);
+        let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
+        let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Mono::NEVER);
+        if due > self.clock {
+            return due;
+        }
+        // Nothing can be reported until an adoption is answered, so the depots of the last one go first.
+        if self.schedule.is_hurried() && !groups.is_empty() {
+            self.report_if_due();
+        }
+        if self.stream.is_none() || !self.uplink.is_free() {
+            return Mono::NEVER;
+        }
+        self.arrivals.burst.sent(self.clock);
+        self.schedule.hurry();
+        if !groups.is_empty() {
+            let depots: u32 = groups.values().sum();
+            let adoptions = groups.into_iter().map(|(from, count)| self.adoption(from, count)).collect();
+            let bytes = self.uplink.send(&HubToRoot::Adopt(adoptions), &mut self.out);
+            tracing::info!(depots, bytes, is_complete, "asking the root for depots");
+            self.stream = None;
+        }
+        Mono::NEVER
+    }
+
+    fn adoption(&mut self, from: Option<CohortId>, count: u32) -> Adoption {
+        let left = self.arrivals.peers.entry(from).or_default();
+        let needs_values = from.is_some() && *left != count;
+        *left = left.saturating_sub(count);
+
+        let (mut depots, mut values, mut withholds) = (Vec::new(), Spans::new(), false);
+        for (&depot, member) in &mut self.members {
+            let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else { continue };
+
+            depots.push((depot, time));
+            withholds |= !member.withheld.is_empty();
+            let spans = member.send_adoption();
+            for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_per_depot(*rule)) {
+                if span != Span::ZERO || rule.fold.is_extreme() {
+                    merge_into(&mut values, key, rule, span);
+                }
+            }
+        }
+        Adoption { from, depots, values: needs_values.then_some(values), withholds }
+    }
+}

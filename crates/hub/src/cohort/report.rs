@@ -1,0 +1,226 @@
+//! What is in a hub's report: the difference between what its members say and what the root will hold.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiertrack_query::{Allowance, Cell, DepotId, ExcursionEvent, Key, MeasureNo, Rule, Span, Spans, Time};
+
+use super::member::Member;
+use crate::Hub;
+use crate::allowance::ceilings::Leaders;
+
+use tiertrack_protocol::Intervals;
+use tiertrack_protocol::intervals::merge_into;
+use tiertrack_protocol::message::{BacklogId, HubReport, Staging};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
+
+/// The stream of reports since the last sync.
+#[derive(Clone)]
+pub(crate) struct ReportStream {
+    number: u64,
+    seq: u64,
+    /// How many revisions have been taken up.
+    pub revisions: u64,
+    /// The root's copy.
+    intervals: Intervals<Cell>,
+    /// Credit bounds these.
+    in_flight: VecDeque<Sent>,
+    honoured: u64,
+    /// The backlog that the root is keeping aside and how many entries it has, and the report that took the last.
+    pub(super) staged: Option<(BacklogId, usize)>,
+    staged_in: u64,
+}
+
+/// The open windows of depots that were reset while the hub was away, by the time of each one's last cursor. `None` where the
+/// hub knows only later values.
+pub(crate) type Remains = BTreeMap<(DepotId, Time), Option<Vec<(Key<Cell>, Rule, Span)>>>;
+
+/// A report that is not yet acknowledged.
+#[derive(Clone)]
+struct Sent {
+    seq: u64,
+    cursors: Vec<(DepotId, Time)>,
+}
+
+impl ReportStream {
+    pub fn new(number: u64, intervals: Intervals<Cell>, staged: Option<(BacklogId, usize)>) -> ReportStream {
+        ReportStream {
+            number,
+            seq: 0,
+            revisions: 0,
+            intervals,
+            in_flight: VecDeque::new(),
+            honoured: 0,
+            staged,
+            staged_in: 0,
+        }
+    }
+
+    pub(super) fn has_piece_in_flight(&self) -> bool {
+        self.in_flight.iter().any(|report| report.seq == self.staged_in)
+    }
+
+    /// The report that takes the next piece of a backlog, and says nothing else.
+    pub(super) fn stage(
+        &mut self,
+        id: BacklogId,
+        entries: Spans<Cell>,
+        excursions: Vec<ExcursionEvent>,
+        stamp: Mono,
+    ) -> HubReport {
+        let sent =
+            self.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1) + entries.len() + excursions.len();
+        (self.seq, self.staged_in, self.staged) = (self.seq + 1, self.seq + 1, Some((id, sent)));
+        self.in_flight.push_back(Sent { seq: self.seq, cursors: Vec::new() });
+        HubReport {
+            generation: self.number,
+            seq: self.seq,
+            revisions: self.revisions,
+            stamp,
+            entries,
+            staging: Staging::Keep(id, sent),
+            excursions,
+            grant: self.honoured,
+            ack_now: true,
+            ..HubReport::default()
+        }
+    }
+
+    /// The cursors that are durable at the root, given the last report that it has applied.
+    pub fn acknowledged(&mut self, (generation, seq): (u64, u64)) -> Vec<(DepotId, Time)> {
+        let done = self.in_flight.iter().take_while(|report| generation == self.number && report.seq <= seq).count();
+        self.in_flight.drain(..done).flat_map(|report| report.cursors).collect()
+    }
+}
+
+impl Hub {
+    /// The next report, unless it would say nothing.
+    pub(crate) fn compose(&mut self, beats: u32) -> Option<HubReport> {
+        self.allowances.tally(&self.members, self.tuning);
+        // Members that all went together will most likely come back together. They can then resume without the root, but
+        // one that has been parked costs it a whole move. So parking waits until some have been back for a while.
+        if self.members.values().all(|member| self.clock - member.heard_at() >= self.tuning.depot_overdue()) {
+            self.parked_at = self.clock;
+        }
+        let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
+        let (stream, leavers) = (self.stream.as_ref()?, self.leavers());
+
+        let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
+        // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
+        let mut set_aside: BTreeMap<Cell, Allowance> = BTreeMap::new();
+        let staying = self.members.iter().filter(|(depot, member)| member.is_adopted() && !leavers.contains(depot));
+        let (leaders, nobody) = (Leaders::among(staying.map(|(_, member)| member), tuning), Leaders::default());
+        for (&depot, member) in self.members.iter().filter(|(_, member)| member.is_adopted()) {
+            // A query that has been deleted is in nobody's layout.
+            for (&key, &span) in member.untold_entries() {
+                allowances.rule(key.id).into_iter().for_each(|rule| merge_into(&mut entries, key, rule, span));
+            }
+            let (layout, spans) = (&member.config().layout, || member.spans(tuning, false));
+            let parts = member.parts_at(member.cursor(), spans());
+            if leavers.contains(&depot) {
+                let mut used: BTreeMap<Cell, i128> = BTreeMap::new();
+                for (key, _, span) in parts.filter(|(_, rule, _)| rule.is_shared()) {
+                    used.entry(key.id).and_modify(|used| *used = span.width().max(*used)).or_insert(span.width());
+                }
+                used.into_iter().for_each(|(cell, used)| *set_aside.entry(cell).or_default() += used as Allowance);
+                let is_extreme = |no: MeasureNo| layout.measures[no as usize].rule.fold.is_extreme();
+                parked.push((depot, spans().filter(|(key, span)| *span != Span::ZERO || is_extreme(key.id)).collect()));
+            } else {
+                parts.for_each(|(key, rule, span)| merge_into(&mut merged, key, rule, span));
+            }
+            // Nobody could lower a parked depot's ceilings, so it is given none.
+            let per_depot = if leavers.contains(&depot) { &nobody } else { &leaders }.changes(member, tuning);
+            members.extend(member.news(depot, per_depot, leavers.contains(&depot), self.clock));
+        }
+
+        let beats = if members.is_empty() { 0 } else { beats };
+        let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));
+        let terms = |cell| (allowances.rule(cell).expect("a member has a part in it"), grant(cell));
+        let changes = stream.intervals.drifted(tuning.split, beats, &merged, terms);
+        let is_back =
+            |member: &Member| member.is_adopted() && self.holds_up_archive(member.acknowledged(), member.cursor().time);
+        let has_news = !members.is_empty()
+            || !changes.is_empty()
+            || !parked.is_empty()
+            || !self.remains.is_empty()
+            || stream.honoured != allowances.honoured();
+        has_news.then(|| HubReport {
+            generation: stream.number,
+            seq: stream.seq + 1,
+            revisions: stream.revisions,
+            stamp: root_clock.at(self.clock),
+            beats,
+            members,
+            changes,
+            entries,
+            staging: self.members.values().find_map(Member::untold_backlog).map_or(Staging::None, Staging::Publish),
+            excursions: Vec::new(),
+            parked,
+            grant: allowances.honoured(),
+            ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind() || is_back(member)),
+            remains: self.merged_remains(),
+        })
+    }
+
+    /// Call before a sync dismisses the members that it says are `left_behind`.
+    pub(crate) fn keep_remains(&mut self, left_behind: &[(DepotId, Time)]) {
+        self.remains.retain(|it, _| left_behind.contains(it));
+        for &(depot, time) in left_behind {
+            self.remains.entry((depot, time)).or_insert_with(|| {
+                let member = self.members.get(&depot).filter(|member| member.cursor().time == time)?;
+                let windows = member.spans(self.tuning, false).filter(|(key, _)| key.window.is_some());
+                Some(member.parts_at(member.cursor(), windows).collect())
+            });
+        }
+    }
+
+    fn merged_remains(&self) -> Option<Spans<Cell>> {
+        let mut merged = Spans::new();
+        for parts in self.remains.values() {
+            parts.as_ref()?.iter().for_each(|&(key, rule, span)| merge_into(&mut merged, key, rule, span));
+        }
+        (!self.remains.is_empty()).then_some(merged)
+    }
+
+    /// Makes the changes to this hub's copies that the root will make to its own.
+    pub(crate) fn take_as_sent(&mut self, report: &HubReport) {
+        let Some(stream) = &mut self.stream else { return };
+        stream.intervals.jumps(report.beats, &report.changes).for_each(|(cell, jump)| self.allowances.note(cell, jump));
+        let predicts = |cell| self.allowances.rule(cell).is_some_and(|rule| self.tuning.predicts(rule));
+        stream.intervals.advance(report.beats, &report.changes, predicts, |_, _, _| {});
+        (stream.seq, stream.honoured) = (report.seq, report.grant);
+        stream.staged.take_if(|_| report.staging != Staging::None);
+        let cursors = report.members.iter().map(|news| (news.depot, news.cursor.time)).collect();
+        stream.in_flight.push_back(Sent { seq: report.seq, cursors });
+        for news in &report.members {
+            let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
+            member.take_as_told(news);
+        }
+        if !self.remains.is_empty() {
+            self.stream = None;
+        }
+        for &(depot, _) in &report.parked {
+            self.stop_hearing(depot);
+            self.members.entry(depot).and_modify(Member::start_parking);
+            self.parked_at = self.clock;
+            self.stream = None;
+        }
+    }
+
+    /// The members to park with the next report.
+    fn leavers(&self) -> Vec<DepotId> {
+        let adopted = || self.members.iter().filter(|(_, member)| member.is_adopted());
+        let mut depots: Vec<DepotId> =
+            adopted().filter(|(_, member)| member.is_leaving()).map(|(&depot, _)| depot).collect();
+        if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
+            let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
+            // Staging needs nothing more of the depot, so it will end. Parking would stop it until the depot was back.
+            let longest_away =
+                adopted().filter(|(_, member)| !member.is_staging()).min_by_key(|(_, member)| member.heard_at());
+            depots.extend(
+                longest_away.filter(|(_, member)| self.clock - member.heard_at() >= patience).map(|(&depot, _)| depot),
+            );
+        }
+        depots
+    }
+}

@@ -1,0 +1,124 @@
+//! Keeps one depot's frames from holding up the hub's only thread.
+//!
+//! A byte can take 10 µs to decode, so a frame can take seconds, and it cannot be decoded in parts. The hub decodes only a little
+//! for each link in each beat. Any frame beyond that is handed to the driver, to be decoded on another thread, while the link's later
+//! bytes wait. A depot has one frame out at a time, however many links it opens, so a stolen key can keep one more core busy, and
+//! delays nobody else. Nothing is refused for its cost, so an honest backlog always gets through.
+
+use std::collections::BTreeSet;
+
+use crate::Hub;
+use tiertrack_protocol::message::DepotToHub;
+use tiertrack_protocol::wire::{Decoder, WireError};
+use tiertrack_protocol::{Conn, Effects, Event, Now};
+
+/// Bytes in a beat. They take 0.1 s at the very worst, and a usual report has under a hundred.
+const LIGHT: usize = 8 << 10;
+/// The same for a link that has not been welcomed. It has little to say, and can be opened again at will.
+const LIGHT_BEFORE_WELCOME: usize = 512;
+
+type Messages = Result<Vec<(DepotToHub, usize)>, WireError>;
+
+#[derive(Default)]
+pub(crate) struct HeavyFrames {
+    /// The links that may have a frame to hand out, and the names of the depots that have one out.
+    waiting: BTreeSet<Conn>,
+    out: BTreeSet<String>,
+}
+
+pub struct HeavyFrame {
+    conn: Conn,
+    depot: String,
+    decoder: Decoder<DepotToHub>,
+}
+
+pub struct DecodedFrame(HeavyFrame, Messages);
+
+impl HeavyFrame {
+    /// Give the result to [`Hub::frame_decoded`].
+    pub fn decode(mut self) -> DecodedFrame {
+        let messages = self.decoder.decode(&[]);
+        DecodedFrame(self, messages)
+    }
+}
+
+impl Hub {
+    /// Says that the driver will call [`Hub::next_heavy_frame`] after each step. Otherwise every frame is decoded as it comes.
+    pub fn hand_out_heavy_frames(&mut self) {
+        self.heavy_frames.get_or_insert_default();
+    }
+
+    pub fn next_heavy_frame(&mut self) -> Option<HeavyFrame> {
+        let HeavyFrames { waiting, out } = self.heavy_frames.as_mut()?;
+        waiting.retain(|conn| self.links.get(conn).is_some_and(|link| link.decoder.has_left_over()));
+        let conn = *waiting.iter().find(|conn| !out.contains(self.links[conn].name()))?;
+        let link = self.links.get_mut(&conn)?;
+        let frame = HeavyFrame { conn, depot: link.name().to_owned(), decoder: link.decoder.lend()? };
+        out.insert(frame.depot.clone());
+        Some(frame)
+    }
+
+    pub fn frame_decoded(&mut self, now: Now, DecodedFrame(frame, messages): DecodedFrame) -> Effects {
+        self.clock = now.mono + self.offset;
+        self.heavy_frames.get_or_insert_default().out.remove(&frame.depot);
+        if let Some(link) = self.links.get_mut(&frame.conn) {
+            link.decoder.take_back(frame.decoder);
+            self.hear_decoded(frame.conn, messages);
+        }
+        self.step(now, Event::Received(frame.conn, &[]))
+    }
+
+    /// `None` if there is no such link.
+    pub(super) fn decode_light_frames(&mut self, conn: Conn, bytes: &[u8]) -> Option<Messages> {
+        let (beat, link) = (self.beat(), self.links.get_mut(&conn)?);
+        let Some(heavy_frames) = &mut self.heavy_frames else { return Some(link.decoder.decode(bytes)) };
+        if link.decoding_left.0 != beat {
+            link.decoding_left = (beat, if link.was_welcomed() { LIGHT } else { LIGHT_BEFORE_WELCOME });
+        }
+        let messages = link.decoder.decode_within(bytes, &mut link.decoding_left.1);
+        heavy_frames.waiting.extend(link.decoder.has_left_over().then_some(conn));
+        Some(messages)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Key, Span};
+
+    use super::*;
+    use crate::Config;
+    use tiertrack_protocol::message::Need;
+    use tiertrack_protocol::time::{Mono, Wall};
+    use tiertrack_protocol::wire::Encoder;
+    use tiertrack_protocol::{Peer, Route};
+
+    #[test]
+    fn a_heavy_frame_is_decoded_elsewhere_in_its_turn_and_holds_up_no_other_depot() {
+        let now = Now { mono: Mono::ZERO, wall: Wall::from_millis(0) };
+        let roots = vec![Route { name: "r1".into(), address: String::new() }];
+        let mut hub = Hub::new(Config { roots, watched: Vec::new(), run: 1, has_archive: false }, now);
+        hub.hand_out_heavy_frames();
+        let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, was_cut_off: false };
+        let entries = (0..50_000).map(|id| (Key { id, window: Some(0) }, Span::ZERO));
+        let (mut encoder, heavy) = (Encoder::default(), DepotToHub::Entries(entries.collect()));
+        let frames =
+            [&hello, &heavy, &DepotToHub::Ping { session: 0, need: Need::Standby }].map(|it| encoder.encode(it));
+        let send = |hub: &mut Hub, conn, name: &str, bytes: &[u8]| {
+            drop(hub.step(now, Event::Accepted(conn, Peer { name: name.into(), serial: 1, is_hub: false })));
+            drop(hub.step(now, Event::Received(conn, bytes)));
+        };
+        let heard = |hub: &Hub| hub.links.get(&2).map(|link| link.messages.1);
+
+        send(&mut hub, 2, "thief", &frames.concat());
+        let frame = hub.next_heavy_frame().unwrap();
+        assert_eq!(heard(&hub), Some(1));
+        send(&mut hub, 4, "thief", &Encoder::default().encode(&heavy));
+        assert!(hub.next_heavy_frame().is_none());
+        send(&mut hub, 6, "honest", &frames.concat());
+        assert_eq!(hub.next_heavy_frame().unwrap().depot, "honest");
+
+        drop(hub.frame_decoded(now, frame.decode()));
+        assert_eq!(heard(&hub), Some(3));
+        assert_eq!(hub.next_heavy_frame().unwrap().conn, 4);
+    }
+}

@@ -1,0 +1,266 @@
+//! Tells the root which depots could be moved to this hub, and which ask to be. The root answers with places.
+//!
+//! The root's copy is brought into line with the links by sending the difference. A request or its withdrawal goes as soon
+//! as its burst is complete, and anything else with the next report.
+//!
+//! A depot is named twice in one message if two processes are asking under its name, and both are certainly running.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiertrack_query::DepotId;
+
+use super::{DepotLink, MOST_LINKS, Stage};
+use crate::Hub;
+use crate::uplink::schedule::Burst;
+use tiertrack_protocol::message::{
+    Applicant, HubToDepot, HubToRoot, Need, Place, Presence, ProcessId, Request, Standby, Verdict, tag,
+};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY, RESET_WAIT};
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    /// What the root has been told on the active link, by depot name. `None` if that is known to be out of date.
+    told: BTreeMap<String, Option<Standby>>,
+    pub requests: Burst,
+    /// The last processes that it has turned away as copies.
+    refused: VecDeque<ProcessId>,
+}
+
+impl Announcer {
+    /// The root has forgotten this depot's link, or every link.
+    pub fn forget(&mut self, name: Option<&str>) {
+        self.told.retain(|other, _| name.is_some_and(|name| other != name));
+    }
+
+    /// The root has answered this depot's request, to no effect, and must be told how things stand now.
+    pub fn repeat(&mut self, name: &str) {
+        self.told.insert(name.to_owned(), None);
+    }
+}
+
+impl Hub {
+    /// Returns when to call again.
+    pub(crate) fn announce_if_due(&mut self) -> Mono {
+        let mut due = Mono::NEVER;
+        for link in self.links.values_mut() {
+            if link.retry_at.take_if(|at| *at <= self.clock).is_some() {
+                self.announcer.requests.note(self.clock);
+            }
+            due = due.min(link.retry_at.unwrap_or(due));
+        }
+        let is_complete =
+            !self.links.values().any(|link| link.called_at.is_some_and(|at| self.clock - at < BURST_WAIT));
+        let mut asking = self.links.values().filter(|link| link.stage == Stage::Idle && link.need != Need::Standby);
+        let are_newcomers = asking.all(|link| link.need == Need::Seeking(None));
+        match self.announcer.requests.due_at(is_complete, are_newcomers) {
+            Some(at) if at > self.clock => due = due.min(at),
+            Some(_) => self.announce(),
+            None => {}
+        }
+        due
+    }
+
+    pub(crate) fn announce(&mut self) {
+        if !self.uplink.is_free() {
+            return;
+        }
+        self.announcer.requests.sent(self.clock);
+        let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name(), it.process())).collect();
+        let mut present: BTreeMap<String, Option<Standby>> = BTreeMap::new();
+        let (mut asking, mut twins) = (BTreeMap::new(), BTreeMap::new());
+        for link in self.links.values().filter(|link| link.stage != Stage::New) {
+            let (name, holder) = (link.name(), holders.get(link.name()));
+            if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
+                let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
+                let is_alone = holder.is_some() && !self.links.values().any(has_holder);
+                let standby = link.standby(is_alone, !self.announcer.refused.contains(&link.process), self.clock);
+                let known = present.entry(name.to_owned()).or_default();
+                if standby.request.is_some()
+                    && let Some((other, theirs)) = asking.insert(name, (link, standby))
+                {
+                    if link.runs_beside(other) {
+                        twins.insert(name, [theirs, standby]);
+                    } else if other.heard_at <= link.hello_at {
+                        // The earlier process has not been heard since this one started, and has most likely died.
+                        *known = None;
+                    }
+                }
+                *known = known.filter(|other| other.request.is_some()).or(Some(standby));
+            }
+        }
+        // Any word of a depot that is on its way here would tell the root that the move has failed. So it has, if the
+        // welcome goes unanswered and another process asks.
+        for link in self.links.values().filter(|link| link.is_arriving(&self.members)) {
+            let has_rival = present.get(link.name()).is_some_and(|it| it.is_some_and(|it| it.request.is_some()));
+            if has_rival && link.place.is_some() && self.clock - link.prompted_at >= LEADERLESS {
+                continue;
+            }
+            present.extend(self.announcer.told.get(link.name()).map(|&told| (link.name().to_owned(), told)));
+        }
+        let told = std::mem::replace(&mut self.announcer.told, present);
+        let present = &self.announcer.told;
+        let gone = told.keys().filter(|&name| !present.contains_key(name)).map(|name| (name, &None));
+        let changed = present.iter().filter(|&(name, link)| told.get(name) != Some(link));
+        let mut changes: Vec<_> =
+            gone.chain(changed).map(|(name, &link)| Presence { name: name.clone(), link }).collect();
+        changes.retain(|it| !twins.contains_key(&*it.name));
+        for (name, links) in twins {
+            changes.extend(links.map(|link| Presence { name: name.to_owned(), link: Some(link) }));
+            self.announcer.repeat(name);
+        }
+        changes.sort_by(|a, b| a.name.cmp(&b.name));
+        if !changes.is_empty() {
+            self.uplink.send(&HubToRoot::Presence(changes), &mut self.out);
+        }
+    }
+
+    /// Asks depots whether they can come to this hub.
+    pub(crate) fn call(&mut self, names: &[String]) {
+        // One whose word that it has lost its disk is on the way will ask again at once.
+        let crossing = self.links.values_mut().filter(|link| link.stage == Stage::Welcomed);
+        for link in crossing.filter(|link| names.iter().any(|name| name == link.name())) {
+            link.lost.iter_mut().for_each(|(_, times)| *times = 1);
+        }
+        let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
+        // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
+        let round_trip = self.uplink.slow_round_trip(self.clock, &mut self.out).unwrap_or_default();
+        let called_at = self.clock - self.root_delay.max(round_trip).min(2 * ANSWER);
+        for conn in self.conns(is_called) {
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
+            if let Some(retry_at) = &mut link.retry_at {
+                // It has lost its disk, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
+                (*retry_at, link.lost) = (self.clock, None);
+                continue;
+            }
+            link.called_at = link.called_at.or(Some(called_at));
+            self.send(conn, &HubToDepot::Call);
+        }
+    }
+
+    /// Takes a sync's word on which process has a member's place.
+    pub(crate) fn follow_holder(&mut self, depot: DepotId, process: ProcessId) {
+        let Some(member) = self.members.get_mut(&depot).filter(|it| it.is_adopted() && it.process() != Some(process))
+        else {
+            return;
+        };
+        member.admit(process);
+        self.hang_up_on(|_, link| link.speaks_for(depot) && link.process != process);
+    }
+
+    /// Passes up how far retired depots have logged. They are asked again after a sync, in case that is lost.
+    pub(crate) fn send_last_words(&mut self) {
+        for link in self.links.values_mut() {
+            let is_free = || self.stream.is_some() && self.uplink.is_free();
+            if let Some((depot, Some(time))) = link.retired.take_if(|it| it.1.is_some() && is_free()) {
+                self.uplink.send(&HubToRoot::LoggedTo(depot, time), &mut self.out);
+            }
+        }
+    }
+
+    /// Takes the root's word on a depot.
+    pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
+        let retired = place.as_ref().filter(|place| place.retired).map(|place| (place.depot, None));
+        let is_retired = retired.is_some();
+        let Some(mut place) = place.filter(|_| !is_retired) else {
+            tracing::warn!(depot = name, "this depot is not in the fleet");
+            // The root has kept nothing, so the depot's next link is news even if it looks like this one.
+            self.announcer.repeat(name);
+            for conn in self.conns(|link| link.name() == name && link.stage == Stage::Idle) {
+                self.links.entry(conn).and_modify(|link| (link.stage, link.retired) = (Stage::Unknown, retired));
+                if is_retired {
+                    self.send(conn, &HubToDepot::Retired);
+                }
+            }
+            return;
+        };
+        let Some((process, verdict)) = place.verdict else {
+            self.take_up_revisions();
+            return place.config.into_iter().for_each(|config| self.reconfigure(place.depot, config));
+        };
+        let is_named = |link: &DepotLink| link.name() == name && link.stage != Stage::New;
+        let conn = self.conns(|link| is_named(link) && link.process == process).pop();
+        if verdict == Verdict::Copy {
+            tracing::warn!(depot = name, "refusing a second process with this depot's key");
+            if let Some(conn) = conn {
+                self.post(conn, &HubToDepot::RefusedUnder(self.restore_id, place.may_be_original), true);
+                self.send(conn, &HubToDepot::Copy);
+            }
+            self.announcer.refused.retain(|&other| other != process);
+            self.announcer.refused.push_front(process);
+            self.announcer.refused.truncate(MOST_LINKS);
+            self.announcer.repeat(name);
+            return self.hang_up_on(|other, _| Some(other) == conn);
+        }
+        // The root takes the request as answered.
+        if let Some(Some(told)) = self.announcer.told.get_mut(name) {
+            (told.request, told.config) = (None, Some(tag(place.digest)));
+        }
+        // The same place again would only start the move afresh.
+        let from = (place.cohort, place.cursor.time);
+        let is_under_way = |link: &DepotLink| match link.depot.and_then(|depot| self.members.get(&depot)) {
+            Some(member) => member.adopting_from() == Some(from) && member.config().digest == place.digest,
+            None => link.place.as_ref().is_some_and(|it| {
+                (it.cohort, it.cursor, it.frozen, it.digest) == (place.cohort, place.cursor, place.frozen, place.digest)
+            }),
+        };
+        if conn.is_some_and(|conn| is_under_way(&self.links[&conn])) {
+            return;
+        }
+        match self.members.get_mut(&place.depot) {
+            Some(member) if member.is_adopted() => {
+                member.admit(process);
+                member.past = place.past;
+                self.announcer.forget(Some(name));
+                return self.hang_up_on(|_, link| is_named(link) && link.process != process);
+            }
+            // The answer to its adoption is on the way.
+            Some(member) if member.is_adoption_sent() => return,
+            _ => self.members.remove(&place.depot),
+        };
+        let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
+            // Another process may stand by under that name. To announce it again would only bring the same place again.
+            if self.links.values().any(|link| is_named(link) && link.need == Need::Standby) {
+                return self.call(&[name.to_owned()]);
+            }
+            self.announcer.repeat(name);
+            return self.announcer.requests.note(self.clock);
+        };
+        link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
+        // It has found another hub since it asked here. Or it may have, if the move is so old that the root has given up on it.
+        let has_withdrawn = link.withdrew_at.take().is_some_and(|at| self.clock - at < LEADERLESS);
+        if (has_withdrawn || self.root_delay >= LEADERLESS) && link.need == Need::Standby && link.stage == Stage::Idle {
+            self.announcer.repeat(name);
+            return self.announcer.requests.note(self.clock);
+        }
+        if link.config.is_none() {
+            link.invite();
+            return self.announcer.requests.note(self.clock);
+        }
+        self.arrivals.peers.insert(place.cohort, place.peers);
+        link.place = Some(place);
+        self.welcome(conn, None);
+        self.hang_up_on(|_, link| is_named(link) && link.process != process && link.stage != Stage::Idle);
+    }
+}
+
+impl DepotLink {
+    /// Whether each has gone on talking since the other's hello. The last words of a dead process can come late, but not
+    /// with a pause between them.
+    fn runs_beside(&self, other: &DepotLink) -> bool {
+        self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
+    }
+
+    fn standby(&self, is_alone: bool, is_first: bool, clock: Mono) -> Standby {
+        // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
+        let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
+        let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
+            applicant: Applicant { process: self.process, is_alone, was_cut_off: self.was_cut_off },
+            is_invited: matches!(self.need, Need::Called(_)),
+            lost_at: self.lost.map(|lost| lost.0),
+            is_first,
+            is_new: self.lost.is_some() && clock - self.hello_at < RESET_WAIT,
+        });
+        Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
+    }
+}

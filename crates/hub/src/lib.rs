@@ -1,0 +1,488 @@
+//! The hub: merges its depots' intervals, and forwards a cell only when it drifts outside the hub's own.
+//!
+//! It keeps nothing that cannot be had again, and on disk only what its dials have cost and how far depots have reported. The root's word settles every doubt: a sync replaces
+//! the hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
+//!
+//! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
+//! and makes reports of it, and `allowance` decides how precise each depot must be.
+
+mod allowance;
+mod archive;
+mod cohort;
+mod depots;
+mod enrolment;
+mod inquiries;
+mod revisions;
+mod uplink;
+mod watch;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiertrack_query::{DepotId, Time};
+
+use self::allowance::Allowances;
+use self::archive::{ArchiveId, Archiving};
+pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
+use self::cohort::adoption::Arrivals;
+use self::cohort::backlog::Arriving;
+use self::cohort::member::Member;
+use self::cohort::report::{Remains, ReportStream};
+use self::cohort::tallies::Ration;
+use self::depots::DepotLink;
+use self::depots::accounts::Account;
+use self::depots::heavy_frames::HeavyFrames;
+pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
+use self::depots::offers::Offered;
+use self::depots::presence::Announcer;
+use self::depots::rivals::Rivals;
+use self::enrolment::Enrolment;
+pub use self::enrolment::least_certificate_life;
+use self::inquiries::PendingInquiry;
+pub use self::uplink::Minute;
+use self::uplink::Uplink;
+use self::uplink::schedule::Schedule;
+use self::watch::Watch;
+pub use self::watch::to_watch;
+use tiertrack_protocol::io::Outbox;
+use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
+use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
+use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS, UNKNOWN_DEBT_WAIT};
+use tiertrack_protocol::{Conn, Effects, Event, Horizon, Memory, Now, Route, Traffic, Tuning};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Every root in the group. Not empty.
+    pub roots: Vec<Route>,
+    /// Other hubs to watch.
+    pub watched: Vec<Route>,
+    /// Random, and new at every start.
+    pub run: u64,
+    /// Whether its driver carries out [`ArchiveRequest`]s.
+    pub has_archive: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The root that it is reporting to.
+    pub root: Option<String>,
+    /// Depots that it speaks for, and depots that are connected.
+    pub members: usize,
+    pub links: usize,
+    /// It is waiting for credit.
+    pub throttled: bool,
+}
+
+pub struct Hub {
+    /// The hub's clock less the monotonic clock. It is random, so that hubs do not all beat at once.
+    offset: Duration,
+    /// The hub's clock in this step.
+    clock: Mono,
+    tuning: Tuning,
+    restore_id: u64,
+    /// As in the last sync.
+    share: u64,
+    /// The root's horizon in the last sync, less the hub's clock then.
+    horizon_offset: ClockOffset,
+    wall_offset: Option<ClockOffset>,
+    /// This machine's wall clock. Its only use is as a second opinion for a root that doubts its own.
+    wall: Wall,
+    revoked: BTreeSet<u64>,
+
+    uplink: Uplink,
+    watch: Watch,
+    /// The link that the last sync came on, and when the hub last had one.
+    synced_on: Option<Conn>,
+    rooted_at: Mono,
+    /// How much longer than the quickest the root's last message took to come.
+    root_delay: Duration,
+    /// How many leaders there had been, at the last heartbeat.
+    leaders: Option<u64>,
+    /// `None` while a sync is awaited.
+    stream: Option<ReportStream>,
+    /// Heard, and not yet taken up.
+    revisions: Vec<Revision>,
+    /// Empty unless the hub is retired.
+    signposts: Vec<(Home, Vec<String>)>,
+
+    links: BTreeMap<Conn, DepotLink>,
+    members: BTreeMap<DepotId, Member>,
+    reported: Memory,
+    remains: Remains,
+    arriving: BTreeMap<DepotId, Arriving>,
+    accounts: BTreeMap<DepotId, Account>,
+    announcer: Announcer,
+    heavy_frames: Option<HeavyFrames>,
+    rivals: Rivals,
+    ration: Ration,
+    arrivals: Arrivals,
+    /// When depots' offers may next be passed up: with budget to spare, and without.
+    offers_at: (Mono, Mono),
+    offered: BTreeMap<String, Offered>,
+    /// When a member was last parked, or all of them were away.
+    parked_at: Mono,
+    /// When there was last budget to spare.
+    spare_at: Mono,
+    allowances: Allowances,
+    schedule: Schedule,
+    inquiries: Vec<PendingInquiry>,
+    enrolment: Enrolment,
+    archive: Option<Archiving>,
+    archive_id: ArchiveId,
+    traffic: Traffic,
+    out: Outbox,
+}
+
+impl Hub {
+    pub fn new(config: Config, now: Now) -> Hub {
+        let clock = Mono::from_millis(60_000 + (config.run % 12_000) as i64);
+        Hub {
+            offset: clock - now.mono,
+            clock,
+            tuning: Tuning::default(),
+            restore_id: 0,
+            share: 0,
+            horizon_offset: ClockOffset::default(),
+            wall_offset: None,
+            wall: now.wall,
+            revoked: BTreeSet::new(),
+            uplink: Uplink::new(config.roots, config.run, clock),
+            watch: Watch::new(config.watched, clock),
+            synced_on: None,
+            rooted_at: clock,
+            root_delay: Duration::ZERO,
+            leaders: None,
+            stream: None,
+            revisions: Vec::new(),
+            signposts: Vec::new(),
+            links: BTreeMap::new(),
+            members: BTreeMap::new(),
+            reported: Memory::default(),
+            remains: Remains::new(),
+            arriving: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            announcer: Announcer::default(),
+            heavy_frames: None,
+            rivals: Rivals::default(),
+            ration: Ration::default(),
+            arrivals: Arrivals::default(),
+            offers_at: (Mono::ZERO, Mono::ZERO),
+            offered: BTreeMap::new(),
+            parked_at: Mono::ZERO,
+            spare_at: clock,
+            allowances: Allowances::default(),
+            schedule: Schedule::default(),
+            inquiries: Vec::new(),
+            enrolment: Enrolment::default(),
+            archive: config.has_archive.then(Archiving::default),
+            archive_id: ArchiveId::default(),
+            traffic: Traffic::default(),
+            out: Outbox::default(),
+        }
+    }
+
+    /// The bytes spent on dials that no root has counted yet. The driver must save them before it carries out a step's effects,
+    /// and give them to the next run, or a hub that keeps restarting could dial without bound.
+    pub fn dial_debt(&self) -> u64 {
+        self.uplink.dial_debt()
+    }
+
+    /// Takes on the last run's [`Hub::dial_debt`], as it was `age` ago.
+    pub fn with_dial_debt(mut self, bytes: u64, age: Duration) -> Hub {
+        self.uplink.inherit_debt(bytes, age);
+        self
+    }
+
+    /// What depots have reported here, and to watched hubs. The driver should save it now and then, and give it to the next run.
+    /// Only a lost disk needs it, and it does no harm to lose it or to give an old one.
+    pub fn reported(&self) -> &Memory {
+        &self.reported
+    }
+
+    pub fn with_reported(mut self, reported: Memory) -> Hub {
+        self.reported = reported;
+        self
+    }
+
+    /// Takes on an earlier run's [`Hub::revoked`].
+    pub fn with_revoked(self, revoked: BTreeSet<u64>) -> Hub {
+        Hub { revoked, ..self }
+    }
+
+    /// For a hub that has no record of its last run, and so may be in a crash loop. In a fleet of three or more, the others' shares
+    /// make up for one hub's handshakes. It goes by how many it watches.
+    pub fn with_unknown_debt(mut self) -> Hub {
+        if let watched @ (0 | 1) = self.watch.targets() {
+            self.uplink.wait_before_dialling(UNKNOWN_DEBT_WAIT / (watched as i64 + 1));
+        }
+        self
+    }
+
+    /// What has been used of the traffic limit, and how long ago that was heard. Roots that are restored learn it only from
+    /// hubs, so the driver should keep it for the next run.
+    pub fn minute(&self) -> (Minute, Duration) {
+        self.uplink.minute(self.clock)
+    }
+
+    pub fn with_minute(mut self, minute: Option<(Minute, Duration)>) -> Hub {
+        minute.into_iter().for_each(|(minute, age)| self.uplink.inherit_minute(minute, age));
+        self
+    }
+
+    pub fn status(&self) -> Status {
+        Status {
+            root: self.uplink.root().filter(|_| !self.has_no_root()).map(str::to_owned),
+            members: self.members.values().filter(|member| member.is_adopted()).count(),
+            links: self.links.len(),
+            throttled: self.uplink.is_blocked(),
+        }
+    }
+
+    /// The serial numbers of revoked certificates. The driver must pass on nothing from a root that holds one.
+    /// It only grows, even if restored roots have forgotten some.
+    pub fn revoked(&self) -> &BTreeSet<u64> {
+        &self.revoked
+    }
+
+    /// Whether a link is to or from another hub.
+    pub fn is_watch_link(&self, conn: Conn) -> bool {
+        self.watch.has(conn)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// The root's time, counted on since it was last heard.
+    pub fn root_time(&self) -> Option<Time> {
+        self.wall_offset.map(|offset| offset.at(self.clock))
+    }
+
+    /// What it would tell a root that asked for the time.
+    pub fn wall_clock(&self) -> Wall {
+        self.wall
+    }
+
+    pub fn step(&mut self, now: Now, event: Event) -> Effects {
+        (self.clock, self.wall) = (now.mono + self.offset, now.wall);
+        self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
+        // The links that a hub dials have odd numbers.
+        match event {
+            _ if self.watch.hear(self.clock, &event, &mut self.reported, &mut self.out) => {}
+            Event::Tick => {}
+            Event::Reached(conn) => self.uplink.reached(conn),
+            Event::Connected(conn) => self.uplink.connected(self.clock, conn, &mut self.out),
+            Event::Closed(conn) if conn % 2 == 1 => self.uplink.closed(self.clock, conn),
+            Event::Received(conn, bytes) if conn % 2 == 1 => {
+                for message in self.uplink.receive(self.clock, conn, bytes, &mut self.out) {
+                    if self.uplink.active() == Some(conn) || matches!(message, RootToHub::Signposts(_)) {
+                        self.hear_root(conn, message);
+                    }
+                }
+            }
+            Event::Accepted(conn, peer) => self.accept(conn, peer),
+            Event::Closed(conn) => self.forget_link(conn),
+            Event::Received(conn, bytes) => self.receive(conn, bytes),
+        }
+        let dial_at = self.uplink.tend(self.clock, &mut self.out);
+        if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
+            self.stream = None;
+            // Its root may have been the leader.
+            if self.uplink.active().is_none() {
+                self.leaders = self.leaders.map(|count| count.saturating_add(1));
+                self.hurry_depots();
+            }
+        }
+        // Without spare budget the link is free only just before a report. With it, reports go first.
+        if !self.has_spare_budget() {
+            self.send_enrolment();
+        }
+        self.look_for_copies();
+        self.show_the_way();
+        let offer_at = self.send_offers();
+        let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
+        self.stage_backlog();
+        let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
+        self.revise_if_due();
+        self.fetch_configs();
+        self.resume_members();
+        self.send_enrolment();
+        self.send_archive_news();
+        self.send_last_words();
+        let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
+        for name in suspects {
+            if self.uplink.is_free() && !self.uplink.is_blocked() {
+                self.uplink.send(&HubToRoot::Suspect(name), &mut self.out);
+            }
+        }
+        let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
+        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at), Mono::min);
+        self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
+    }
+
+    /// Panics if its parts disagree. The simulator calls this after every step.
+    pub fn assert_invariants(&self) {
+        self.members.values().for_each(Member::assert_invariants);
+        let awaits_sync = self.members.values().any(|member| member.is_adoption_sent() || member.is_parking());
+        assert!(!awaits_sync || self.stream.is_none(), "nothing is reported while the cohort is being changed");
+    }
+
+    fn horizon(&self) -> Horizon {
+        Horizon(self.horizon_offset.max(self.wall_offset.unwrap_or_default()).at(self.clock))
+    }
+
+    /// Whether depots should keep links to other hubs than this.
+    pub fn has_no_root(&self) -> bool {
+        self.uplink.heartbeat().map_or(self.clock - self.rooted_at >= LEADERLESS, |heartbeat| !heartbeat.has_leader)
+            || self.uplink.is_ignored(self.clock)
+    }
+
+    fn hear_root(&mut self, conn: Conn, message: RootToHub) {
+        match message {
+            RootToHub::Refused => {}
+            RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
+            RootToHub::Answered(answers) => self.hear_answers(answers),
+            RootToHub::FactsTaken => self.enrolment.facts_taken(),
+            RootToHub::Drain(drain) => self.drain(*drain),
+            RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),
+            RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
+            RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
+            RootToHub::Sync(sync) => self.sync(conn, *sync),
+            RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
+            RootToHub::Revise(revision) => self.hear_revision(revision),
+            RootToHub::Call(names) => self.call(&names),
+            RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
+            RootToHub::Stranded(depots) => self.strand(&depots),
+            RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
+            RootToHub::Signposts(signposts) => self.signposts = signposts,
+            RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
+            RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
+            RootToHub::Ask { id, question, depots, sensor, may_have_moved } => {
+                self.open_inquiry(id, question, depots, (sensor, may_have_moved))
+            }
+            RootToHub::Grants { number, grants, urgent } => {
+                self.allowances.amend(number, grants);
+                if urgent && self.has_spare_budget() {
+                    self.schedule.hurry();
+                }
+            }
+        }
+    }
+
+    fn hear_heartbeat(&mut self, heartbeat: RootHeartbeat) {
+        let root_clock = self.uplink.root_clock();
+        self.root_delay =
+            root_clock.map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
+        if heartbeat.wall == RootHeartbeat::NO_TIME {
+            self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
+        } else {
+            // Left alone while it is close, since a number that does not change costs nothing to send.
+            let offset = ClockOffset::new(heartbeat.wall + self.root_delay, self.clock);
+            // A root that has started with a wrong clock is told so, once.
+            let is_new = self.wall_offset.is_none_or(|old| (old - offset).abs() > CLOCKS_AGREE);
+            if is_new && Duration::between(offset.at(self.clock), self.wall.to_time()).abs() > CLOCKS_SECOND {
+                self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
+            }
+            self.wall_offset = self.wall_offset.filter(|&old| (old - offset).abs() <= CLOCK_GRAIN).or(Some(offset));
+        }
+
+        for (depot, time) in
+            self.stream.as_mut().map(|stream| stream.acknowledged(heartbeat.applied)).unwrap_or_default()
+        {
+            self.members.entry(depot).and_modify(|member| member.acknowledge(time));
+        }
+        if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders < heartbeat.leaders) {
+            self.hurry_depots();
+        }
+    }
+
+    /// Asks for the configs that have changed without this hub having heard how.
+    fn fetch_configs(&mut self) {
+        if !self.uplink.is_free() {
+            return;
+        }
+        let depots: Vec<_> = self
+            .members
+            .iter_mut()
+            .filter_map(|(&depot, member)| member.take_config_request().then_some(depot))
+            .collect();
+        if !depots.is_empty() {
+            self.uplink.send(&HubToRoot::Fetch(depots), &mut self.out);
+        }
+    }
+
+    /// Rolls back to what the root holds.
+    fn sync(&mut self, conn: Conn, mut sync: Sync) {
+        self.signposts.clear();
+        self.take_up_revisions();
+        let is_first = self.synced_on.replace(conn) != Some(conn);
+        if is_first {
+            self.enrolment.relinked(sync.restore_id != self.restore_id);
+        }
+
+        // The root can hold only cursors that this hub sent it, unless it was restored from a backup. Even if they are all
+        // the same then, they may rest on layouts that it has never had.
+        let is_other_network = (sync.restore_id, sync.tuning) != (self.restore_id, self.tuning);
+        let has_branched =
+            is_other_network && (!self.members.is_empty() || self.links.values().any(DepotLink::was_welcomed));
+        let is_ours = |(depot, membership): (&DepotId, &Membership)| {
+            let time = membership.reported.cursor.time;
+            self.members.get(depot).is_some_and(|member| member.can_carry_on_from(time))
+        };
+        let is_foreign = has_branched || !sync.members.iter().all(is_ours);
+        if is_foreign {
+            tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
+            self.members.clear();
+            std::mem::take(&mut self.links).into_keys().for_each(|conn| self.out.close(conn));
+            // A new link has nothing in flight, so it can be kept. After a restore, every hub's handshakes would empty the budget.
+            if !is_first || !self.uplink.is_free() {
+                return self.uplink.start_afresh(self.clock, &mut self.out);
+            }
+            self.uplink.say(&HubToRoot::Afresh, &mut self.out);
+        }
+
+        tracing::debug!(members = sync.members.len(), answers_adoption = sync.answers, "synced");
+        if sync.tuning.beat != self.tuning.beat {
+            // It counts in beats, so its numbers mean nothing under another.
+            self.schedule = Schedule::default();
+        }
+        // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
+        let answered = is_first || sync.answers;
+        let mut gone = Vec::new();
+        // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
+        let mut has_news = answered || !sync.left_behind.is_empty();
+        self.keep_remains(&sync.left_behind);
+        for (&depot, member) in &mut self.members {
+            if let Some(membership) = sync.members.remove(&depot) {
+                if !member.is_adopted() {
+                    self.announcer.forget(Some(member.name()));
+                }
+                has_news |= member.sync(membership, is_first);
+                member.withheld = sync.withheld.remove(&depot).unwrap_or_default();
+            } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
+                gone.push(depot);
+            }
+        }
+        sync.holders.into_iter().for_each(|(depot, process)| self.follow_holder(depot, process));
+        has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
+        gone.into_iter().for_each(|depot| self.dismiss(depot));
+
+        let in_flight = self.members.values().any(Member::is_adoption_sent);
+        self.stream =
+            (!in_flight && !is_foreign).then(|| ReportStream::new(sync.generation, sync.intervals, sync.staged));
+        if has_news {
+            self.schedule.hurry();
+        }
+        self.allowances.replace(sync.grant, sync.grants);
+        (self.tuning, self.restore_id, self.share) = (sync.tuning, sync.restore_id, sync.share);
+        self.horizon_offset = ClockOffset::new(sync.horizon.0, self.clock);
+        if is_first {
+            self.inquiries.clear();
+            self.rivals.relinked();
+            self.announcer.forget(None);
+            self.announcer.requests.note(self.clock);
+        }
+        self.revoked.extend(sync.revoked);
+        self.hear_archive_id(sync.archive);
+        self.review_links();
+    }
+}

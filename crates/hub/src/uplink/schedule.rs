@@ -1,0 +1,170 @@
+//! When a hub speaks to the root.
+//!
+//! Depots report on the hub's beat, and the hub follows as soon as the last of them is in, so the two waits do not add.
+//! It says something in every beat that it has credit for, since the root takes silence for failure. Without credit
+//! nothing queues up: a later report covers more.
+
+use crate::Hub;
+use crate::cohort::member::Member;
+use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::packets::IN_USE_PERCENT;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{ANSWER, BURST_LULL, BURST_WAIT, GATHER, PROMPT_REPORTS, RULE_REPORT_WAIT, STEADY};
+
+#[derive(Default)]
+pub(crate) struct Schedule {
+    /// The last beat that was reported, and the last in which anything was said.
+    reported: i64,
+    spoke: i64,
+    /// The last beat in which revisions had their turn.
+    revised: i64,
+    /// A report is wanted ahead of the beat.
+    is_hurried: bool,
+    /// When the last two beats' reports were made, the latest first.
+    reported_at: [Mono; 2],
+}
+
+impl Schedule {
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
+    /// Whether there have been two reports since this time, with so little between them that a short message could have gone too.
+    pub fn is_prompt_since(&self, since: Mono) -> bool {
+        self.reported_at[1] > since && self.reported_at[0] - self.reported_at[1] <= PROMPT_REPORTS
+    }
+
+    pub fn has_reported(&self, beat: i64) -> bool {
+        self.reported >= beat
+    }
+}
+
+/// Events that come in bursts, after a storm or another hub's death. A message about forty costs little more than one
+/// about one, so they are gathered. But this wait is part of the recovery time.
+#[derive(Default)]
+pub(crate) struct Burst {
+    /// When the first and the last came.
+    span: Option<(Mono, Mono)>,
+    sent_at: Mono,
+}
+
+impl Burst {
+    pub fn note(&mut self, clock: Mono) {
+        self.span = Some((self.span.map_or(clock, |span| span.0), clock));
+    }
+
+    /// A burst that is not recovering from anything is `patient`, since a whole fleet may be starting.
+    pub fn due_at(&self, is_complete: bool, is_patient: bool) -> Option<Mono> {
+        let (first, last) = self.span?;
+        let (lull, wait) = if is_patient { (BURST_WAIT, 4 * BURST_WAIT) } else { (BURST_LULL, BURST_WAIT) };
+        let due = if is_complete { (last + lull).min(first + wait) } else { first + wait };
+        Some(due.max(self.sent_at + wait / 3))
+    }
+
+    /// Whether the last burst went longer ago than `age`.
+    pub fn is_older(&self, clock: Mono, age: Duration) -> bool {
+        clock - self.sent_at >= age
+    }
+
+    pub fn sent(&mut self, clock: Mono) {
+        *self = Burst { span: None, sent_at: clock };
+    }
+}
+
+impl Hub {
+    pub(crate) fn beat(&self) -> i64 {
+        (self.clock - Mono::ZERO) / self.tuning.beat
+    }
+
+    /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
+    pub(crate) fn has_spare_budget(&self) -> bool {
+        !self.uplink.is_blocked() && self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_spare)
+    }
+
+    /// Call after [`Hub::report_if_due`]. Revisions have one turn in a beat, even if the hub could not report.
+    pub(crate) fn revise_if_due(&mut self) {
+        let (beat, period) = (self.beat(), self.tuning.beat);
+        let into_beat = self.clock - self.clock.round_down(period);
+        let is_gathered = self.schedule.has_reported(beat) || into_beat >= GATHER.min(period / 2);
+        let is_lull = is_gathered && into_beat <= 3 * period / 4;
+        if self.schedule.revised < beat && self.has_revisions_for(is_lull) {
+            self.schedule.revised = beat;
+            self.take_up_revisions();
+        }
+    }
+
+    /// The root takes no report in which a member is past the start of a rule that it has not heard of. One that does not soon report
+    /// under that rule is taken back to the root's cursor, so that it holds up no other. Returns when the next has had its time.
+    fn give_up_on_outrunners(&mut self) -> Mono {
+        let (clock, mut next, mut taken_back) = (self.clock, Mono::NEVER, Vec::new());
+        let outrunners = self.members.iter_mut().filter(|(_, it)| it.has_latest_config() && it.outruns_a_rule());
+        for (&depot, member) in outrunners.filter(|_| self.stream.is_some()) {
+            let until = member.awaited_since(clock) + RULE_REPORT_WAIT;
+            let is_away = clock - member.reported_at() >= self.tuning.beat + GATHER;
+            if clock < until && !is_away {
+                next = next.min(until);
+            } else if member.go_back() {
+                taken_back.push(depot);
+            }
+        }
+        for depot in taken_back {
+            self.allowances.reconsider();
+            self.invite(depot);
+        }
+        next
+    }
+
+    /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
+    pub(crate) fn report_if_due(&mut self) -> Mono {
+        let (beat, period) = (self.beat(), self.tuning.beat);
+        let gathered_at = self.clock.round_down(period) + GATHER.min(period / 2);
+        let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
+        let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
+        if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
+            return next;
+        }
+        self.tell_of_rivals();
+        if !self.uplink.is_free() {
+            return next;
+        }
+        let next = next.min(self.give_up_on_outrunners());
+        // One that cannot be taken back is not waited for long either. The root then recalls them all.
+        let is_awaited = |depot, member: &Member| {
+            member.outruns_a_rule()
+                && self.clock - member.reported_at() < period + 2 * ANSWER
+                && !self.ignores_welcome(depot)
+        };
+        let has_configs = self.members.iter().all(|(&depot, it)| it.has_latest_config() && !is_awaited(depot, it));
+        let is_ready = self.stream.is_some() && has_configs && self.uplink.root_clock().is_some();
+        if is_ready {
+            let beats = if is_routine { beat - self.schedule.reported } else { 0 };
+            if let Some(report) = self.compose(beats.try_into().unwrap_or(u32::MAX)) {
+                let message = HubToRoot::Report(report.clone());
+                self.uplink.send(&message, &mut self.out);
+                self.take_as_sent(&report);
+                self.schedule.spoke = beat;
+            }
+            self.schedule.is_hurried = false;
+            self.schedule.reported = if is_routine { beat } else { self.schedule.reported };
+            if is_routine {
+                self.schedule.reported_at = [self.clock, self.schedule.reported_at[0]];
+            }
+            self.lend();
+        }
+        if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {
+            let stamp = self.uplink.root_clock().map(|root| root.at(self.clock));
+            self.uplink.send(&HubToRoot::Idle(stamp), &mut self.out);
+        }
+        // What the root does not know of it cannot use in a failure, and the news shares the report's packet.
+        let has_room = self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT);
+        if is_routine && is_ready && (has_room || self.announcer.requests.is_older(self.clock, STEADY)) {
+            self.announce();
+            self.prompt_standbys();
+        }
+        next
+    }
+}

@@ -1,0 +1,256 @@
+//! The entries of the root's replicated log, and what applying one yields.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{
+    Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time, Version,
+};
+
+use super::state::configs::Draft;
+use super::{Acknowledgement, ExcursionId, LeaderClock};
+use tiertrack_protocol::inquiry::{Question, Responses};
+use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::time::{Duration, Wall};
+use tiertrack_protocol::{Conn, Token, Tuning};
+
+/// Names one run of one root's [`super::Sessions`]. It is random.
+pub type RootId = u64;
+
+/// Names one connection from a hub, across all roots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkId {
+    pub root: RootId,
+    pub conn: Conn,
+}
+
+/// Round-trips through postcard. It carries every time and random number that applying it needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Founds the network. Does nothing if it is founded already.
+    Found {
+        catalog: Box<Catalog>,
+        tuning: Tuning,
+        admin: tiertrack_protocol::TokenHash,
+        time: Time,
+    },
+    Admin {
+        who: String,
+        time: Time,
+        change: Change,
+    },
+    /// From the leader, which is `root`, every [`tiertrack_protocol::timing::TICK`]. It `is_behind` if its earlier ticks are still waiting.
+    Tick {
+        clock: LeaderClock,
+        root: RootId,
+        time: Time,
+        is_behind: bool,
+    },
+    /// Something has happened on one of a root's links. The leader's `clock` read at least this much by then.
+    Link {
+        root: RootId,
+        clock: LeaderClock,
+        event: Forwarded,
+    },
+    /// The leader has stopped hearing from a root.
+    RootLost(RootId),
+    Alarms(super::Verdicts),
+    Registry(super::RegistryChange),
+    Delivered(super::Delivered),
+    /// One that release 0.2.0 committed, as it is read from that release's log. It is never proposed.
+    Older(Box<Command>),
+    /// What an operator asked for. It is made only if its token is still good, and, if it was tried out first, only if the
+    /// catalog still has the version that it was tried on.
+    Vetted {
+        token: tiertrack_protocol::TokenHash,
+        tried_on: Option<Version>,
+        command: Box<Command>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// Counts from one for each root.
+    pub number: u64,
+    pub hub: HubId,
+    pub conn: Conn,
+    /// The IP bytes that the hub has sent on the link since its last event: those that it had credit for, and its
+    /// handshake, pings and acknowledgements.
+    pub on_credit: u32,
+    /// It is below zero where the kernel's count has shown earlier estimates to be too high.
+    pub overhead: i32,
+    pub event: LinkEvent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LinkEvent {
+    /// A message, its cost in IP bytes, and for a report, at most how long it was on its way. It `is_timely` unless a root
+    /// may have kept it or its hub waiting.
+    Heard {
+        message: HubToRoot,
+        cost: u32,
+        transit: Duration,
+        is_timely: bool,
+    },
+    /// The hub has had credit, and has said nothing for longer than a working hub would.
+    Silent,
+    /// Only bytes.
+    Metered,
+    Closed,
+    /// An operator at this root has a question for the hub's depots, wherever its link is.
+    Ask {
+        id: u64,
+        question: Question,
+        depots: Vec<DepotId>,
+    },
+}
+
+impl Command {
+    /// Reads an entry of release 0.2.0's log.
+    pub fn list_from_older(bytes: &[u8]) -> postcard::Result<Vec<Command>> {
+        let commands: Vec<Command> = tiertrack_query::format::older(|| postcard::from_bytes(bytes))?;
+        Ok(commands.into_iter().map(|command| Command::Older(command.into())).collect())
+    }
+
+    /// This command, without the conditions that [`Command::Vetted`] puts on it.
+    pub fn inner(&self) -> &Command {
+        if let Command::Vetted { command, .. } = self { command } else { self }
+    }
+
+    pub fn inner_mut(&mut self) -> &mut Command {
+        if let Command::Vetted { command, .. } = self { command } else { self }
+    }
+
+    /// The message from a hub, if this is one.
+    pub fn message(&self) -> Option<&HubToRoot> {
+        match self {
+            Command::Link { event: Forwarded { event: LinkEvent::Heard { message, .. }, .. }, .. } => Some(message),
+            _ => None,
+        }
+    }
+
+    /// Whether nobody is waiting for its result. The first report of a generation may be the end of a recovery.
+    pub fn is_routine(&self) -> bool {
+        match self.message() {
+            Some(HubToRoot::Report(report)) => report.seq > 1 && !report.ack_now,
+            Some(message) => matches!(message, HubToRoot::Idle(_)),
+            None => matches!(self, Command::Tick { .. } | Command::Delivered(_)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    PutQuery {
+        name: String,
+        #[serde(with = "as_json")]
+        text: QueryText,
+    },
+    DeleteQuery {
+        name: String,
+    },
+    ApplyFleet(Box<Fleet>),
+    CreateToken {
+        name: String,
+        token: Token,
+    },
+    RevokeToken {
+        name: String,
+    },
+    RevokeCertificate {
+        serial: u64,
+    },
+    PutRule {
+        name: String,
+        text: RuleText,
+    },
+    DeleteRule {
+        name: String,
+    },
+    Acknowledge {
+        ids: Vec<ExcursionId>,
+        note: String,
+    },
+    /// What a root knows to have been revoked, and a restore has undone.
+    RevokeAgain(super::Revocations),
+}
+
+impl Change {
+    /// Whether its time decides, for good, which readings are counted or watched.
+    pub fn needs_true_time(&self) -> bool {
+        match self {
+            Change::PutQuery { text, .. } => text.every.is_some(),
+            change => matches!(change, Change::PutRule { .. } | Change::DeleteRule { .. }),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    #[default]
+    Done,
+    Fleet(Box<FleetDiff>),
+    NotFound,
+    Refused(Problems),
+    /// The query as it was put, which a later change may already have replaced.
+    Query {
+        id: QueryId,
+        since: Option<Time>,
+    },
+    /// The same for a rule.
+    Rule {
+        id: RuleId,
+        since: Option<Time>,
+    },
+    /// That of the first excursion that was named.
+    Acknowledged(Acknowledgement),
+    /// Its token has been revoked since the request began.
+    Unauthorized,
+    /// Another change has been made since it was tried out.
+    Overtaken,
+}
+
+/// Every root hands each one to [`super::Sessions::applied`], in order.
+#[derive(Clone, Debug, Default)]
+pub struct Applied {
+    /// For [`Command::Admin`].
+    pub outcome: Outcome,
+    /// The state's version afterwards.
+    pub(crate) version: u64,
+    pub(crate) mail: Vec<(LinkId, Mail)>,
+    pub(crate) ticked: Option<LeaderClock>,
+    /// The earliest and the latest log time at that tick of a depot that is reporting.
+    pub(crate) slowest_log: Option<Time>,
+    pub(crate) fastest_log: Option<Time>,
+    /// The number of a root's event that has been applied, or a root whose links the state no longer knows.
+    pub(crate) heard: Option<(RootId, u64)>,
+    pub(crate) disowned: Option<RootId>,
+    /// A hub's answer to the inquiry with this id.
+    pub(crate) responses: Option<(u64, HubId, Responses)>,
+    /// A hub's answer to a leader that doubts its clock.
+    pub(crate) wall_clock: Option<(HubId, Wall)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Mail {
+    Send(Draft),
+    Acknowledge {
+        applied: (u64, u64),
+        now: bool,
+    },
+    /// The new total of a link's credit.
+    Credit(u64),
+    Close,
+}
+
+/// A query's text has fields of no fixed type, which postcard cannot hold.
+mod as_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use tiertrack_query::QueryText;
+
+    pub fn serialize<S: Serializer>(text: &QueryText, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(text).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<QueryText, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,48 @@
+//! The root: a deterministic state machine ([`State`]), each root's links to hubs ([`Sessions`]), and the leader's
+//! [`Sequencer`].
+//!
+//! **Invariant:** each cohort's intervals contain the truth over its members, at the cursors that the root holds for
+//! them. A command moves intervals, entries and cursors together or not at all, and nothing leaves the root except as
+//! the result of a committed command. So whatever a hub is told, and whatever an operator sees, survives any crash.
+//!
+//! ```text
+//! hub bytes -> Sessions -> Sequencer -> Command -> (replicate) -> State::apply -> Applied -> Sessions -> hub bytes
+//!                                                                 State::read_snapshot -> ReadSnapshot::answers -> operators
+//! ```
+//!
+//! | Module | Runs on | Holds |
+//! |---|---|---|
+//! | `command` | | The entries of the replicated log, and what applying one yields |
+//! | `state` | Every root, identically | All that is replicated. Only [`State::apply`] changes it |
+//! | `links` | Every root, differently | Its own connections to hubs |
+//! | `leader` | The leader alone | Ordering events, keeping time, and noticing a silent root |
+//! | `read` | Any root that is asked | Answers for operators. It never changes the state |
+//! | `clock` | Every root, differently | Its idea of wall time |
+//! | `solo` | Tests and measurements | All of these as one root, without replication |
+
+mod clock;
+mod command;
+mod leader;
+mod links;
+mod read;
+mod solo;
+mod state;
+
+pub use self::clock::{SteadyClock, Voter};
+pub use self::command::{Applied, Change, Command, Forwarded, LinkEvent, LinkId, Outcome, RootId};
+pub use self::leader::{Forward, LeaderClock, Receipt, Sequencer};
+pub use self::links::encode_queue::Job;
+pub use self::links::sessions::Sessions;
+pub use self::read::answers::{Lifetime, Position};
+pub use self::read::snapshot::{ReadSnapshot, Selection, SelectionError};
+pub use self::solo::Solo;
+pub use self::state::access::{Revocations, TokenEntry};
+pub use self::state::alarms::{
+    ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
+};
+pub use self::state::alerts::{Account, AlertId, Cause};
+pub use self::state::backlog::WindowRun;
+pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
+pub use self::state::paging::{Delivered, Notice};
+pub use self::state::registry::RegistryChange;
+pub use self::state::{SnapshotError, State};

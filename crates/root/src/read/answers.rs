@@ -1,0 +1,426 @@
+//! Sources and rows as operators see them, made from a [`ReadSnapshot`] of the state.
+
+mod answer;
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Span, Time, Version};
+
+use super::snapshot::ReadSnapshot;
+use crate::state::derived::index::{Group, SensorVersions};
+use crate::state::remnants::Remnant;
+use crate::state::rows::Coverage;
+use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::timing::STALE_AFTER;
+
+/// How far [`ReadSnapshot::next_rows`] has got.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Position {
+    query_view: usize,
+    window: usize,
+}
+
+/// What the alarms need to know of a group, beside its rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Lifetime {
+    /// From when it had a sensor and one of its depots had reported, until its last sensor was retired.
+    pub times: Range<Time>,
+    /// The greatest coverage among its depots.
+    pub furthest: Time,
+    /// A window that ends after this is still open, however far its depots are covered.
+    pub latest_end: Time,
+    /// It has no sensors left in the fleet, but a depot whose sensors were relabelled has yet to report under the new labels.
+    pub awaits_relabel: bool,
+}
+
+/// What the rows that share one set of contributors have in common.
+#[derive(Clone, Copy)]
+struct CoverageSummary {
+    /// The least cursor time, version and fleet. All are at their greatest if the set is empty.
+    time: Time,
+    version: Version,
+    fleet: Version,
+    depots: u32,
+    stale: u32,
+    any_released: bool,
+}
+
+struct View<'a> {
+    snapshot: &'a ReadSnapshot,
+    /// The depots, not mute themselves, that have a silent sensor which can contribute. In order. A ranking has
+    /// those of all its cells under the first.
+    silent: HashMap<Cell, Vec<DepotId>>,
+    /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
+    depots: Vec<CoverageSummary>,
+    sets: Vec<OnceCell<CoverageSummary>>,
+    /// The depots that have ever lost a disk.
+    reset: Vec<DepotId>,
+}
+
+impl CoverageSummary {
+    const NOBODY: CoverageSummary = CoverageSummary {
+        time: Time::MAX,
+        version: Version::MAX,
+        fleet: Version::MAX,
+        depots: 0,
+        stale: 0,
+        any_released: false,
+    };
+
+    fn and(self, other: CoverageSummary) -> CoverageSummary {
+        CoverageSummary {
+            time: self.time.min(other.time),
+            version: self.version.min(other.version),
+            fleet: self.fleet.min(other.fleet),
+            depots: self.depots + other.depots,
+            stale: self.stale + other.stale,
+            any_released: self.any_released | other.any_released,
+        }
+    }
+}
+
+impl ReadSnapshot {
+    pub fn answers(&self) -> Answers {
+        let view = View::new(self);
+        let answers =
+            self.query_views.iter().map(|query_view| view.answer(query_view, 0..query_view.windows.len())).collect();
+        Answers { answers, ..self.sources() }
+    }
+
+    /// The next rows, in whole windows, stopping once there are `enough`. An answer may be split over several calls.
+    /// There are none after the last.
+    pub fn next_rows(&self, position: &mut Position, mut enough: usize) -> Vec<Answer> {
+        let (view, mut answers) = (View::new(self), Vec::new());
+        while let Some(query_view) = self.query_views.get(position.query_view).filter(|_| enough > 0) {
+            let groups = self.index.groups[&query_view.query].len().max(1);
+            let slides = self.catalog.queries[&query_view.query].over.is_some();
+            let windows = if slides { usize::MAX } else { enough.div_ceil(groups) };
+            let end = query_view.windows.len().min(position.window.saturating_add(windows));
+            answers.push(view.answer(query_view, position.window..end));
+            enough = enough.saturating_sub((end - position.window) * groups);
+            *position = match end == query_view.windows.len() {
+                true => Position { query_view: position.query_view + 1, window: 0 },
+                false => Position { window: end, ..*position },
+            };
+        }
+        answers
+    }
+
+    /// By group, in the order of an answer's rows.
+    pub fn lifetimes(&self, query: QueryId) -> Vec<Lifetime> {
+        let (mut sets, asked) = (HashMap::default(), &self.catalog.queries[&query]);
+        let slides_from = asked.over.and(asked.since);
+        let mut relabelling = HashMap::default();
+        let of_group = |group: &Group| {
+            let awaits_relabel = group.versions.retired != Version::MAX
+                && self.index.sets[group.set].iter().any(|&id| {
+                    self.depots[id as usize].cursor.fleet < group.versions.retired
+                        && *relabelling.entry(id).or_insert_with(|| self.owes_relabel(id))
+                });
+            let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
+                let depots = self.index.sets[group.set].iter();
+                let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
+                let furthest = depots.map(|&id| self.depots[id as usize].cursor.time).max();
+                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
+            });
+            let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
+            Lifetime { times: start..self.retired_at(group), furthest, latest_end: self.latest_end, awaits_relabel }
+        };
+        self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
+    }
+
+    /// Whether a depot in the fleet last reported on a sensor that it now has under other labels.
+    fn owes_relabel(&self, id: DepotId) -> bool {
+        let (entry, fleet) = (&self.catalog.depots[id as usize], self.depots[id as usize].cursor.fleet);
+        let outgoing: HashSet<_> =
+            entry.sensors.iter().filter(|it| it.retired > Some(fleet)).map(|it| &it.name).collect();
+        entry.retired_at.is_none() && entry.sensors.iter().any(|it| it.retired.is_none() && outgoing.contains(&it.name))
+    }
+
+    fn retired_at(&self, group: &Group) -> Time {
+        if group.versions.retired == Version::MAX { Time::MAX } else { self.timeline.time_of(group.versions.retired) }
+    }
+
+    /// The snapshot without its `answers`.
+    pub fn sources(&self) -> Answers {
+        let sources = |released| {
+            let depots = (0..).zip(&self.depots).filter(move |(_, depot)| depot.released == released);
+            depots.map(|(id, _)| self.source(id)).collect()
+        };
+        let throttled = self.catalog.hubs.iter().zip(&self.throttled).filter(|hub| *hub.1);
+        Answers {
+            version: self.version,
+            time: self.time,
+            throttled: throttled.map(|(hub, _)| hub.name.clone()).collect(),
+            sources: sources(false),
+            retired: sources(true),
+            answers: Vec::new(),
+        }
+    }
+
+    /// A depot's quiet sensors. One that it has not yet been heard to know of has no covered reading, unless it has only
+    /// been relabelled, and is still being logged under its old labels.
+    fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
+        let (depot, all) = (&self.depots[id as usize], &self.catalog.depots[id as usize].sensors);
+        let fleet = depot.cursor.fleet;
+        let unheard_of = (fleet < self.catalog.fleet_version).then(|| all.iter().position(|it| it.added > fleet));
+        let known = unheard_of.flatten().unwrap_or(all.len());
+        let outgoing = all.iter().take(if known < all.len() { known } else { 0 }).filter(|it| it.retired > Some(fleet));
+        let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
+        let unknown = (known as SensorNo..=SensorNo::MAX).zip(&all[known..]);
+        let unknown = unknown.filter(move |(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
+        depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
+    }
+
+    /// Whether it is a stale source of every row that it has a part in, as it is if all its sensors are silent.
+    fn is_mute(&self, id: DepotId) -> bool {
+        let (depot, silent) = (&self.depots[id as usize], self.depots[id as usize].silent.0.len());
+        depot.stale || (silent > 0 && silent == self.catalog.depots[id as usize].sensors.len())
+    }
+
+    fn source(&self, id: DepotId) -> Source {
+        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
+        let hub = |hub: u32| self.catalog.hubs[hub as usize].name.as_str().into();
+        let silent = self.silent(id).map(|(no, since)| (entry.sensors[usize::from(no)].name.clone(), since));
+        Source {
+            depot: entry.name.as_str().into(),
+            hub: hub(depot.via.unwrap_or(entry.home)),
+            home: hub(entry.home),
+            covered_to: depot.cursor.covered_to(),
+            fleet: depot.cursor.fleet,
+            readings: depot.cursor.readings,
+            stale: depot.stale,
+            silent: silent.collect(),
+            reset_at: depot.reset_at,
+            resumed_at: depot.resumed_at,
+            was_brought_back: depot.was_brought_back,
+            found_uncounted_at: depot.uncounted.map(|it| it.1),
+            lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
+            damaged_files: depot.cursor.losses.damaged_files,
+            rejecting: depot.cursor.rejecting.iter().collect(),
+            archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
+            archiving: depot.cursor.archival.is_on,
+            unarchived: depot.cursor.archival.missed,
+        }
+    }
+}
+
+impl<'a> View<'a> {
+    fn new(snapshot: &'a ReadSnapshot) -> View<'a> {
+        let mut silent: HashMap<Cell, Vec<DepotId>> = HashMap::default();
+        let shown: HashSet<_> = snapshot.query_views.iter().map(|query_view| query_view.query).collect();
+        for id in (0..snapshot.depots.len() as DepotId).filter(|&id| !snapshot.is_mute(id)) {
+            let quiet: BTreeMap<SensorNo, _> = snapshot.silent(id).collect();
+            if !quiet.is_empty() {
+                let outline = snapshot.index.outline(id);
+                for no in outline.measures().filter(|&no| outline.sensors(no).iter().any(|it| quiet.contains_key(it))) {
+                    for &Cell { query, group } in outline.feeds(no).iter().filter(|cell| shown.contains(&cell.query)) {
+                        let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { group };
+                        let depots = silent.entry(Cell { query, group }).or_default();
+                        depots.extend((depots.last() != Some(&id)).then_some(id));
+                    }
+                }
+            }
+        }
+        let depots = (0..).zip(&snapshot.depots).map(|(id, depot)| match depot.released {
+            true => CoverageSummary { any_released: true, ..CoverageSummary::NOBODY },
+            false => CoverageSummary {
+                time: depot.cursor.time,
+                version: depot.cursor.version,
+                fleet: depot.cursor.fleet,
+                depots: 1,
+                stale: snapshot.is_mute(id).into(),
+                any_released: false,
+            },
+        });
+        let reset = (0..).zip(&snapshot.depots).filter(|(_, it)| !it.last_words.is_empty()).map(|(id, _)| id).collect();
+        View {
+            snapshot,
+            silent,
+            depots: depots.collect(),
+            sets: vec![OnceCell::new(); snapshot.index.sets.len()],
+            reset,
+        }
+    }
+
+    fn summary(&self, group: &Group) -> CoverageSummary {
+        let contributors = self.snapshot.index.sets[group.set].iter().map(|&id| self.depots[id as usize]);
+        *self.sets[group.set].get_or_init(|| contributors.fold(CoverageSummary::NOBODY, CoverageSummary::and))
+    }
+
+    /// Whether all of a group's sensors are retired, and their depots know it.
+    fn has_retired(&self, group: &Group) -> bool {
+        group.versions.retired != Version::MAX
+            && self.summary(group).fleet >= group.versions.retired
+            && (group.versions.ended < 0 || group.changed.iter().all(|&(id, own)| self.is_past_ends(id, own)))
+    }
+
+    /// Whether a depot has reported all that it logged for the sensors that restored roots have taken back.
+    fn is_past_ends(&self, id: DepotId, own: SensorVersions) -> bool {
+        own.ended < 0 || own.ended < self.depots[id as usize].time
+    }
+
+    /// The depots, in order, that can add nothing more to a row, since they know that their sensors in it are retired. Those
+    /// that had the group's last sensors are left to [`View::has_retired`].
+    fn departed(&self, group: &Group, window: Option<Time>) -> Vec<DepotId> {
+        let has_left = |id: DepotId, retired: Version| {
+            let depot = &self.snapshot.depots[id as usize];
+            retired < group.versions.retired
+                && retired <= depot.cursor.fleet
+                && !depot.released
+                && window.is_none_or(|start| start >= self.snapshot.timeline.time_of(retired))
+        };
+        let left = group.changed.iter().filter(|&&(id, own)| has_left(id, own.retired) && self.is_past_ends(id, own));
+        left.map(|(id, _)| *id).collect()
+    }
+
+    /// The remnants that stand for their depots in a row.
+    fn remnants(&self, key: Key<Cell>, is_held: bool) -> Vec<&Remnant> {
+        let all = if is_held { self.snapshot.holds.remnants(key) } else { &self.snapshot.remnants[..] };
+        all.iter().filter(|remnant| remnant.withheld.lists(key.id)).collect()
+    }
+
+    /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
+    fn row(
+        &self,
+        query: &Query,
+        group: &Group,
+        key: Key<Cell>,
+        cells: &[Option<Span>],
+        held: Option<&Coverage>,
+    ) -> Row {
+        let snapshot = self.snapshot;
+        let contributors = &snapshot.index.sets[group.set];
+        let silent = self.silent.get(&key.id).map_or(&[][..], Vec::as_slice);
+        let window_end = key.window.zip(query.over.or(query.rule.every)).map(|(start, length)| start + length);
+        let mut summary = self.summary(group);
+        summary.stale += silent.len() as u32;
+        let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
+
+        let remnants = self.remnants(key, held.is_some());
+        let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
+        let holds_it_back = |id: &DepotId| {
+            let own = self.depots[*id as usize];
+            own.time == summary.time || own.stale > 0 || silent.binary_search(id).is_ok()
+        };
+        let is_held_back = departed.iter().any(holds_it_back);
+        summary.depots -= departed.len() as u32;
+
+        // The rare row that does not simply cover each contributor as far as `sources` says.
+        if held.is_some()
+            || !remnants.is_empty()
+            || summary.version < query.born
+            || summary.any_released
+            || is_held_back
+        {
+            (summary.time, summary.stale) = (Time::MAX, 0);
+            for &id in contributors.iter() {
+                let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
+                let (time, version) = match (remnants.iter().find(|it| it.depot == id), held) {
+                    (Some(remnant), _) => remnant.coverage(),
+                    (None, Some(then)) => then.get(id as usize).copied().unwrap_or((-1, 0)),
+                    (None, None) => (depot.cursor.time, depot.cursor.version),
+                };
+                // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
+                let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
+                let time = if version < query.born && !own.is_ok_and(|it| it.added > query.born) { -1 } else { time };
+                // Likewise a held row lacks nothing from a depot until that hears of its first sensor in the row.
+                let time = match own.ok().filter(|it| version < it.added && (time >= 0 || it.added > query.born)) {
+                    Some(it) if depot.cursor.version < it.added => depot.cursor.time,
+                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
+                    None => time,
+                };
+                if time != depot.cursor.time {
+                    coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
+                }
+                if departed.binary_search(&id).is_ok() {
+                    continue;
+                } else if !depot.released {
+                    let stale = snapshot.is_mute(id)
+                        || silent.binary_search(&id).is_ok()
+                        || Duration::between(time, snapshot.time) > STALE_AFTER;
+                    (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
+                } else if window_end.is_some_and(|end| time < end)
+                    && key.window < entry.retired_at.max(depot.uncounted.map(|it| it.0 + 1))
+                {
+                    lacks.push(entry.name.clone());
+                }
+            }
+        }
+
+        let estimate = query.estimate(cells);
+        let no_readings = window_end.is_some_and(|end| summary.time > end) && cells.iter().all(Option::is_none);
+        // A depot says that its sensors read only when the window ends. One that was cut short may have had that to say.
+        let was_open = |(at, newest): (Time, Time)| Some(at) < window_end && key.window <= Some(newest);
+        let is_cut_short = |id: &DepotId| {
+            let cursor = &snapshot.depots[*id as usize].cursor;
+            was_open((cursor.time, cursor.newest))
+        };
+        let lost_before = |time: Time| {
+            let mut reset = self.reset.iter().filter(|id| contributors.binary_search(id).is_ok());
+            let is_in_time = |&(at, _): &(Time, Time)| at < time || key.window < Some(time);
+            reset.any(|&id| snapshot.depots[id as usize].last_words.iter().copied().filter(is_in_time).any(was_open))
+        };
+        // Neither a zero nor `no_readings` would be known to be true, so the row does not settle. If a retired depot is the
+        // cause, `lacks` says so instead.
+        let is_owed = departed.iter().any(is_cut_short);
+        let is_in_doubt = no_readings && estimate.is_some() && (lost_before(Time::MAX) || is_owed);
+        let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
+        // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
+        let no_readings =
+            no_readings && !contributors.iter().any(|id| snapshot.depots[*id as usize].released && is_cut_short(id));
+        // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
+        // readings for a window that began after the retirement, and such a row keeps its coverage.
+        let is_empty = estimate == query.estimate(&[None]);
+        if held.is_none()
+            && self.has_retired(group)
+            && key.window.is_none_or(|start| is_empty && start >= snapshot.retired_at(group))
+        {
+            summary = CoverageSummary::NOBODY;
+        }
+        // A window that began after all its sensors were retired had nothing to lose, unless the disk was lost before that, or
+        // a depot was slow to hear and read into it.
+        let is_in_doubt =
+            is_in_doubt && (summary.time != Time::MAX || is_owed || lost_before(snapshot.retired_at(group)));
+        let is_past = |end| match summary.time {
+            Time::MAX => snapshot.time > end,
+            covered_to => covered_to > end && end <= snapshot.latest_end,
+        };
+        let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
+        // A restore may have undone the return of a retired sensor, and only its depot can tell.
+        let may_return = |&id: &DepotId| {
+            let depot = &snapshot.depots[id as usize];
+            depot.may_claim_sensors && Some(depot.cursor.time) <= window_end
+        };
+        let is_awaited =
+            || if summary.time == Time::MAX { &contributors[..] } else { &departed }.iter().any(may_return);
+        let settled =
+            query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt && !is_awaited();
+        let [low, value, high] = numbers(estimate);
+        Row {
+            group: group.labels.clone(),
+            window: key.window,
+            value,
+            low,
+            high,
+            settled,
+            no_readings: no_readings && !is_in_doubt && settled && value.is_some(),
+            certain: None,
+            held: held.is_some(),
+            covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),
+            stale_sources: summary.stale,
+            sources: (summary.stale > 0).then_some(summary.depots.max(summary.stale)),
+            coverage,
+            lacks,
+        }
+    }
+}
+
+/// The lower limit, the value and the upper limit.
+fn numbers(estimate: Option<Estimate>) -> [Option<f64>; 3] {
+    estimate.map_or([None; 3], |Estimate { low, value, high }| [low, value, high].map(Some))
+}

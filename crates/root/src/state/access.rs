@@ -1,0 +1,220 @@
+//! Who may do what, and who did what: API tokens, revoked certificates and the audit log.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+use super::State;
+use super::fair_shares::over_fair_shares;
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::{Role, Token, TokenHash};
+
+/// Years of changes at any human rate. Acknowledgements do not count towards it, since a lesser token makes them.
+const AUDIT_ENTRIES: usize = 100_000;
+/// The room for acknowledgements: over 100,000 with a sentence each.
+const ACKNOWLEDGEMENT_BYTES: usize = 32 << 20;
+/// What an entry takes beside its text.
+const ENTRY_BYTES: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenEntry {
+    pub token: Token,
+    pub created_at: Time,
+}
+
+/// All that has ever been revoked. Roots keep a copy apart from their data, so that a restore cannot undo it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    pub tokens: BTreeSet<TokenHash>,
+    /// By serial number.
+    pub certificates: BTreeSet<u64>,
+    /// Each depot's name and serial number that a join has given. They are not revoked, but could not be if they were forgotten.
+    pub joins: BTreeSet<(String, u64)>,
+}
+
+impl Revocations {
+    pub fn count(&self) -> usize {
+        self.tokens.len() + self.certificates.len() + self.joins.len()
+    }
+
+    pub fn without(&self, known: &Revocations) -> Revocations {
+        Revocations {
+            tokens: &self.tokens - &known.tokens,
+            certificates: &self.certificates - &known.certificates,
+            joins: &self.joins - &known.joins,
+        }
+    }
+
+    pub fn with(&self, more: &Revocations) -> Revocations {
+        Revocations {
+            tokens: &self.tokens | &more.tokens,
+            certificates: &self.certificates | &more.certificates,
+            joins: &self.joins | &more.joins,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Access {
+    tokens: BTreeMap<String, TokenEntry>,
+    /// The serial numbers of certificates.
+    revoked: BTreeSet<u64>,
+    audit: VecDeque<AuditEntry>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) revoked_tokens: BTreeSet<TokenHash>,
+}
+
+impl Access {
+    pub fn tokens(&self) -> &BTreeMap<String, TokenEntry> {
+        &self.tokens
+    }
+
+    pub fn revoked(&self) -> &BTreeSet<u64> {
+        &self.revoked
+    }
+
+    /// How many tokens and revocations there are. Any one change to either alters it.
+    pub(super) fn counts(&self) -> (usize, usize) {
+        (self.tokens.len(), self.revoked.len() + self.revoked_tokens.len())
+    }
+
+    pub(super) fn add_token(&mut self, name: String, token: Token, created_at: Time) {
+        self.tokens.insert(name, TokenEntry { token, created_at });
+    }
+
+    pub(super) fn revoke_token(&mut self, name: &str) -> Option<TokenEntry> {
+        self.tokens.remove(name)
+    }
+
+    /// Returns the names of the tokens that this ends.
+    pub(super) fn revoke_again(
+        &mut self,
+        Revocations { tokens, certificates, .. }: Revocations,
+        time: Time,
+    ) -> Vec<String> {
+        let ended = self.tokens.extract_if(.., |_, entry| tokens.contains(&entry.token.hash)).map(|it| it.0).collect();
+        self.revoked_tokens.extend(tokens);
+        self.revoked.extend(certificates);
+        // A depot with no token takes itself for retired.
+        if self.tokens.values().all(|entry| entry.token.role != Role::Admin) {
+            tracing::error!("every administrator's token has been revoked; restore again, with --new-admin-token");
+            self.add_token("(nobody)".to_owned(), Token { hash: [0; 32], role: Role::Admin }, time);
+        }
+        ended
+    }
+
+    pub(super) fn revoke_certificate(&mut self, serial: u64) {
+        self.revoked.insert(serial);
+    }
+
+    pub(super) fn record(&mut self, entry: AuditEntry) {
+        self.audit.push_back(entry);
+    }
+
+    /// Call after a command that has recorded something. Release 0.2.0 kept the last entries, whoever had made them.
+    pub(super) fn trim_audit(&mut self, is_replaying_older: bool) {
+        if is_replaying_older {
+            self.audit.drain(..self.audit.len().saturating_sub(AUDIT_ENTRIES));
+        } else if self.audit.back().is_some_and(is_acknowledgement) {
+            self.bound_acknowledgements();
+        } else {
+            let changes = self.audit.iter().filter(|it| !is_acknowledgement(it)).count();
+            let mut excess = 0..changes.saturating_sub(AUDIT_ENTRIES);
+            self.audit.retain(|entry| is_acknowledgement(entry) || excess.next().is_none());
+        }
+    }
+
+    /// Drops the oldest of whoever takes the most room, so that no token can push out what another did.
+    fn bound_acknowledgements(&mut self) {
+        let size = |entry: &AuditEntry| ENTRY_BYTES + entry.what.len();
+        let all = || self.audit.iter().filter(|it| is_acknowledgement(it));
+        if all().map(size).sum::<usize>() <= ACKNOWLEDGEMENT_BYTES {
+            return;
+        }
+        let mut held = BTreeMap::<&str, usize>::new();
+        all().for_each(|entry| *held.entry(&entry.who).or_default() += size(entry));
+        let mut excess =
+            over_fair_shares(held.into_iter().map(|(who, bytes)| (who.to_owned(), bytes)), ACKNOWLEDGEMENT_BYTES);
+        self.audit.retain(|entry| match excess.get_mut(&entry.who) {
+            Some(excess @ 1..) if is_acknowledgement(entry) => {
+                *excess = excess.saturating_sub(size(entry));
+                false
+            }
+            _ => true,
+        });
+    }
+}
+
+/// A depot's word of its sensors counts as one, since a depot's key is a lesser credential too.
+fn is_acknowledgement(entry: &AuditEntry) -> bool {
+    entry.what.starts_with("acknowledged ") || entry.what.starts_with("told of ")
+}
+
+impl State {
+    /// The name and role of a token.
+    pub fn authorize(&self, hash: &TokenHash) -> Option<(&str, &Role)> {
+        self.tokens().find(|(_, entry)| entry.token.hash == *hash).map(|(name, entry)| (name, &entry.token.role))
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = (&str, &TokenEntry)> {
+        self.access.tokens.iter().map(|(name, entry)| (name.as_str(), entry))
+    }
+
+    pub fn is_revoked(&self, serial: u64) -> bool {
+        self.access.revoked.contains(&serial)
+    }
+
+    /// The serial numbers of revoked certificates.
+    pub fn revoked(&self) -> impl Iterator<Item = u64> {
+        self.access.revoked.iter().copied()
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        Revocations {
+            tokens: self.access.revoked_tokens.clone(),
+            certificates: self.access.revoked.clone(),
+            joins: self.joins(),
+        }
+    }
+
+    /// The [`Revocations::count`] of those, which is cheap.
+    pub fn revocation_count(&self) -> usize {
+        self.access.counts().1 + self.registry.join_count()
+    }
+
+    /// Oldest first.
+    pub fn audit(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> + ExactSizeIterator {
+        self.access.audit.iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_acknowledgements_takes_bounded_room_and_pushes_out_only_its_own() {
+        let entry = |time, who: &str, what: String| AuditEntry { time, who: who.into(), what };
+        let mut access = Access::default();
+        access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry(0, "admin", "deleted query q".into())));
+        access.record(entry(0, "ann", "acknowledged 1-0-0-0 (warm of t1): stock destroyed".into()));
+        for time in 1..=80 {
+            access.record(entry(time, "thief", format!("acknowledged {}", "x".repeat(1 << 20))));
+            access.trim_audit(false);
+        }
+        let times = |who| Vec::from_iter(access.audit.iter().filter(|it| it.who == who).map(|it| it.time));
+        assert_eq!((times("admin").len(), times("ann").len()), (AUDIT_ENTRIES, 1));
+        assert_eq!(times("thief"), Vec::from_iter(50..=80));
+    }
+
+    #[test]
+    fn what_depots_tell_of_their_sensors_pushes_no_change_out() {
+        let entry = |who: &str, what: &str| AuditEntry { time: 0, who: who.into(), what: what.into() };
+        let mut access = Access::default();
+        access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry("admin", "deleted query q")));
+        access.record(entry("d1", "told of 1 changes of its sensors that a restore had undone"));
+        access.trim_audit(false);
+        assert_eq!(access.audit.len(), AUDIT_ENTRIES + 1);
+    }
+}

@@ -1,0 +1,127 @@
+//! What the roots know of the archive, which they never read or write: which one it is, and what retired depots owe it.
+
+use std::collections::BTreeSet;
+
+use tiertrack_query::{DepotId, HubId, Time};
+
+use super::State;
+use tiertrack_protocol::answers::Unarchived;
+use tiertrack_protocol::message::{Drain, RootToHub};
+use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
+
+impl State {
+    pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64) {
+        if let Some(id) = self.registry.archive {
+            return self.tell(from, RootToHub::Archive(id));
+        }
+        let offers = &mut self.registry.archive_offers;
+        match offers.iter_mut().find(|offer| offer.0 == from) {
+            Some(offer) => offer.1 = id,
+            None => offers.push((from, id, self.now)),
+        }
+        self.choose_archive();
+    }
+
+    /// One hub's URL may be mistyped, so where two others could agree against it, the first offer waits for a second. Every
+    /// hub is told, since one that has no archive must know that it lacks one.
+    pub(super) fn choose_archive(&mut self) {
+        let offers = &self.registry.archive_offers;
+        let Some(&(_, first, since)) = offers.first() else { return };
+        let homes = self.catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).map(|depot| depot.home);
+        let is_over = BTreeSet::from_iter(homes).len() < 3 || self.now - since >= SECOND_ARCHIVE_OFFER;
+        let seconded = offers.iter().map(|it| it.1).find(|&id| offers.iter().filter(|it| it.1 == id).count() > 1);
+        if let Some(id) = seconded.or(is_over.then_some(first)) {
+            (self.registry.archive, self.registry.archive_offers) = (Some(id), Vec::new());
+            (0..self.hubs.len() as HubId).for_each(|hub| self.tell(hub, RootToHub::Archive(id)));
+        }
+    }
+
+    /// Call when a hub has been told that this depot is retired.
+    pub(super) fn ask_to_drain(&mut self, hub: HubId, depot: DepotId) {
+        let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
+        if cursor.archival.is_on && cursor.archival.to < cursor.time && !self.is_replaying_older {
+            let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
+            let past = self.past(depot).filter(|_| cursor.is_at_floor()).map(|it| it.without_long_tallies().into());
+            self.tell(
+                hub,
+                RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors, past })),
+            );
+        }
+    }
+
+    /// A depot that is retired while it is away goes on taking readings. They count only if it is brought back.
+    pub(super) fn hear_logged_to(&mut self, depot: DepotId, time: Time) {
+        let is_retired = self.catalog.depots.get(depot as usize).is_some_and(|entry| entry.retired_at.is_some());
+        if is_retired && time > self.cursor(depot).time && self.horizon.admits_log_time(time) {
+            let (known, now) = (&mut self.depots[depot as usize].uncounted, self.ticked_at.unwrap_or(time));
+            *known = known.filter(|known| known.0 >= time).or(Some((time, now)));
+        }
+    }
+
+    /// A retired depot makes no more reports, so its hub says what its next cursor would have.
+    pub(super) fn hear_drained(&mut self, depot: DepotId, to: Time, lost: Option<(Time, Time)>) {
+        let is_retired = self.catalog.depots.get(depot as usize).is_some_and(|entry| entry.retired_at.is_some());
+        // A hub that still speaks for it has a copy of the cursor. It is asked again once that has let it go.
+        if !is_retired || self.hub_of(depot).is_some() {
+            return;
+        }
+        let cursor = &mut self.depots[depot as usize].reported.cursor;
+        let (mut archival, noticed_at) = (cursor.archival, cursor.time);
+        let news = lost.filter(|lost| archival.missed.is_none_or(|known| known.to < lost.1));
+        let missed = news.map(|(after, to)| Unarchived { from: after.saturating_add(1), to, noticed_at });
+        (archival.to, archival.missed) = (archival.to.max(to), missed.or(archival.missed));
+        if archival.fits(cursor.time) {
+            cursor.archival = archival;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub};
+
+    use super::*;
+    use crate::Command;
+    use tiertrack_protocol::Tuning;
+
+    /// The archive that a new network of so many hubs has after each of these offers, and then after the wait.
+    fn chosen(hubs: usize, offers: &[u64]) -> Vec<Option<u64>> {
+        let depot = |no| FleetDepot { name: format!("d{no}"), hub: format!("h{no}"), labels: Vec::new() };
+        let fleet = Fleet {
+            hubs: (0..hubs).map(|no| FleetHub { name: format!("h{no}"), address: None }).collect(),
+            depots: (0..hubs).map(depot).collect(),
+            ..Fleet::default()
+        };
+        let (catalog, mut state) = (Catalog::found(&fleet, &[].into()).unwrap().into(), State::default());
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 1_800_000_000_000 });
+        let mut chosen = Vec::new();
+        for (hub, &id) in (0..).zip(offers) {
+            (0..2).for_each(|_| state.hear_archive_offer(hub, id));
+            chosen.push(state.registry.archive);
+        }
+        state.now += SECOND_ARCHIVE_OFFER;
+        state.choose_archive();
+        chosen.push(state.registry.archive);
+        chosen
+    }
+
+    #[test]
+    fn a_hub_with_a_mistyped_archive_is_outvoted_though_it_is_the_first_to_store() {
+        assert_eq!(chosen(3, &[7, 1, 1]), [None, None, Some(1), Some(1)]);
+        assert_eq!(chosen(3, &[1]), [None, Some(1)]);
+        assert_eq!(chosen(2, &[1, 7]), [Some(1); 3]);
+    }
+
+    /// The others were started without one. That looks just like hubs that have been set up wrongly.
+    #[test]
+    #[should_panic(expected = "one hub has given the network an archive")]
+    fn known_issue_a_stolen_hub_key_can_name_an_archive_in_a_network_that_has_none() {
+        assert_eq!(chosen(40, &[7])[1], None, "one hub has given the network an archive");
+    }
+
+    #[test]
+    #[should_panic(expected = "the mistyped archive is the network's")]
+    fn known_issue_of_two_hubs_the_one_with_a_mistyped_archive_may_store_first() {
+        assert_eq!(chosen(2, &[7, 1])[2], Some(1), "the mistyped archive is the network's");
+    }
+}

@@ -1,0 +1,185 @@
+//! Who speaks for whom.
+//!
+//! A **cohort** is the depots that one run of one hub speaks for. The root holds only their merged intervals. When the
+//! hub is gone the cohort stays, as an **orphan**, until its members have been adopted out of it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Cell, DepotId, HubId, Time};
+
+use super::allowance::Grants;
+use super::liveness::Liveness;
+use super::loss_history::LossHistory;
+use super::ownership::Ownership;
+use super::revisions::Revisions;
+use crate::{LinkId, State};
+use tiertrack_protocol::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
+use tiertrack_protocol::past::Chronicle;
+use tiertrack_protocol::{Cursor, Intervals};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Depot {
+    /// `None` until its first adoption, and again after a lost disk.
+    pub cohort: Option<CohortId>,
+    pub reported: ReportedState,
+    pub ownership: Ownership,
+    /// The hub that its last report came through.
+    pub via: Option<HubId>,
+    pub liveness: Liveness,
+    pub losses: LossHistory,
+    /// Its hub has been told to park it.
+    pub evicted: bool,
+    /// It has left the fleet, and nothing waits for it any more.
+    pub released: bool,
+    /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub turns_since_restore: u8,
+    /// The tick by which its claims of revived sensors will have been paid for.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub revivals_paid_at: u64,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub chronicle: Chronicle,
+    /// Part of a backlog that no hub is sending at present.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) staged: Option<super::staged::Staged>,
+    /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub may_claim_sensors: bool,
+    /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
+    /// that passes it puts an end to that, since a depot that is brought back may never report.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub uncounted: Option<(Time, Time)>,
+    /// The boot and the round of the last [log times](tiertrack_protocol::message::LogTimes) that were acted on.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub log_times_heard: Option<(u64, u32)>,
+    /// The tick from which it may again be reset without having been adopted.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub next_floor_at: u64,
+}
+
+impl Default for Depot {
+    fn default() -> Depot {
+        let reported = ReportedState::at(Cursor::START);
+        Depot {
+            cohort: None,
+            reported,
+            ownership: Ownership::default(),
+            via: None,
+            liveness: Liveness::default(),
+            losses: LossHistory::default(),
+            evicted: false,
+            released: false,
+            turns_since_restore: 0,
+            revivals_paid_at: 0,
+            chronicle: Chronicle::default(),
+            staged: None,
+            may_claim_sensors: false,
+            uncounted: None,
+            log_times_heard: None,
+            next_floor_at: 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cohort {
+    /// `None` for an orphan, whose intervals and cursors can never move again.
+    pub hub: Option<HubId>,
+    /// Only report `seq + 1` of this generation is accepted.
+    generation: u64,
+    seq: u64,
+    pub revisions: Revisions,
+    pub members: BTreeSet<DepotId>,
+    pub intervals: Intervals<Cell>,
+    pub grants: Grants,
+    pub(super) staged: Option<super::staged::Staged>,
+}
+
+impl Cohort {
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.seq + 1
+    }
+
+    /// Call as a report is applied. Entries add, so this is what keeps one from counting twice.
+    pub(super) fn count_report(&mut self, generation: u64, seq: u64) {
+        assert!(self.hub.is_some(), "an orphan's intervals and cursors never move");
+        assert_eq!((generation, seq), (self.generation, self.next_seq()), "reports count once, and in order");
+        self.seq = seq;
+    }
+}
+
+impl State {
+    pub(super) fn new_cohort(&mut self, hub: Option<HubId>) -> CohortId {
+        self.serial += 1;
+        self.cohorts.insert(self.serial, Cohort { hub, ..Cohort::default() });
+        self.serial
+    }
+
+    pub(super) fn cohort(&mut self, id: CohortId) -> &mut Cohort {
+        self.cohorts.get_mut(&id).expect("a cohort outlives every mention of it")
+    }
+
+    pub(crate) fn link_of(&self, cohort: &Cohort) -> Option<LinkId> {
+        self.hubs[cohort.hub? as usize].active_link()
+    }
+
+    /// Whether the cohort can be expected to answer.
+    pub(super) fn is_live(&self, cohort: &Cohort) -> bool {
+        let record = cohort.hub.map(|hub| &self.hubs[hub as usize]);
+        record.is_some_and(|record| record.is_connected())
+    }
+
+    /// Voids every report in flight, by a generation that no hub has seen, and tells the hub where things stand.
+    pub(super) fn fence(&mut self, id: CohortId) {
+        self.sync(id, false);
+    }
+
+    pub(super) fn new_generation(&mut self, id: CohortId) -> u64 {
+        self.serial += 1;
+        let generation = self.serial;
+        let cohort = self.cohort(id);
+        (cohort.generation, cohort.seq, cohort.revisions) = (generation, 0, Revisions::default());
+        generation
+    }
+
+    /// A fence that says whether it `answers` the hub's own adoption.
+    pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
+        let (generation, cohort) = (self.new_generation(id), &self.cohorts[&id]);
+        if cohort.hub.is_none() && cohort.members.is_empty() && self.remnants_in(id).next().is_none() {
+            self.cohorts.remove(&id);
+            return;
+        }
+        let Some(hub) = cohort.hub.filter(|_| self.link_of(cohort).is_some()) else { return };
+        let membership = |&depot: &DepotId| {
+            let reported = self.depots[depot as usize].reported.clone();
+            let evicted = self.depots[depot as usize].evicted;
+            (depot, Membership { reported, config: self.index.digest(depot), evicted })
+        };
+        let holder = |&id: &DepotId| Some((id, self.depots[id as usize].ownership.unproven_holder(self.cursor(id))?));
+        let sync = Sync {
+            generation,
+            answers,
+            tuning: self.tuning,
+            restore_id: self.restore_id,
+            horizon: self.horizon,
+            members: cohort.members.iter().map(membership).collect(),
+            intervals: cohort.intervals.clone(),
+            grant: cohort.grants.latest(),
+            grants: cohort.grants.amounts().collect(),
+            staged: cohort.staged.as_ref().map(|staged| staged.progress()),
+            share: self.limit().share(),
+            revoked: self.revoked().collect(),
+            archive: self.registry.archive,
+            withheld: cohort.members.iter().map(|&it| (it, self.withheld(it))).filter(|it| !it.1.is_empty()).collect(),
+            left_behind: self.remnants_in(id).map(|remnant| (remnant.depot, remnant.cursor.time)).collect(),
+            holders: cohort.members.iter().filter_map(holder).collect(),
+        };
+        self.tell(hub, RootToHub::Sync(Box::new(sync)));
+        self.repeat_new_addresses(hub, id);
+    }
+}

@@ -1,0 +1,149 @@
+//! Makes depots' configs when hubs need them.
+//!
+//! A root keeps only each layout's outline. A whole config takes about a millisecond to compile, so the state says which
+//! are wanted, and the one root that sends them compiles them as it encodes them, while commands go on being applied.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Mutex};
+
+use tiertrack_query::{Catalog, Compiler, DepotId, Layout, Shared};
+
+use crate::{State, TokenEntry};
+use tiertrack_protocol::depot_config::{digest_of_revoked, digest_of_tokens};
+use tiertrack_protocol::message::{LayoutChange, RootToHub};
+use tiertrack_protocol::{DepotConfig, Digest, Role, Token};
+
+/// The tokens that are good at each depot, and the revoked certificates.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DepotAccess {
+    common: Vec<Token>,
+    own: BTreeMap<DepotId, Vec<Token>>,
+    pub revoked: Arc<[u64]>,
+    /// The part of a config's digest that is the same for all.
+    digest: Digest,
+}
+
+impl DepotAccess {
+    pub fn new(
+        tokens: &BTreeMap<String, TokenEntry>,
+        revoked: &BTreeSet<u64>,
+        ids: &HashMap<String, DepotId>,
+    ) -> DepotAccess {
+        let mut access = DepotAccess { revoked: revoked.iter().copied().collect(), ..DepotAccess::default() };
+        for token in tokens.values().map(|entry| entry.token.clone()) {
+            match &token.role {
+                Role::Send(depot) => access.own.entry(ids[depot]).or_default().push(token),
+                Role::View | Role::Acknowledge | Role::Admin => access.common.push(token),
+            }
+        }
+        access.digest = digest_of_tokens(&access.common).wrapping_add(digest_of_revoked(&access.revoked));
+        access
+    }
+
+    pub fn tokens(&self, depot: DepotId) -> Vec<Token> {
+        self.common.iter().chain(self.own.get(&depot).into_iter().flatten()).cloned().collect()
+    }
+
+    /// What these add to the digest of a depot's config.
+    pub fn digest(&self, depot: DepotId) -> Digest {
+        self.digest.wrapping_add(self.own.get(&depot).map_or(0, |own| digest_of_tokens(own)))
+    }
+}
+
+self_cell::self_cell! {
+    struct OwnedCompiler {
+        owner: Shared<Catalog>,
+        #[not_covariant]
+        dependent: Compiler,
+    }
+}
+
+/// The compilers of one catalog that no thread is using. A compiler's first layout takes ten times as long as the rest.
+#[derive(Default)]
+pub(crate) struct Compilers {
+    catalog: Shared<Catalog>,
+    idle: Mutex<Vec<OwnedCompiler>>,
+}
+
+impl Compilers {
+    pub fn new(catalog: &Catalog) -> Compilers {
+        Compilers { catalog: catalog.clone().into(), idle: Mutex::default() }
+    }
+
+    fn layout(&self, depot: DepotId) -> Layout {
+        let idle = || self.idle.lock().expect("nothing panics while it is locked");
+        let spare = idle().pop();
+        let mut compiler = spare.unwrap_or_else(|| OwnedCompiler::new(self.catalog.clone(), |it| it.compiler()));
+        let layout = compiler.with_dependent_mut(|_, compiler| compiler.layout(depot));
+        idle().push(compiler);
+        Layout { labels: self.catalog.labels_at(depot).into(), ..layout }
+    }
+}
+
+impl std::fmt::Debug for Compilers {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Compilers({})", self.catalog.version)
+    }
+}
+
+/// A message for a hub, which may still lack some configs.
+#[derive(Clone, Debug)]
+pub(crate) struct Draft {
+    pub message: RootToHub,
+    lacks: Option<Lacking>,
+}
+
+/// The depots whose configs a message lacks, and what they are made from, as it was when the message was.
+#[derive(Clone, Debug)]
+struct Lacking {
+    depots: BTreeSet<DepotId>,
+    compilers: Arc<Compilers>,
+    access: Shared<DepotAccess>,
+}
+
+impl From<RootToHub> for Draft {
+    fn from(message: RootToHub) -> Draft {
+        Draft { message, lacks: None }
+    }
+}
+
+impl Draft {
+    /// Leaves this one with its first `count` places, and returns the rest.
+    pub fn split_places(&mut self, count: usize) -> Option<Draft> {
+        let RootToHub::Places(places) = &mut self.message else { return None };
+        let rest = (places.len() > count).then(|| places.split_off(count))?;
+        Some(Draft { message: RootToHub::Places(rest), lacks: self.lacks.clone() })
+    }
+
+    pub fn finish(self) -> RootToHub {
+        let Draft { mut message, lacks } = self;
+        let Some(Lacking { depots, compilers, access }) = lacks else { return message };
+        let config = |depot, digest| {
+            let (layout, revoked) = (Arc::new(compilers.layout(depot)), access.revoked.clone());
+            Some(Arc::new(DepotConfig { digest, layout, tokens: access.tokens(depot), revoked }))
+        };
+        match &mut message {
+            RootToHub::Places(places) => {
+                let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
+                found.filter(|it| depots.contains(&it.depot)).for_each(|it| it.config = config(it.depot, it.digest));
+            }
+            RootToHub::Revise(revision) => {
+                for member in &mut revision.members {
+                    if let LayoutChange::Replaced(whole) = &mut member.layout {
+                        *whole = config(member.depot, member.digest);
+                    }
+                }
+            }
+            _ => {}
+        }
+        message
+    }
+}
+
+impl State {
+    /// `message`, to be sent with the present configs of these depots.
+    pub(super) fn with_configs(&self, message: RootToHub, depots: BTreeSet<DepotId>) -> Draft {
+        let (compilers, access) = (self.index.compilers.clone(), self.index.access.clone());
+        Draft { message, lacks: (!depots.is_empty()).then_some(Lacking { depots, compilers, access }) }
+    }
+}

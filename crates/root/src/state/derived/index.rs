@@ -1,0 +1,321 @@
+//! Lookups that follow from the catalog, the tokens and the revocations alone.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tiertrack_query::{
+    Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Time, Version,
+};
+
+use crate::TokenEntry;
+use crate::state::configs::{Compilers, DepotAccess};
+use tiertrack_protocol::{Digest, Renumbering, Shared, Tuning};
+
+/// Raw volume, per sensor and second.
+pub(crate) const RAW_BYTES: u64 = 16;
+/// A small fleet is allowed what it would be with this many sensors a hub.
+const LEAST_SENSORS_A_HUB: u64 = 1500;
+
+/// Enough work to be worth another thread.
+pub(crate) const DEPOTS_AT_ONCE: usize = 200;
+/// A few regions. Up to this many, asking each depot costs less than keeping count. Most of a small fleet counts as many
+/// too, so that small networks and the simulation take both ways.
+const MANY_DEPOTS: usize = 200;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Index {
+    /// By depot id.
+    pub outlines: Vec<Arc<Outline>>,
+    pub access: Shared<DepotAccess>,
+    pub compilers: Arc<Compilers>,
+    pub depots: Shared<HashMap<String, DepotId>>,
+    pub hubs: HashMap<String, HubId>,
+    /// How many are working.
+    pub sensors: u64,
+    pub working_hubs: u64,
+    /// For each query, by cell. A percentile has several cells in a row for each of its groups.
+    pub groups: BTreeMap<QueryId, Shared<Vec<Group>>>,
+    /// For each ranking, all of its groups as one.
+    pub rankings: BTreeMap<QueryId, Group>,
+    /// For each query, with its number of groups. Every value in every report looks here.
+    terms: foldhash::HashMap<QueryId, (Terms, u32)>,
+    /// The distinct sets of depots that contribute to some cell. Thousands of rows share a few hundred. One that no
+    /// cell has any more is emptied, and its place is used again.
+    pub sets: Vec<Arc<[DepotId]>>,
+}
+
+/// What it takes to merge a query's parts, and to judge the result.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Terms {
+    pub rule: Rule,
+    pub allowance: Allowance,
+    pub born: Version,
+    /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
+    pub has_extremes: bool,
+    /// See [`Query::poses_as_maximum`].
+    pub poses_as_maximum: bool,
+    /// Its cells are held all together, or not at all.
+    pub is_ranked: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Group {
+    /// Shared by all queries that have this group. Empty in a ranking, which shows few of its groups and may have a million.
+    pub labels: Arc<BTreeMap<String, String>>,
+    /// An index into [`Index::sets`].
+    pub set: usize,
+    /// For a maximum or minimum over `latest`, the measure that feeds it at each depot of the set.
+    pub measures: Vec<MeasureNo>,
+    pub versions: SensorVersions,
+    /// In order, the depots of the set that had no sensor in it at the founding, or have none now, with their own versions.
+    pub changed: Box<[(DepotId, SensorVersions)]>,
+}
+
+/// The catalog versions that added a group's first sensor, and retired its last. That is `Version::MAX` while any works.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct SensorVersions {
+    pub added: Version,
+    pub retired: Version,
+    /// The last log time at which one that was taken back after a restore was working, or -1. No version dates that.
+    pub ended: Time,
+}
+
+impl Default for SensorVersions {
+    fn default() -> SensorVersions {
+        SensorVersions { added: Version::MAX, retired: 0, ended: -1 }
+    }
+}
+
+impl SensorVersions {
+    const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1 };
+
+    fn and(self, other: SensorVersions) -> SensorVersions {
+        let (added, retired) = (self.added.min(other.added), self.retired.max(other.retired));
+        SensorVersions { added, retired, ended: self.ended.max(other.ended) }
+    }
+}
+
+impl Index {
+    pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
+        let depots = (0..catalog.depots.len() as DepotId).into_par_iter().with_min_len(DEPOTS_AT_ONCE);
+        let outlines = depots.map_init(|| catalog.compiler(), |it, depot| Arc::new(Outline::of(&it.layout(depot))));
+        let mut index = Index { outlines: outlines.collect(), ..Index::default() };
+        index.follow_fleet(catalog);
+        index.follow_queries(catalog, 0);
+        index.follow_access(tokens, revoked);
+        index
+    }
+
+    pub fn follow_fleet(&mut self, catalog: &Catalog) {
+        let known = self.depots.len();
+        if known < catalog.depots.len() {
+            self.depots.extend(catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).skip(known));
+        }
+        self.hubs = catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect();
+        let sensors = catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).flat_map(|depot| &depot.sensors);
+        self.sensors = sensors.filter(|sensor| sensor.retired.is_none()).count() as u64;
+        self.working_hubs = catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64;
+    }
+
+    pub fn follow_access(&mut self, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) {
+        self.access = DepotAccess::new(tokens, revoked, &self.depots).into();
+    }
+
+    /// Forgets deleted queries, and works out the groups of `first` and later ones from the outlines.
+    pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId) {
+        self.compilers = Arc::new(Compilers::new(catalog));
+        self.groups.retain(|id, _| *id < first && catalog.queries.contains_key(id));
+        self.rankings.retain(|id, _| self.groups.contains_key(id));
+        self.terms.retain(|id, _| catalog.queries.contains_key(id));
+
+        let mut is_used = vec![false; self.sets.len()];
+        self.groups.values().flatten().chain(self.rankings.values()).for_each(|group| is_used[group.set] = true);
+        let (used, mut free): (Vec<_>, Vec<_>) = (0..self.sets.len()).partition(|&set| is_used[set]);
+        free.iter().for_each(|&set| self.sets[set] = Arc::default());
+        let mut numbers: foldhash::HashMap<_, _> = used.into_iter().map(|set| (self.sets[set].clone(), set)).collect();
+
+        let mut number = |sets: &mut Vec<Arc<[DepotId]>>, depots: Vec<DepotId>| {
+            *numbers.entry(depots.into()).or_insert_with_key(|depots| {
+                let set = free.pop().unwrap_or(sets.len());
+                sets.resize(sets.len().max(set + 1), Arc::default());
+                sets[set] = depots.clone();
+                set
+            })
+        };
+
+        let mut feeders = feeders(catalog, &self.outlines, first);
+        let (mut known_labels, no_labels) = (foldhash::HashMap::default(), Arc::default());
+        for (&id, query) in catalog.queries.range(first..) {
+            let (mut all_depots, mut all_versions) =
+                (BTreeMap::<DepotId, SensorVersions>::new(), SensorVersions::default());
+            let of_query = (0..query.groups.len() * query.cells_per_group()).map(|cell| {
+                let group = cell / query.cells_per_group();
+                let (depots, mut measures, versions, changed) =
+                    feeders.remove(&Cell { query: id, group: cell as u32 }).unwrap_or_default();
+                let labels = if query.ranking.is_some() {
+                    for &depot in &depots {
+                        let at = changed.binary_search_by_key(&depot, |it| it.0);
+                        let all = all_depots.entry(depot).or_default();
+                        *all = all.and(at.map_or(SensorVersions::ALWAYS, |at| changed[at].1));
+                    }
+                    all_versions = all_versions.and(versions);
+                    &no_labels
+                } else {
+                    let known = known_labels.entry((&query.columns, &query.groups[group]));
+                    known.or_insert_with(|| labels(query, group))
+                };
+                measures.shrink_to_fit();
+                let set = number(&mut self.sets, depots);
+                Group { labels: Arc::clone(labels), set, measures, versions, changed: changed.into() }
+            });
+            let groups: Vec<Group> = of_query.collect();
+            if query.ranking.is_some() {
+                let (labels, set) = (no_labels.clone(), number(&mut self.sets, all_depots.keys().copied().collect()));
+                let changed = all_depots.into_iter().filter(|it| it.1 != SensorVersions::ALWAYS).collect();
+                self.rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions, changed });
+            }
+            let &Query { rule, allowance, born, .. } = query;
+            let is_wide = groups.iter().any(|it| self.sets[it.set].len() > MANY_DEPOTS.min(self.outlines.len() / 2));
+            // A query keeps its way of finding extremes, since changing it would mean counting all its parts again.
+            let poses_as_maximum = query.poses_as_maximum();
+            let has_extremes = rule.fold.is_extreme() && !poses_as_maximum && (rule.every.is_some() || is_wide);
+            let has_extremes = self.terms.get(&id).map_or(has_extremes, |(old, _)| old.has_extremes);
+            self.terms.insert(
+                id,
+                (
+                    Terms { rule, allowance, born, has_extremes, poses_as_maximum, is_ranked: query.ranking.is_some() },
+                    groups.len() as u32,
+                ),
+            );
+            self.groups.insert(id, groups.into());
+        }
+    }
+
+    /// Follows measures that have moved, but not split.
+    pub fn renumber<'a>(&mut self, of: impl Fn(DepotId) -> Option<&'a Renumbering> + Sync) {
+        let with_measures =
+            self.groups.par_iter_mut().filter(|(_, groups)| groups.iter().any(|it| !it.measures.is_empty()));
+        with_measures.flat_map_iter(|(_, groups)| groups.iter_mut()).for_each(|group| {
+            for (&depot, measure) in self.sets[group.set].iter().zip(&mut group.measures) {
+                *measure = of(depot).and_then(|renumbering| renumbering.follow(*measure)).unwrap_or(*measure);
+            }
+        });
+    }
+
+    /// Bytes a second for all hubs together.
+    pub fn limit(&self, tuning: Tuning) -> u64 {
+        self.sensors.max(LEAST_SENSORS_A_HUB * self.working_hubs.max(1)) * RAW_BYTES * tuning.limit_ppm / 1_000_000
+    }
+
+    pub fn outline(&self, depot: DepotId) -> &Arc<Outline> {
+        &self.outlines[depot as usize]
+    }
+
+    /// Of a depot's config.
+    pub fn digest(&self, depot: DepotId) -> Digest {
+        self.outline(depot).digest().wrapping_add(self.access.digest(depot))
+    }
+
+    pub fn has_query(&self, query: QueryId) -> bool {
+        self.terms.contains_key(&query)
+    }
+
+    /// The version that added one of the index's own cells.
+    pub fn born(&self, cell: Cell) -> Version {
+        self.terms[&cell.query].0.born
+    }
+
+    /// `None` if the depot has no such measure.
+    pub fn rule_of(&self, depot: DepotId, measure: MeasureNo) -> Option<Rule> {
+        Some(self.terms(*self.outline(depot).feeds(measure).first()?)?.rule)
+    }
+
+    /// Turns a depot's values by measure into its parts of the cells that exist for it at `version`.
+    pub fn by_cell(
+        &self,
+        depot: DepotId,
+        version: Version,
+        spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)>,
+    ) -> impl Iterator<Item = (Key<Cell>, Span)> {
+        spans.into_iter().flat_map(move |(key, span)| {
+            let cells = self.outline(depot).feeds(key.id).iter().filter(move |&&cell| self.born(cell) <= version);
+            cells.map(move |&id| (Key { id, window: key.window }, span))
+        })
+    }
+
+    /// `None` if there is no such cell.
+    pub fn terms(&self, cell: Cell) -> Option<Terms> {
+        self.terms.get(&cell.query).filter(|(_, groups)| cell.group < *groups).map(|&(terms, _)| terms)
+    }
+
+    pub fn group(&self, cell: Cell) -> Option<&Group> {
+        self.groups.get(&cell.query)?.get(cell.group as usize)
+    }
+
+    /// The depots that can contribute to `cell`, in order.
+    pub fn contributors(&self, cell: Cell) -> &[DepotId] {
+        self.group(cell).map_or(&[], |group| &self.sets[group.set])
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = Cell> + '_ {
+        self.cells_from(0)
+    }
+
+    /// The cells of this query and all later ones.
+    pub fn cells_from(&self, first: QueryId) -> impl Iterator<Item = Cell> + '_ {
+        let queries = self.groups.range(first..);
+        queries.flat_map(|(&query, groups)| (0..groups.len() as u32).map(move |group| Cell { query, group }))
+    }
+}
+
+pub(crate) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String>> {
+    Arc::new(query.group(group).map(|(column, label)| (column.clone(), label.clone())).collect())
+}
+
+/// For each cell, the depots that feed it in order, and the rest of its [`Group`].
+type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions, Vec<(DepotId, SensorVersions)>)>;
+
+fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feeders {
+    let is_per_depot = |query: &Query| query.rule.fold.is_extreme() && query.rule.every.is_none();
+    let per_depot: foldhash::HashSet<_> =
+        catalog.queries.range(first..).filter(|it| is_per_depot(it.1)).map(|it| *it.0).collect();
+    let add = |mut feeders: Feeders, (depot, outline): (usize, &Arc<Outline>)| {
+        for no in outline.measures().filter(|&no| outline.feeds(no).last().is_some_and(|cell| cell.query >= first)) {
+            let sensors = outline.sensors(no).iter().map(|no| (no, &catalog.depots[depot].sensors[usize::from(*no)]));
+            let each = sensors.map(|(no, it)| SensorVersions {
+                added: it.added,
+                retired: it.retired.map_or(Version::MAX, |it| it.min(catalog.fleet_version)),
+                ended: catalog.depots[depot].ended.get(no).copied().unwrap_or(-1),
+            });
+            let own = each.fold(SensorVersions::default(), SensorVersions::and);
+            for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
+                let (depots, measures, versions, changed) = feeders.entry(cell).or_default();
+                *versions = versions.and(own);
+                let (entry, mut own) = (&catalog.depots[depot], own);
+                if entry.has_late_joiners()
+                    && let Some(query) = catalog.queries.get(&cell.query)
+                {
+                    own.added =
+                        outline.sensors(no).iter().map(|&no| entry.joined(no, query)).min().unwrap_or(own.added);
+                }
+                changed.extend((own != SensorVersions::ALWAYS).then_some((depot as DepotId, own)));
+                depots.push(depot as DepotId);
+                measures.extend(per_depot.contains(&cell.query).then_some(no));
+            }
+        }
+        feeders
+    };
+    let join = |mut earlier: Feeders, later: Feeders| {
+        for (cell, (depots, measures, versions, changed)) in later {
+            let both = earlier.entry(cell).or_default();
+            both.0.extend(depots);
+            both.1.extend(measures);
+            both.3.extend(changed);
+            both.2 = both.2.and(versions);
+        }
+        earlier
+    };
+    let shares = outlines.par_iter().enumerate().with_min_len(2 * DEPOTS_AT_ONCE);
+    shares.fold(Feeders::default, add).reduce_with(join).unwrap_or_default()
+}

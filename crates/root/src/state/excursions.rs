@@ -1,0 +1,498 @@
+//! The record of excursions.
+//!
+//! A depot's events come in the report that moves its cursor past them, so each is applied exactly once, and an excursion
+//! is listed by the very command that covers what confirms it. Whatever ends a run from outside is decided here, since the
+//! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Deref};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, Sensor, SensorNo,
+    Shared, Stage, Time, Version,
+};
+
+use super::fair_shares::Excess;
+use super::offers::ClocksAtEnd;
+use super::overlaps::Repeat;
+use super::paging::Outbox;
+use super::rule_starts::LateStart;
+use crate::{Outcome, State};
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::timing::CLOCKS_AGREE;
+
+/// The newest this many are kept, and so is each depot's fair share of this many. They take about 150 MB, or at worst twice that.
+const MOST_KEPT: usize = 1_000_000;
+/// Excursions are kept in pages by their starts, so that a report copies only one while a snapshot holds the record.
+const PAGE: Millis = 600_000;
+
+/// It follows from the depot's log and the catalog, so it is the same at every root. Users see its [text](super::excursion_ids).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExcursionId {
+    pub start: Time,
+    pub depot: DepotId,
+    pub sensor: SensorNo,
+    pub rule: RuleId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Excursion {
+    pub end: Option<Time>,
+    pub is_cut: bool,
+    pub extremes: Extremes,
+    /// The limit that it is past, if its rule is of that form.
+    pub limit: Option<Limit>,
+    /// When the roots learned of it.
+    pub listed_at: Time,
+    pub acknowledged: Option<Arc<Acknowledgement>>,
+    /// How often its run had been listed before, under rules of the same name.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) ordinal: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Acknowledgement {
+    /// The name of the token that was used.
+    pub by: String,
+    pub at: i64,
+    pub note: String,
+}
+
+/// What is shown of a rule, for as long as its excursions are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RuleCaption {
+    pub name: String,
+    pub unit: Option<String>,
+    /// What stands for it in [ids](super::excursion_ids), if not its own number.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) stem: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Page {
+    excursions: BTreeMap<ExcursionId, Excursion>,
+    unacknowledged: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ExcursionRecord {
+    pages: BTreeMap<i64, Shared<Page>>,
+    /// The start of each that is open.
+    open: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Time>>,
+    pub(super) rules: Shared<BTreeMap<RuleId, RuleCaption>>,
+    pub(super) outbox: Shared<Outbox>,
+    count: usize,
+    /// Counts every change, so that a reader can tell that there has been none.
+    changes: u64,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) late_starts: BTreeMap<RuleId, LateStart>,
+    /// For each ended rule that the catalog still has.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) clocks_at_end: BTreeMap<RuleId, ClocksAtEnd>,
+    /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) numbered_to: Version,
+    /// The rules that were in force in that version, or else at the founding.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) rule_numbers: Shared<BTreeMap<String, RuleId>>,
+    /// Runs that are not listed under one rule for now, since they are under another of its name.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
+    /// The first covered time at which each retired sensor's depot had the change.
+    #[serde(with = "tiertrack_query::format::added")]
+    retired_at: Shared<BTreeMap<(DepotId, SensorNo), Time>>,
+}
+
+impl ExcursionRecord {
+    pub fn get(&self, id: ExcursionId) -> Option<&Excursion> {
+        self.pages.get(&id.start.div_euclid(PAGE))?.excursions.get(&id)
+    }
+
+    pub fn rule(&self, id: RuleId) -> &RuleCaption {
+        &self.rules[&id]
+    }
+
+    /// Those before `before`, newest first. With `only_unacknowledged`, pages that have none are not read.
+    pub fn newest_first(
+        &self,
+        before: Option<ExcursionId>,
+        only_unacknowledged: bool,
+    ) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
+        let pages = self.pages.range(..=before.map_or(i64::MAX, |id| id.start.div_euclid(PAGE))).rev();
+        let pages = pages.filter(move |(_, page)| !only_unacknowledged || page.unacknowledged > 0);
+        let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded));
+        let all = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev()).map(|(&id, it)| (id, it));
+        all.filter(move |(_, it)| !only_unacknowledged || it.acknowledged.is_none())
+    }
+
+    /// In order of depot.
+    pub fn open(&self) -> impl Iterator<Item = ExcursionId> {
+        self.open.iter().map(|(&(depot, sensor, rule), &start)| ExcursionId { start, depot, sensor, rule })
+    }
+
+    pub fn unacknowledged(&self) -> usize {
+        self.pages.values().map(|page| page.unacknowledged).sum()
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// The excursions of a sensor that have one start, under whichever rules.
+    pub(super) fn of_same_run(&self, id: ExcursionId) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
+        let rules = ExcursionId { rule: 0, ..id }..=ExcursionId { rule: RuleId::MAX, ..id };
+        let page = self.pages.get(&id.start.div_euclid(PAGE));
+        page.into_iter().flat_map(move |page| page.excursions.range(rules.clone())).map(|(&id, it)| (id, it))
+    }
+
+    fn open_at(&self, depot: DepotId) -> impl Iterator<Item = ExcursionId> {
+        let own = self.open.range((depot, 0, 0)..=(depot, SensorNo::MAX, RuleId::MAX));
+        own.map(|(&(depot, sensor, rule), &start)| ExcursionId { start, depot, sensor, rule })
+    }
+
+    fn page(&mut self, id: ExcursionId) -> &mut Page {
+        self.changes += 1;
+        self.pages.entry(id.start.div_euclid(PAGE)).or_default()
+    }
+
+    fn amend(&mut self, id: ExcursionId) -> &mut Excursion {
+        self.page(id).excursions.get_mut(&id).expect("only a listed excursion is amended")
+    }
+
+    fn begin(&mut self, id: ExcursionId, excursion: Excursion) {
+        let page = self.page(id);
+        page.excursions.insert(id, excursion);
+        page.unacknowledged += 1;
+        self.open.insert((id.depot, id.sensor, id.rule), id.start);
+        self.count += 1;
+    }
+
+    fn end(&mut self, id: ExcursionId, end: Time, is_cut: bool, now: Time) {
+        let excursion = self.amend(id);
+        // A reading may be dated a minute ahead of whatever cuts its run.
+        (excursion.end, excursion.is_cut) = (Some(end.max(id.start)), is_cut);
+        self.open.remove(&(id.depot, id.sensor, id.rule));
+        self.outbox.ended(id, now);
+    }
+
+    /// Returns those of `ids` that this changes.
+    fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Vec<ExcursionId> {
+        let (given, mut changed) = (Arc::new(given), Vec::new());
+        for &id in ids {
+            let Some(earlier) = self.get(id).map(|it| it.acknowledged.clone()) else { continue };
+            if earlier.as_ref().is_none_or(|earlier| (&earlier.by, &earlier.note) != (&given.by, &given.note)) {
+                self.page(id).unacknowledged -= usize::from(earlier.is_none());
+                self.amend(id).acknowledged = Some(given.clone());
+                changed.push(id);
+            }
+        }
+        changed
+    }
+
+    fn keep_newest(&mut self, most: usize, is_fair: bool) {
+        let all = || self.pages.values().flat_map(|page| &page.excursions);
+        let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most, is_fair);
+        let oldest = all().take(self.count.saturating_sub(most)).filter(|(id, _)| excess.take_one(id.depot));
+        for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
+            let page = self.page(id);
+            page.unacknowledged -= usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledged.is_none()));
+            self.outbox.forget(id);
+            self.count -= 1;
+        }
+        self.pages.retain(|_, page| !page.excursions.is_empty());
+    }
+}
+
+impl State {
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn excursions(&self) -> impl Deref<Target = ExcursionRecord> + Send + Sync + use<> {
+        self.excursions.clone()
+    }
+
+    /// Applies the events of a report that has just moved a depot's cursor on from `before`.
+    pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
+        events.iter().for_each(|&event| self.take_event(depot, before, event));
+        self.review_repeats(depot);
+        let cut_at = |id: ExcursionId| Some((id, self.retirement_under_new_rule(id, before)?));
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+        self.cut_outlasting(depot, events);
+        self.cut_overtaken(depot);
+        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
+        if cursor.fleet > before.fleet && !self.is_replaying_older {
+            let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
+            for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
+                self.excursions.retired_at.insert((depot, no), cursor.time);
+            }
+        }
+    }
+
+    /// Where a run ends, if its rule is new to a depot at `before` and looks back to its sensor's retirement on this disk.
+    fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
+        let rule = self.catalog.rules.get(id.rule).filter(|it| it.terms.born > before.version)?;
+        let retired_at = *self.excursions.retired_at.get(&(id.depot, id.sensor))?;
+        let end = rule.terms_at(id.depot).until.map_or(retired_at, |until| until.min(retired_at));
+        (rule.is_for_retired(id.depot, id.sensor) && retired_at > before.floor.logged_at).then_some(end)
+    }
+
+    /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
+    /// any retirement, and not where another disk heard of that.
+    fn cut_outlasting(&mut self, depot: DepotId, events: &[ExcursionEvent]) {
+        let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
+        for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
+            let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
+            let until = self.catalog.rules.get(event.rule).and_then(|rule| rule.terms_at(depot).until);
+            let end = until.map_or(time, |until| until.min(time));
+            let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
+    fn cut_overtaken(&mut self, depot: DepotId) {
+        let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
+        let cut_at = |id: ExcursionId| {
+            let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms_at(depot).until);
+            let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+            let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
+            let first = until.filter(|&until| until <= cursor.time).into_iter().chain(ended).min();
+            Some((id, first.or(is_retired.then_some(cursor.time))?))
+        };
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    fn take_event(&mut self, depot: DepotId, before: Cursor, event: ExcursionEvent) {
+        let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
+        // A depot carries on under a rule until it hears that the rule has ended.
+        let Some(rule) = self.catalog.rules.get(rule_id) else { return };
+        let terms = rule.terms_at(depot);
+        if terms.until.is_some_and(|until| at > until) {
+            return;
+        }
+        // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
+        let was_over = terms.born <= before.version && terms.until.is_some_and(|until| until <= before.time);
+        let entry = &self.catalog.depots[depot as usize];
+        let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
+        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
+        let is_news = at > before.time && !self.is_replaying_older;
+        let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
+        let is_looked_back_to = self.retirement_under_new_rule(id(at), before) >= Some(at);
+        let is_retired = entry.sensors[usize::from(sensor)].is_retired_by(before.fleet);
+        if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
+            return;
+        }
+        if self.follow_repeat(depot, event) {
+            return;
+        }
+        let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
+        match (record.open.get(&(depot, sensor, rule_id)).copied().map(id), stage, extremes) {
+            (Some(id), _, _) => {
+                let excursion = record.amend(id);
+                excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
+                if let Stage::Ended(end) | Stage::Cut(end) = stage {
+                    record.end(id, end, stage == Stage::Cut(end), now);
+                }
+            }
+            (None, Stage::Confirmed(start), Some(extremes)) => self.list_excursion(id(start), extremes, at),
+            (None, _, _) => {}
+        }
+    }
+
+    /// Lists a run that is an excursion at the log time `at`, unless it is listed already.
+    pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes, at: Time) {
+        if self.excursions.get(id).is_some() || self.hold_if_repeat(id, extremes, at) {
+            return;
+        }
+        let Some(rule) = self.catalog.rules.get(id.rule) else { return };
+        let (listed_at, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
+        let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
+        let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
+        let stem = record.stem_for(rule).filter(|_| !self.is_replaying_older);
+        let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
+        record.rules.entry(id.rule).or_insert_with(caption);
+        let (end, acknowledged, ordinal) = (None, None, record.next_ordinal(id));
+        record.begin(id, Excursion { end, is_cut: false, extremes, limit, listed_at, acknowledged, ordinal });
+        record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+    }
+
+    /// Ends every excursion at a depot that has lost its disk or left the fleet.
+    pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
+        self.excursions.take_repeats(depot, |_, _| true);
+        for id in Vec::from_iter(self.excursions.open_at(depot)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    /// Call when a rule that had the id `ended` has been changed at `time`, to take effect after `notice`.
+    pub(super) fn place_rule_change(
+        &mut self,
+        ended: Option<RuleId>,
+        begun: Option<RuleId>,
+        time: Time,
+        notice: Duration,
+    ) {
+        if self.is_replaying_older || ended == begun {
+            return;
+        }
+        let ahead = (0..).zip(&self.depots).filter_map(|(id, depot)| {
+            let covered = depot.reported.cursor.covered_to()?;
+            let log_time = depot.liveness.log_time(covered, self.now, time);
+            (covered > time + notice || log_time > time + CLOCKS_AGREE).then_some((id, log_time + notice))
+        });
+        let ahead = ahead.collect();
+        self.catalog.rules.place_change(ended, begun, ahead);
+        if let Some(begun) = begun {
+            self.catalog.rules.take_in_retired(begun, &self.excursions.retired_at);
+        }
+        if let Some(ended) = ended {
+            self.note_clocks_at_end(ended, time);
+        }
+    }
+
+    /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
+    pub(super) fn follow_rules(&mut self) {
+        let (mut covered_to, mut heard_of) = (Time::MAX, self.catalog.version - 1);
+        let (mut awaited, mut left) = (BTreeSet::new(), BTreeMap::new());
+        for id in 0..self.depots.len() as DepotId {
+            self.cut_overtaken(id);
+            let cursor = self.cursor(id);
+            if self.depots[id as usize].released {
+                left.insert(id, (cursor.time, cursor.version));
+            } else {
+                covered_to = covered_to.min(cursor.time);
+                let at_depot = self.catalog.rules.terms().zip(self.catalog.rules.terms_at(id));
+                let is_later = |(all, own): &(RuleTerms, RuleTerms)| own.until > all.until.max(Some(cursor.time));
+                awaited.extend(at_depot.filter(is_later).map(|(all, _)| (all.born, all.until)));
+                heard_of = heard_of.min(if cursor.version < self.index.outline(id).version {
+                    cursor.version
+                } else {
+                    heard_of
+                });
+            }
+        }
+        let is_reported = |terms: RuleTerms| {
+            terms.until <= Some(covered_to) && terms.born <= heard_of && !awaited.contains(&(terms.born, terms.until))
+        };
+        match self.is_replaying_older {
+            true => self.catalog.rules.forget_ended(is_reported),
+            false => self.catalog.retire_rules(is_reported, &left),
+        }
+        for (id, rule) in self.catalog.rules.in_force() {
+            self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
+        }
+    }
+
+    /// Refuses one more rule if too many that have ended wait for a depot. Forgetting them would lose its excursions.
+    pub(super) fn check_ended_rules(&self) -> Result<(), Problems> {
+        if self.catalog.rules.awaited().count() <= MAX_ENDED_RULES {
+            return Ok(());
+        }
+        let working = self.depots.iter().zip(&self.catalog.depots).filter(|(depot, _)| !depot.released);
+        let last = working.min_by_key(|(depot, _)| depot.reported.cursor.time).map_or("", |(_, entry)| &entry.name);
+        Err(Problems(vec![format!(
+            "{MAX_ENDED_RULES} rules have ended that depot `{last}` has yet to report its excursions under; connect it, or \
+             retire it until it can be"
+        )]))
+    }
+
+    pub(super) fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Outcome {
+        let Some(&first) = ids.first().filter(|_| ids.iter().all(|&id| self.excursions.get(id).is_some())) else {
+            return Outcome::NotFound;
+        };
+        let changed = self.excursions.acknowledge(ids, given.clone());
+        let name = |id: &ExcursionId| {
+            let sensor = &self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
+            format!(
+                "{} ({} of {sensor})",
+                self.excursions.text_of(&self.catalog, *id),
+                self.excursions.rule(id.rule).name
+            )
+        };
+        if !changed.is_empty() {
+            let what = format!("acknowledged {}: {}", Vec::from_iter(changed.iter().map(name)).join(", "), given.note);
+            self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
+        }
+        Outcome::Acknowledged(
+            self.excursions.get(first).and_then(|it| it.acknowledged.as_deref().cloned()).unwrap_or(given),
+        )
+    }
+
+    pub(super) fn tidy_excursions(&mut self, now: Time) {
+        if self.excursions.count > MOST_KEPT {
+            self.excursions.keep_newest(MOST_KEPT, !self.is_replaying_older);
+        }
+        self.excursions.outbox.tidy(now, !self.is_replaying_older);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_depot_that_makes_up_excursions_pushes_out_only_its_own() {
+        let (honest, forged) = ((0..3).map(|start| (2, start)), (0..100).map(|no| (1, 1000 * PAGE + no)));
+        assert_eq!(kept_of_ten(honest.chain(forged)), [10, 3]);
+    }
+
+    #[test]
+    fn a_busy_depot_loses_none_of_the_newest_to_a_quiet_ones_old_excursions() {
+        let (old, new) = ((0..20).map(|start| (2, start)), (0..9).map(|no| (1, 1000 * PAGE + no)));
+        assert_eq!(kept_of_ten(old.chain(new)), [9, 5]);
+    }
+
+    /// How many of these starts at depots 1 and 2 are kept, by a record that is meant for ten.
+    fn kept_of_ten(starts: impl Iterator<Item = (DepotId, Time)>) -> [usize; 2] {
+        let mut record = ExcursionRecord::default();
+        for (depot, start) in starts {
+            let (id, extremes) = (ExcursionId { start, depot, sensor: 0, rule: 0 }, Extremes::of(9));
+            record.begin(
+                id,
+                Excursion {
+                    end: None,
+                    is_cut: false,
+                    extremes,
+                    limit: None,
+                    listed_at: 0,
+                    acknowledged: None,
+                    ordinal: 0,
+                },
+            );
+            record.end(id, start, false, 0);
+        }
+        record.keep_newest(10, true);
+        [1, 2].map(|depot| record.newest_first(None, false).filter(|(id, _)| id.depot == depot).count())
+    }
+
+    #[test]
+    fn only_the_oldest_that_have_ended_are_dropped_and_pages_follow_one_another() {
+        let (mut record, id) = (ExcursionRecord::default(), |no| ExcursionId {
+            start: no * PAGE / 2,
+            depot: 1,
+            sensor: no as u16,
+            rule: 3,
+        });
+        for no in 0..6 {
+            let (extremes, acknowledged) = (Extremes::of(9), None);
+            record.begin(
+                id(no),
+                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged, ordinal: 0 },
+            );
+        }
+        (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
+        record.acknowledge(&[id(1), id(4)], Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
+        record.keep_newest(3, true);
+        let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
+        assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
+        assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));
+        let catalog = Default::default();
+        assert_eq!(record.ids_of(&catalog, &[record.text_of(&catalog, id(4))]), Ok(vec![id(4)]));
+    }
+}

@@ -1,0 +1,197 @@
+//! The settled record: what depots have reported of ended windows.
+//!
+//! Entries are exact and are only ever added, so a window is exact once nobody has it open. The one exception is an
+//! **unknown part**: the interval that a lost disk left in a window, which can never be made exact.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
+
+use super::State;
+use tiertrack_protocol::calendar::Calendar;
+use tiertrack_protocol::retention::{kept_for, oldest_kept};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::LEAD_BELIEVED_AFTER;
+use tiertrack_protocol::{Shared, YEAR_2000};
+
+/// The last waits 256 weeks, which is longer than any window is kept.
+const SLOWER_CALENDARS: usize = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pages: BTreeMap<(QueryId, Time), Shared<Page>>,
+    /// A time that has certainly passed. Retention is counted back from it.
+    today: Time,
+    /// It keeps `today` from following clocks that leap. With it, the state's clock when it was last advanced.
+    #[serde(with = "tiertrack_query::format::added")]
+    calendar: Option<(Calendar, Mono)>,
+    /// For windows that are kept for longer than that one waits: up to twice as long, four times, and so on.
+    #[serde(with = "tiertrack_query::format::added")]
+    slower: Vec<Calendar>,
+}
+
+/// One window of one query, by group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Page {
+    Open(BTreeMap<u32, Span>),
+    /// A tenth of the size. Coldway keeps nine million rows.
+    Packed(Box<[u8]>),
+}
+
+impl Page {
+    pub fn spans(&self) -> Cow<'_, BTreeMap<u32, Span>> {
+        match self {
+            Page::Open(spans) => Cow::Borrowed(spans),
+            Page::Packed(bytes) => Cow::Owned(Page::unpack(bytes)),
+        }
+    }
+
+    fn pack(spans: &BTreeMap<u32, Span>) -> Page {
+        let rows: Vec<_> = spans.iter().map(|(group, span)| (group, span.low, span.width(), span.count)).collect();
+        Page::Packed(postcard::to_stdvec(&rows).expect("numbers can be serialised").into())
+    }
+
+    fn unpack(bytes: &[u8]) -> BTreeMap<u32, Span> {
+        let rows: Vec<(u32, i128, i128, i64)> = postcard::from_bytes(bytes).expect("only `pack` writes a page");
+        rows.into_iter().map(|(group, low, width, count)| (group, Span { low, high: low + width, count })).collect()
+    }
+}
+
+impl Ledger {
+    /// The date that windows of this length are forgotten by.
+    pub fn today(&self, every: Millis) -> Time {
+        let is_too_quick = |no: &u32| LEAD_BELIEVED_AFTER.as_millis() << no < kept_for(every);
+        let slower = self.slower.iter().take((0..).take_while(is_too_quick).count());
+        slower.map(|calendar| calendar.passed()).fold(self.today, Time::min)
+    }
+
+    /// Returns the date of the quickest.
+    fn advance_calendars(&mut self, now: Mono, time: Time, newest: Time) -> Time {
+        let (quickest, advanced_at) = self.calendar.get_or_insert((Calendar::default(), now));
+        self.slower.resize(SLOWER_CALENDARS, *quickest);
+        let elapsed = now - std::mem::replace(advanced_at, now);
+        for (calendar, no) in [&mut *quickest].into_iter().chain(&mut self.slower).zip(0..) {
+            calendar.start_from(self.today);
+            calendar.advance(elapsed, time, newest, Duration::from_millis(LEAD_BELIEVED_AFTER.as_millis() << no));
+        }
+        quickest.passed()
+    }
+
+    /// The start of the oldest window that is kept.
+    pub fn horizon(&self, every: Millis) -> Time {
+        oldest_kept(self.today(every), every)
+    }
+
+    pub fn first_window(&self, query: QueryId) -> Option<Time> {
+        self.pages.range((query, Time::MIN)..=(query, Time::MAX)).next().map(|((_, window), _)| *window)
+    }
+
+    /// Those of these windows that have a page.
+    pub fn windows(&self, query: QueryId, among: RangeInclusive<Time>) -> impl Iterator<Item = Time> {
+        self.pages.range((query, *among.start())..=(query, *among.end())).map(|((_, window), _)| *window)
+    }
+
+    pub fn get(&self, key: Key<Cell>) -> Option<Span> {
+        self.page(key.id.query, key.window?)?.spans().get(&key.id.group).copied()
+    }
+
+    pub fn page(&self, query: QueryId, window: Time) -> Option<&Shared<Page>> {
+        self.pages.get(&(query, window))
+    }
+
+    pub fn add(&mut self, cell: Cell, window: Time, fold: Fold, span: Span) {
+        let page = &mut **self.pages.entry((cell.query, window)).or_insert_with(|| Page::Open(BTreeMap::new()).into());
+        if let Page::Packed(bytes) = page {
+            *page = Page::Open(Page::unpack(bytes));
+        }
+        if let Page::Open(spans) = page {
+            spans.entry(cell.group).and_modify(|old| *old = clamped(fold.merge(*old, span))).or_insert(span);
+        }
+    }
+
+    pub fn forget(&mut self, query: QueryId) {
+        self.pages.retain(|page, _| page.0 != query);
+    }
+}
+
+/// Honest sums never get near the limit, so this only stops a liar from causing an overflow.
+pub(super) fn clamped(span: Span) -> Span {
+    let [low, high] = [span.low, span.high].map(|end| end.clamp(-Span::LIMIT, Span::LIMIT));
+    Span { low, high, ..span }
+}
+
+impl State {
+    /// No query's windows are forgotten by an earlier date than this.
+    pub(crate) fn ledger_today(&self) -> Time {
+        let longest = self.catalog.queries.values().filter_map(|query| query.rule.every).max();
+        longest.map_or(self.ledger.today, |every| self.ledger.today(every))
+    }
+
+    /// How far half of the depots are covered, and the time that half of those with readings have one as new as.
+    fn medians(&self) -> [Time; 2] {
+        let cursors = || self.depots.iter().filter(|depot| !depot.released).map(|depot| depot.reported.cursor);
+        let newest = cursors().map(|cursor| cursor.newest).filter(|&time| time >= YEAR_2000);
+        [Vec::from_iter(cursors().map(|cursor| cursor.time)), Vec::from_iter(newest)].map(|mut times| {
+            times.sort_unstable();
+            times.get(times.len() / 2).copied().unwrap_or(0)
+        })
+    }
+
+    /// The time by which depots are likely to have trimmed their logs. The ledger's lags that after the roots were away.
+    pub(super) fn depots_today(&self) -> Time {
+        let [covered, newest] = self.medians();
+        if self.is_replaying_older { self.ledger.today } else { self.ledger.today.max(covered.min(newest)) }
+    }
+
+    /// Packs the windows that are no longer shown, and forgets those past keeping.
+    pub(super) fn tidy_ledger(&mut self, time: Time) {
+        // No clock may erase the record. Half of the depots have to agree with the root's, and so does the calendar.
+        let [covered, newest] = self.medians();
+        let today = covered.min(time).max(self.ledger.today);
+        self.ledger.today = if self.is_replaying_older {
+            today
+        } else {
+            // It starts no later than the network's age allows.
+            let has_begun = self.ledger.today >= YEAR_2000 || self.ledger.calendar.is_some_and(|it| it.0.passed() > 0);
+            let latest = self.founded_at.filter(|_| !has_begun).map(|at| at + (self.now - Mono::ZERO));
+            let time = latest.map_or(time, |latest| latest.min(time));
+            today.min(self.ledger.advance_calendars(self.now, time, newest)).max(self.ledger.today)
+        };
+
+        let every = |query| self.catalog.queries.get(&query).and_then(|query| query.rule.every);
+        let queries = self.catalog.queries.keys();
+        let horizons: BTreeMap<_, _> = queries.filter_map(|&id| Some((id, self.ledger.horizon(every(id)?)))).collect();
+        let is_kept = |query, window| horizons.get(&query).is_some_and(|&horizon| window >= horizon);
+        self.holds.retain(|key| key.window.is_none_or(|window| is_kept(key.id.query, window)));
+        self.ledger.pages.retain(|&(query, window), page| {
+            if let Page::Open(spans) = &**page
+                && every(query).is_some_and(|every| window + 3 * every < today)
+            {
+                *page = Page::pack(spans).into();
+            }
+            is_kept(query, window)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_window_is_forgotten_early_however_long_every_clock_is_wrong() {
+        let (start, hour) = (1_800_000_000_000, 3_600_000);
+        let mut ledger = Ledger { today: start, ..Ledger::default() };
+        for age in (0..4000 * 24).map(|hours| hours * hour) {
+            let wrong = start + age + 100_000 * hour;
+            ledger.today = ledger.advance_calendars(Mono::ZERO + Duration::from_millis(age), wrong, wrong);
+            for every in [10_000, 120_000, hour, 24 * hour] {
+                assert!(age >= kept_for(every) || ledger.horizon(every) < start, "{every} at {age}");
+                assert!(age < 3 * kept_for(every).max(168 * hour) || ledger.today(every) > wrong - 48 * hour);
+            }
+        }
+    }
+}

@@ -1,0 +1,358 @@
+//! The replicated state. Every root applies the same commands to its own copy, and so holds the same state.
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `remnants`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
+//! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
+//! | Whether an operator's change is safe to make | `vetting` |
+//! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
+//! | What is worked out from the rest, and not saved | `derived`, `digest` |
+//! | What holds between any two commands | `invariants` |
+//!
+//! Each part keeps its fields private. The methods of [`State`] in its module are the steps that span several parts.
+
+pub(super) mod access;
+mod admin;
+pub(super) mod alarms;
+pub(super) mod alerts;
+mod allowance;
+mod archive;
+pub(super) mod backlog;
+mod budget;
+pub(super) mod cohort;
+pub(super) mod configs;
+pub(super) mod derived;
+mod digest;
+mod estimate;
+mod excursion_ids;
+pub(super) mod excursions;
+mod fair_shares;
+mod handover;
+mod hubs;
+mod import;
+mod invariants;
+pub(super) mod ledger;
+mod liveness;
+mod loss_history;
+mod meter;
+mod moves;
+mod offers;
+mod overlaps;
+mod ownership;
+pub(super) mod paging;
+mod placement;
+pub(super) mod registry;
+pub(super) mod remnants;
+mod report;
+mod review_queue;
+pub(super) mod revisions;
+pub(super) mod rows;
+mod rule_starts;
+mod staged;
+pub(super) mod timeline;
+mod vetting;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Catalog, Cell, DepotId, Time, format};
+
+use self::backlog::Backlog;
+use self::budget::Budget;
+use self::cohort::{Cohort, Depot};
+use self::derived::extremes::Extremes;
+use self::derived::index::Index;
+use self::derived::totals::Totals;
+use self::excursions::ExcursionRecord;
+use self::hubs::{HubRecord, Roots};
+use self::ledger::Ledger;
+use self::meter::Meter;
+use self::placement::Placement;
+use self::registry::Registry;
+use self::remnants::Remnant;
+use self::review_queue::ReviewQueue;
+use self::rows::{Coverage, Edit, Holds};
+use self::timeline::Timeline;
+use tiertrack_protocol::Shared;
+
+use self::access::Access;
+use self::alarms::AlarmRecord;
+use super::{Applied, Command, LeaderClock, Outcome, RootId};
+use tiertrack_protocol::message::CohortId;
+use tiertrack_protocol::rebalance::RebalanceBudget;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{ANSWER, CLOCK_GRAIN, TICK};
+use tiertrack_protocol::{Cursor, Horizon, Tuning};
+
+/// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
+const SNAPSHOT_VERSION: u8 = 13;
+/// That of release 0.2.0.
+const OLDER_SNAPSHOT_VERSION: u8 = 12;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// Counts the commands applied.
+    pub(super) version: u64,
+    ticks: u64,
+    /// The time that leaders have measured between their ticks. It stands still while there is no leader.
+    pub(super) now: Mono,
+    pub(super) leader: Leader,
+    /// Whether commands are queueing, at the leader or at a root that forwards them.
+    is_behind: bool,
+    /// When an event was last applied that had waited long at its root.
+    late_at: Option<Mono>,
+    pub(super) founded_at: Option<Time>,
+    /// The leader's time at the last tick.
+    ticked_at: Option<Time>,
+    restore_id: u64,
+    pub(super) horizon: Horizon,
+    /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) ended_to: Time,
+    pub(super) tuning: Tuning,
+    pub(super) catalog: Shared<Catalog>,
+    access: Access,
+    registry: Shared<Registry>,
+
+    /// By depot id, and by hub id.
+    pub(super) depots: Vec<Depot>,
+    pub(super) hubs: Vec<HubRecord>,
+    pub(super) cohorts: BTreeMap<CohortId, Cohort>,
+    /// The source of cohort ids and generations.
+    serial: u64,
+    /// Depots that lost their disks or left the fleet, waiting for their old values to stand apart.
+    departing: BTreeSet<DepotId>,
+    /// Cells whose grants have not reached their targets.
+    unsettled: BTreeSet<Cell>,
+    rebalance_budget: RebalanceBudget,
+    review_queue: ReviewQueue,
+    pub(super) ledger: Ledger,
+    pub(super) holds: Holds,
+    meter: Meter,
+    roots: Roots,
+    budget: Budget,
+    placement: Placement,
+    alarms: Shared<AlarmRecord>,
+    excursions: Shared<ExcursionRecord>,
+    backlog: Backlog,
+    pub(super) timeline: Shared<Timeline>,
+    #[serde(with = "tiertrack_query::format::added")]
+    pub(super) remnants: Shared<Vec<Remnant>>,
+
+    /// Derived from the rest.
+    #[serde(skip)]
+    pub(super) index: Shared<Index>,
+    #[serde(skip)]
+    pub(super) totals: Totals,
+    #[serde(skip)]
+    extremes: Extremes,
+    /// Empty between commands.
+    #[serde(skip)]
+    edit: Edit,
+    #[serde(skip)]
+    applied: Applied,
+    /// Whether the command in hand was committed by release 0.2.0. It must then have the effect that it had there, because
+    /// that was served, and because each root replays its own part of that log after the upgrade.
+    #[serde(skip)]
+    is_replaying_older: bool,
+}
+
+/// The leader, as of its last tick.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Leader {
+    clock: LeaderClock,
+    pub(super) root: RootId,
+    /// How many there have been.
+    pub(super) count: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SnapshotError {
+    #[error("the snapshot has format {0} and this release reads {SNAPSHOT_VERSION}; run the release that wrote it")]
+    Version(u8),
+    #[error("the snapshot is damaged: {0}")]
+    Damaged(#[from] postcard::Error),
+    #[error("this release cannot take the snapshot's fleet and queries: {0}")]
+    Unfit(tiertrack_query::Problems),
+}
+
+impl State {
+    pub fn apply(&mut self, command: Command) -> Applied {
+        self.version += 1;
+        self.is_replaying_older = matches!(command, Command::Older(_));
+        let command = if let Command::Older(command) = command { *command } else { command };
+        let audited = self.audit().len();
+        self.obey(command);
+        if self.audit().len() > audited {
+            self.access.trim_audit(self.is_replaying_older);
+        }
+        self.applied.version = self.version;
+        self.forget_remnants();
+        self.publish();
+        if std::mem::take(&mut self.is_replaying_older) {
+            self.keep_excursion_ids();
+        }
+        std::mem::take(&mut self.applied)
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
+            _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
+            Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
+            Command::Registry(change) => self.applied.outcome = self.change_registry(change),
+            Command::Alarms(verdicts) => self.take_verdicts(verdicts),
+            Command::Delivered(delivered) => self.take_delivered(delivered),
+            Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
+            Command::Link { root, clock, event } => self.hear(root, clock, event),
+            Command::RootLost(root) => self.lose_root(root),
+            Command::Older(_) => {}
+            Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
+                Some(outcome) => self.applied.outcome = outcome,
+                None => self.obey(*command),
+            },
+        }
+    }
+
+    pub fn snapshot(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![SNAPSHOT_VERSION]).expect("the state can be serialised")
+    }
+
+    /// Makes the [`State::snapshot`] of this moment, later.
+    pub fn capture(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + use<> {
+        let copy = self.saved();
+        move || copy.snapshot()
+    }
+
+    /// A copy of what is saved. Commands wait for it, but most of it is shared. Only `Copy` fields can come from `..*self`,
+    /// so one that is added and not listed here does not compile.
+    fn saved(&self) -> State {
+        State {
+            catalog: self.catalog.clone(),
+            access: self.access.clone(),
+            registry: self.registry.clone(),
+            depots: self.depots.clone(),
+            hubs: self.hubs.clone(),
+            cohorts: self.cohorts.clone(),
+            departing: self.departing.clone(),
+            unsettled: self.unsettled.clone(),
+            review_queue: self.review_queue.clone(),
+            ledger: self.ledger.clone(),
+            holds: self.holds.clone(),
+            meter: self.meter.clone(),
+            roots: self.roots.clone(),
+            budget: self.budget.clone(),
+            placement: self.placement.clone(),
+            alarms: self.alarms.clone(),
+            excursions: self.excursions.clone(),
+            backlog: self.backlog.clone(),
+            timeline: self.timeline.clone(),
+            remnants: self.remnants.clone(),
+            index: Shared::default(),
+            totals: Totals::default(),
+            extremes: Extremes::default(),
+            edit: Edit::default(),
+            applied: Applied::default(),
+            ..*self
+        }
+    }
+
+    pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {
+        let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
+        match format {
+            SNAPSHOT_VERSION | OLDER_SNAPSHOT_VERSION => {}
+            import::FORMAT => return State::import(rest),
+            _ => return Err(SnapshotError::Version(format)),
+        }
+        let mut state: State = format::older_if(format == OLDER_SNAPSHOT_VERSION, || postcard::from_bytes(rest))?;
+        state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
+        state.recount();
+        if format == OLDER_SNAPSHOT_VERSION {
+            state.keep_excursion_ids();
+        }
+        Ok(state)
+    }
+
+    /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
+    pub fn branch(&mut self, restore_id: u64) {
+        self.restore_id = restore_id;
+        self.catalog.is_restored = true;
+        self.catalog.forget_unread_older_columns();
+        self.budget.forget();
+        self.registry.moves.note_restore();
+        self.alarms.note_restore();
+        self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
+    }
+
+    /// Tells one network from another that was founded anew. A restore keeps it.
+    pub fn founded_at(&self) -> Option<Time> {
+        self.founded_at
+    }
+
+    pub fn is_founded(&self) -> bool {
+        self.founded_at.is_some()
+    }
+
+    /// The last time at which the network is known to have run, for a root to check its clock against.
+    pub fn recorded_time(&self) -> Option<Time> {
+        self.ticked_at.or(self.founded_at).filter(|&time| time >= tiertrack_protocol::YEAR_2000)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn shared_catalog(&self) -> impl std::ops::Deref<Target = Catalog> + Send + Sync + use<> {
+        self.catalog.clone()
+    }
+
+    pub fn tuning(&self) -> Tuning {
+        self.tuning
+    }
+
+    pub fn cursor(&self, depot: DepotId) -> Cursor {
+        self.depots[depot as usize].reported.cursor
+    }
+
+    fn tick(&mut self, clock: LeaderClock, root: RootId, time: Time, is_behind: bool) {
+        let is_new = clock.epoch != self.leader.clock.epoch;
+        let elapsed = if is_new { Duration::ZERO } else { clock.mono - self.leader.clock.mono };
+        self.leader = Leader { clock, root, count: self.leader.count + u64::from(is_new) };
+        (self.ticks, self.now) = (self.ticks + 1, self.now + elapsed);
+        self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
+        self.applied.ticked = Some(clock);
+        let log_times = self.depots.iter().filter_map(|it| it.liveness.running_from(it.reported.cursor.time, self.now));
+        (self.applied.slowest_log, self.applied.fastest_log) = (log_times.clone().min(), log_times.max());
+        let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
+        if !is_new && !self.is_replaying_older && step.abs() > CLOCK_GRAIN {
+            self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));
+        }
+        self.horizon.advance(elapsed.max(TICK), time);
+        if !self.is_replaying_older {
+            self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
+        }
+        self.meter.tick(self.ticks, self.catalog.version);
+        self.tend_hubs(elapsed);
+        self.choose_archive();
+        self.send_moves();
+        self.release_departing();
+        self.review_allowances();
+        self.review_rule_starts();
+        self.backlog.sweep(time, self.version);
+        if self.ticks.is_multiple_of(120) {
+            self.tidy_ledger(time);
+            self.tidy_alarms();
+            self.tidy_excursions(time);
+        }
+    }
+
+    fn coverage(&self) -> Coverage {
+        self.depots.iter().map(|depot| (depot.reported.cursor.time, depot.reported.cursor.version)).collect()
+    }
+}

@@ -1,0 +1,556 @@
+//! Which depots move, and where to. Only the root decides that, from the one thing that is promised: the age of coverage.
+//!
+//! Each hub says which depots have idle links to it. A depot is **placed** at one of them, which then welcomes it:
+//!
+//! - at once, if its hub is down;
+//! - when it asks, if it has no hub or is overdue;
+//! - when it answers a **call**. One that is overdue at a hub that is up is called through its idle links, and so is one
+//!   whose home is well again. The call proves the link first, so a depot that is simply offline costs almost nothing.
+//!
+//! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case.
+//! Nothing here can make an answer wrong: a placement only starts the move that [`super::handover`] carries out.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{DepotId, HubId};
+
+use super::State;
+use super::handover::Decision;
+use super::hubs::Health;
+use super::liveness::Liveness;
+use super::ownership::Ownership;
+use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
+use tiertrack_protocol::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, RESET_WAIT, STALE_AFTER,
+    STEADY,
+};
+
+/// No more moves than this are under way, so that each is over before it is given up and made again. The roots compile and
+/// encode this many configs in about a second. A leader that is behind has fewer, so that current depots stay current.
+const MOST_MOVES: usize = 3000;
+const MOVES_WHILE_BEHIND: usize = 600;
+/// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
+const CALLS_HOME: usize = 120;
+/// How long an empty dial bucket takes to pay for a handshake.
+const SAVING_UP: Duration = Duration::from_secs(HANDSHAKE_BYTES.div_ceil(DIAL_BYTES_PER_S) as i64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct StandbyLink {
+    standby: Standby,
+    /// When its request was made, or it last changed.
+    since: Mono,
+    /// The depot has been placed here, and the hub has said nothing of it since.
+    is_tried: bool,
+}
+
+impl StandbyLink {
+    /// A request that crossed with a place is one that its hub takes as answered, and so never withdraws.
+    fn is_idle(&self, now: Mono) -> bool {
+        self.standby.request.is_none() || now - self.since >= STEADY
+    }
+
+    fn is_asked_by_holder(&self, ownership: &Ownership) -> bool {
+        self.standby.request.is_some_and(|request| ownership.is_held_by(request.applicant.process))
+    }
+
+    /// Whether the depot was stale when it came here, and may well be about to reach its own hub.
+    fn is_too_new(&self, now: Mono, liveness: &Liveness) -> bool {
+        now - self.since < HOME_FIRST_WHEN_STALE && liveness.is_older(self.since, STALE_AFTER)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Move {
+    to: HubId,
+    at: Mono,
+    /// What the hub will spend on acknowledging the depot's config.
+    reserved: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Placement {
+    links: BTreeMap<(DepotId, HubId), StandbyLink>,
+    /// The keys of `links` by hub, and the depots that have made a request on any.
+    by_hub: BTreeSet<(HubId, DepotId)>,
+    asking: BTreeSet<DepotId>,
+    /// Placed, and not yet adopted.
+    moves: BTreeMap<DepotId, Move>,
+    /// When each depot was last called, for as long as that matters.
+    called: BTreeMap<DepotId, Mono>,
+    /// How many more depots may be called home before the next tick.
+    calls_home: usize,
+    /// When a move last had to wait for budget.
+    short_at: Option<Mono>,
+    /// The hubs whose addresses have ever been changed.
+    #[serde(with = "tiertrack_query::format::added")]
+    readdressed: BTreeSet<HubId>,
+}
+
+impl Placement {
+    pub fn reserved(&self) -> u64 {
+        self.moves.values().map(|it| it.reserved).sum()
+    }
+
+    /// Whether the two indexes say what `links` does.
+    pub fn is_consistent(&self) -> bool {
+        let asking = self.links.iter().filter(|(_, link)| link.standby.request.is_some()).map(|(&(depot, _), _)| depot);
+        self.by_hub.len() == self.links.len()
+            && self.links.keys().all(|&(depot, hub)| self.by_hub.contains(&(hub, depot)))
+            && self.asking == asking.collect()
+    }
+
+    pub fn renew_calls_home(&mut self, is_behind: bool) {
+        self.calls_home = if is_behind { 1 } else { CALLS_HOME };
+    }
+
+    pub fn forget_hub(&mut self, hub: HubId) {
+        let depots: Vec<_> = self.by_hub.range((hub, 0)..=(hub, DepotId::MAX)).map(|it| it.1).collect();
+        depots.iter().for_each(|&depot| self.set(depot, hub, None));
+        self.moves.retain(|_, it| it.to != hub);
+    }
+
+    /// A depot has become a hub's member, so calls that it answered elsewhere no longer stand.
+    pub fn adopted(&mut self, depot: DepotId, hub: HubId) {
+        self.set(depot, hub, None);
+        self.moves.remove(&depot);
+        self.called.remove(&depot);
+        let links = self.links.range_mut((depot, 0)..=(depot, HubId::MAX));
+        links.filter_map(|(_, link)| link.standby.request.as_mut()).for_each(|request| request.is_invited = false);
+    }
+
+    /// Any word of a depot from the hub that it is moving to means that the move has failed. So does a request elsewhere
+    /// that is too late to have crossed with the welcome.
+    fn set(&mut self, depot: DepotId, hub: HubId, link: Option<StandbyLink>) {
+        match link {
+            Some(link) => (self.links.insert((depot, hub), link), self.by_hub.insert((hub, depot))),
+            None => (self.links.remove(&(depot, hub)), self.by_hub.remove(&(hub, depot))),
+        };
+        let asked_at = link.filter(|link| link.standby.request.is_some()).map(|link| link.since);
+        if self.moves.get(&depot).is_some_and(|it| it.to == hub || asked_at >= Some(it.at + ANSWER)) {
+            self.moves.remove(&depot);
+        }
+        let is_asking = self.of(depot).any(|(_, link)| link.standby.request.is_some());
+        match is_asking {
+            true => self.asking.insert(depot),
+            false => self.asking.remove(&depot),
+        };
+    }
+
+    /// Whether the process that holds this depot is asking at any hub.
+    pub fn is_asking(&self, depot: DepotId, ownership: &Ownership) -> bool {
+        self.of(depot).any(|(_, link)| link.is_asked_by_holder(ownership))
+    }
+
+    fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &StandbyLink)> {
+        self.links.range((depot, 0)..=(depot, HubId::MAX)).map(|(key, link)| (key.1, link))
+    }
+}
+
+impl State {
+    pub(super) fn hear_presence(&mut self, hub: HubId, changes: Vec<Presence>) {
+        let (mut unknown, mut changed) = (Vec::new(), Vec::new());
+        let (mut changes, asked_at) = (changes.into_iter().peekable(), self.witnessed_at(hub));
+        while let Some(Presence { name, mut link }) = changes.next() {
+            let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
+            match self.index.depots.get(&name).copied() {
+                Some(depot) if link.is_none() || is_working(&depot) => {
+                    let asker = |link: Option<Standby>| Some(link?.request?.applicant.process);
+                    let ownership = &mut self.depots[depot as usize].ownership;
+                    if let Some(first) = asker(link) {
+                        ownership.asks(first, asked_at);
+                        let twin = changes.next_if(|it| it.name == name && asker(it.link).is_some());
+                        let twin = twin.and_then(|it| it.link);
+                        if let Some(second) = asker(twin) {
+                            ownership.asks(second, asked_at);
+                            ownership.both_ask([first, second], self.ticks);
+                            link = if ownership.goes_before(first, second) { link } else { twin };
+                        }
+                    }
+                    // A hub names two processes again and again, which must not make the request young again.
+                    let known = self.placement.links.get(&(depot, hub));
+                    let repeated = known.filter(|it| Some(it.standby) == link && !it.is_idle(self.now));
+                    let since = repeated.map_or(self.now, |it| it.since);
+                    let link = link.map(|standby| StandbyLink { standby, since, is_tried: false });
+                    self.placement.set(depot, hub, link);
+                    changed.push(depot);
+                }
+                known => {
+                    let retired = known.map(|depot| Place { depot, retired: true, ..Place::default() });
+                    unknown.extend(link.map(|_| (name, retired)));
+                }
+            }
+        }
+        if !unknown.is_empty() {
+            let retired = Vec::from_iter(unknown.iter().filter_map(|(_, place)| Some(place.as_ref()?.depot)));
+            self.tell(hub, RootToHub::Places(unknown));
+            retired.into_iter().for_each(|depot| self.ask_to_drain(hub, depot));
+        }
+        // When not all can move, the next tick chooses among them.
+        if !self.is_behind && self.placement.short_at != Some(self.now) {
+            self.place(changed);
+        }
+    }
+
+    /// A hub is down or has restarted, so depots that were counting on it must find that out and dial another.
+    pub(super) fn lose_standby_links(&mut self, hub: HubId) {
+        // Those that were on their way there have left their own hubs, which would not miss them for two beats.
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        for (depot, _) in Vec::from_iter(self.placement.moves.extract_if(.., |_, it| it.to == hub)) {
+            let own = self.hub_of(depot).filter(|&own| self.hubs[own as usize].is_up());
+            own.into_iter()
+                .for_each(|own| calls.entry(own).or_default().push(self.catalog.depots[depot as usize].name.clone()));
+        }
+        calls.into_iter().for_each(|(own, names)| self.tell(own, RootToHub::Call(names)));
+        let mut by_hub: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        for &(_, depot) in self.placement.by_hub.range((hub, 0)..=(hub, DepotId::MAX)) {
+            self.hub_of(depot).into_iter().for_each(|hub| by_hub.entry(hub).or_default().push(depot));
+        }
+        for (other, depots) in by_hub {
+            if other != hub && self.hubs[other as usize].is_up() {
+                self.tell(other, RootToHub::CheckLinks(depots, None));
+            }
+        }
+    }
+
+    /// A depot that has its home's address only from the fleet must have the new one before that hub moves there.
+    pub(super) fn tell_of_new_addresses(&mut self, readdressed: &[String]) {
+        let hubs = readdressed.iter().filter_map(|name| self.index.hubs.get(name));
+        self.placement.readdressed.extend(hubs.filter(|_| !self.is_replaying_older));
+        let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
+        for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
+            if let Some(hub) = self.hub_of(depot)
+                && readdressed.contains(&self.catalog.hubs[entry.home as usize].name)
+            {
+                by_hub_and_home.entry((hub, entry.home)).or_default().push(depot);
+            }
+        }
+        for ((hub, _), depots) in by_hub_and_home {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
+        }
+    }
+
+    /// Call after a sync. A new address is lost with the link that carries it, and misses a depot that is being adopted.
+    pub(super) fn repeat_new_addresses(&mut self, hub: HubId, cohort: CohortId) {
+        let mut by_home: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        for &depot in &self.cohorts[&cohort].members {
+            let home = self.catalog.depots[depot as usize].home;
+            if self.placement.readdressed.contains(&home) {
+                by_home.entry(home).or_default().push(depot);
+            }
+        }
+        for depots in by_home.into_values() {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::Readdressed(depots, home));
+        }
+    }
+
+    /// All that a retired hub is told. A depot may know no other hub, and may have been away when this one was retired.
+    pub(crate) fn signposts(&self, retired: HubId) -> Option<RootToHub> {
+        let way_to = |hub: HubId| {
+            let entry = Some(&self.catalog.hubs[hub as usize]).filter(|entry| !entry.retired)?;
+            let address = entry.address.clone().or_else(|| self.hub_facts(hub)?.address.clone())?;
+            Some(Home { name: entry.name.clone(), address: Some(address) })
+        };
+        let is_down = |hub: &HubId| self.hubs[*hub as usize].is_down();
+        let hubs = (0..self.hubs.len() as HubId).filter(|&hub| way_to(hub).is_some());
+        let any = hubs.min_by_key(|&hub| !self.hubs[hub as usize].is_up());
+        let any = any.filter(|_| self.catalog.hubs[retired as usize].retired)?;
+        let mut by_home = BTreeMap::from([((false, any), Vec::new())]);
+        for (_, entry) in self.depots.iter().zip(&self.catalog.depots).filter(|it| it.0.via == Some(retired)) {
+            let home = Some(entry.home).filter(|&home| !is_down(&home) && way_to(home).is_some()).unwrap_or(any);
+            by_home.entry((home != any, home)).or_default().push(entry.name.clone());
+        }
+        let signposts = by_home.into_iter().filter_map(|((_, hub), depots)| Some((way_to(hub)?, depots)));
+        Some(RootToHub::Signposts(signposts.collect()))
+    }
+
+    /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.
+    pub(super) fn end_waits(&mut self, cohort: CohortId) {
+        self.call_waiting(self.cohorts[&cohort].members.iter().copied().collect());
+    }
+
+    /// So would one that has just waited long enough to be no passing copy. Call at each tick.
+    pub(super) fn end_newcomers_waits(&mut self) {
+        let is_over = |&id: &DepotId| self.depots[id as usize].ownership.ends_wait(self.ticks);
+        self.call_waiting((0..self.depots.len() as DepotId).filter(is_over).collect());
+    }
+
+    fn call_waiting(&mut self, depots: Vec<DepotId>) {
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        for depot in depots {
+            if let Some(last) = self.placement.of(depot).filter(|it| it.1.is_tried).max_by_key(|it| it.1.since) {
+                calls.entry(last.0).or_default().push(self.catalog.depots[depot as usize].name.clone());
+            }
+        }
+        calls.into_iter().for_each(|(hub, names)| self.tell(hub, RootToHub::Call(names)));
+    }
+
+    /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`. Whoever is old by
+    /// then is overdue.
+    pub(super) fn judge_members(&mut self, hub: HubId, reported: &BTreeSet<DepotId>) {
+        let (now, has_spare) = (self.now, self.has_spare_budget());
+        self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
+        let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
+        let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
+        let may_call_home = self.placement.calls_home > 0;
+        let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
+        // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
+        // has just been called, and that must not fail those whose own first try may be failing now.
+        let moving = members.clone().filter_map(|id| self.placement.moves.get(id)).filter(|_| !self.is_replaying_older);
+        let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
+        for &id in members {
+            let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
+            depot.liveness.judge(now, self.tuning.depot_overdue());
+            let is_away = entry.home != hub;
+            if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) {
+                continue;
+            }
+            let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
+            // Nothing is reported during a move, so one that can wait starts only just after a report.
+            let is_home_well = may_call_home
+                && reported.contains(&id)
+                && !awaited.contains(&entry.home)
+                && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
+            let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
+                let record = &self.hubs[other as usize];
+                let is_better = (depot.liveness.is_overdue() && !link.is_too_new(now, &depot.liveness))
+                    || (other == entry.home && is_home_well);
+                other != hub && is_better && record.is_up() && !record.is_slow() && link.is_idle(now)
+            };
+            // It may have left for a hub that has failed to adopt it, so its own calls it too.
+            let own = Some(hub).filter(|_| depot.liveness.is_overdue());
+            let hubs: Vec<_> = self.placement.of(id).filter(is_wanted).map(|link| link.0).chain(own).collect();
+            let since_call = self.placement.called.get(&id).map_or(Duration::MAX, |&at| now - at);
+            if !hubs.is_empty() && since_call >= if depot.liveness.is_overdue() { GIVE_UP } else { STEADY } {
+                hubs.into_iter().for_each(|other| calls.entry(other).or_default().push(entry.name.clone()));
+                self.placement.called.insert(id, now);
+                self.placement.calls_home = self.placement.calls_home.saturating_sub(usize::from(is_away));
+            } else if hubs.is_empty() && is_away && is_home_well && since_call >= STEADY {
+                strays.entry(entry.home).or_default().push(id);
+                self.placement.called.insert(id, now - GIVE_UP);
+            }
+        }
+        calls.into_iter().for_each(|(other, names)| self.tell(other, RootToHub::Call(names)));
+        for depots in strays.into_values() {
+            let home = self.home(depots[0]);
+            self.tell(hub, RootToHub::CheckLinks(depots, Some(home)));
+        }
+    }
+
+    /// Places every depot that should move and can. After a storm that may mean looking at the whole fleet, so it is not
+    /// done for each hub's news.
+    pub(super) fn place_depots(&mut self) {
+        self.placement.called.retain(|_, at| self.now - *at < STEADY);
+        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
+        let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members);
+        let has_down = self.hubs.iter().any(|record| record.is_down());
+        let adrift = (0..if has_down { self.depots.len() as DepotId } else { 0 }).filter(|&it| self.is_adrift(it));
+        self.place(displaced.chain(&self.placement.asking).copied().chain(adrift).collect());
+        if has_down && !self.is_replaying_older {
+            self.warn_the_stranded();
+        }
+    }
+
+    /// A hub that the root does not hear may still hear the root. Its depots think that all is well, and may have no other link.
+    fn warn_the_stranded(&mut self) {
+        for hub in 0..self.hubs.len() as HubId {
+            let record = &self.hubs[hub as usize];
+            let Some(cohort) = record.cohort().filter(|_| record.is_down() && record.active_link().is_some()) else {
+                continue;
+            };
+            let is_stranded = |&id: &DepotId| {
+                !self.depots[id as usize].liveness.is_older(self.now, STEADY)
+                    && self.placement.of(id).all(|(other, _)| !self.hubs[other as usize].is_up())
+                    && self.placement.called.get(&id).is_none_or(|&at| self.now - at >= GIVE_UP)
+            };
+            let depots = Vec::from_iter(self.cohorts[&cohort].members.iter().copied().filter(is_stranded));
+            if !depots.is_empty() {
+                self.placement.called.extend(depots.iter().map(|&id| (id, self.now)));
+                self.tell(hub, RootToHub::Stranded(depots));
+            }
+        }
+    }
+
+    /// Whether a depot that is no hub's member may be counting on one that is down. No report would show it to be
+    /// overdue, and it may not know.
+    fn is_adrift(&self, id: DepotId) -> bool {
+        let depot = &self.depots[id as usize];
+        let has_failed = |hub: HubId| self.hubs[hub as usize].is_down();
+        let last = depot.via.filter(|_| !depot.liveness.is_older(self.now, STEADY));
+        !self.is_replaying_older && self.hub_of(id).is_none() && depot.ownership.placed_at().chain(last).any(has_failed)
+    }
+
+    /// Places those of these depots that should move and can, the one with the oldest coverage first.
+    pub(super) fn place(&mut self, depots: Vec<DepotId>) {
+        let is_in_doubt =
+            |hub: &HubId| matches!(self.hubs[*hub as usize].health(), Health::Unlinked { was_closed: true, .. });
+        let asking = depots.iter().filter(|depot| self.placement.asking.contains(depot));
+        if let Some(hub) = asking.filter_map(|&depot| self.hub_of(depot)).find(is_in_doubt) {
+            return self.declare_down(hub, "its link was closed, and a depot has lost it too");
+        }
+        let waiting = depots.into_iter().filter(|depot| !self.placement.moves.contains_key(depot));
+        let queue: BTreeSet<_> = waiting.map(|depot| (self.cursor(depot).time, depot)).collect();
+        if queue.is_empty() {
+            return;
+        }
+        let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
+        let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
+        // The root that has the hubs' links may be overloaded when the leader is not. Moves then take long.
+        let are_slow = || self.placement.moves.values().any(|it| self.now - it.at > 2 * ANSWER);
+        let is_busy = self.is_behind || (self.placement.moves.len() >= MOVES_WHILE_BEHIND && are_slow());
+        let most_moves = if is_busy { MOVES_WHILE_BEHIND } else { MOST_MOVES };
+        // A process that must wait its turn does not keep the depot from the next place on its list.
+        let mut choices: VecDeque<_> = queue.into_iter().map(|(_, depot)| (depot, 0)).collect();
+        while let Some((depot, choice)) = choices.pop_front() {
+            let Some(&(hub, standby)) = self.destinations(depot).get(choice) else { continue };
+            // Depots that go to one hub cost far less together, and one that comes back to its own costs nothing.
+            let is_member = self.hub_of(depot) == Some(hub);
+            if self.placement.moves.len() >= most_moves && !is_member && !placed.contains_key(&hub) {
+                continue;
+            }
+            let digest = self.index.digest(depot);
+            let has_config = standby.config == Some(tag(digest));
+            // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.
+            let reserved = 10 + if has_config { 0 } else { self.index.outline(depot).measures().len() as u64 / 6 };
+            if reserved > room {
+                self.placement.short_at = Some(self.now);
+                break;
+            }
+            let Some((process, verdict)) = self.admit(hub, depot, standby.request) else {
+                continue;
+            };
+            if verdict == Verdict::Wait {
+                choices.push_front((depot, choice + 1));
+                continue;
+            }
+            let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
+            // A copy's request may have hidden the holder's idle link to this hub.
+            let is_tried = verdict == Verdict::Admitted || standby.request.is_none() || self.is_replaying_older;
+            let link = StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried };
+            self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
+            if verdict == Verdict::Admitted && !is_member {
+                self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
+                room -= reserved;
+            }
+            let Request { lost_at, is_new, .. } = standby.request.unwrap_or_default();
+            let has_config = has_config || is_member;
+            placed.entry(hub).or_default().push(Decision {
+                depot,
+                verdict: (process, verdict),
+                lost_at,
+                is_new,
+                has_config,
+            });
+        }
+        for (hub, mut depots) in placed {
+            depots.sort_unstable_by_key(|it| it.depot);
+            self.send_places(hub, depots);
+        }
+    }
+
+    /// Where a depot should go now, if anywhere, with the best place first.
+    fn destinations(&self, id: DepotId) -> Vec<(HubId, Standby)> {
+        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
+        let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
+        let is_displaced = own.is_some_and(|record| record.is_down()) || self.is_adrift(id);
+        let is_served =
+            own.is_some_and(|record| if record.is_up() { !depot.liveness.is_overdue() } else { !record.is_down() });
+        let is_home_down = self.hubs[entry.home as usize].is_down();
+        let is_home_expected =
+            matches!(self.hubs[entry.home as usize].health(), Health::Unlinked { was_closed: false, .. });
+        let is_slow = |hub: HubId| self.hubs[hub as usize].is_slow();
+        let pace = |hub: HubId| self.hubs[hub as usize].pace();
+        // It has answered at a slow hub, so it is alive, and its idle links to better ones are worth a try.
+        let is_holder = |link: &StandbyLink| link.is_asked_by_holder(&depot.ownership);
+        let stranded_at = self.placement.of(id).filter(|(_, link)| !is_served && is_holder(link));
+        let stranded_at = stranded_at.map(|(hub, _)| pace(hub)).max();
+        // One that has lost its disk can start afresh only when its hub has set its old values apart.
+        let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
+        // Once it is overdue, a wait for its own hub and then a move would make it stale.
+        let is_urgent = depot.liveness.is_overdue() && own.is_some() && !self.is_replaying_older;
+        let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
+            let home_first = if is_urgent { Duration::ZERO } else { HOME_FIRST };
+            let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
+            let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
+            let is_due = match link.standby.request {
+                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried,
+                Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
+                // A process other than the one that reports is not served by that one's hub.
+                Some(Request { is_invited, applicant, .. }) => {
+                    (is_invited && !(is_served && is_slow(hub)))
+                        || (applicant.is_alone && (!is_served || self.hub_of(id) == Some(hub)))
+                        || is_displaced
+                        // Its own hub passes on the holder's request only if it takes another process for the holder.
+                        || (self.hub_of(id) == Some(hub) && is_holder(link) && !self.is_replaying_older)
+                        || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
+                }
+            };
+            self.hubs[hub as usize].is_up() && is_due
+        };
+        // The request of a copy must not stand in the way of the original's.
+        let mut requests = self.placement.of(id).filter_map(|(_, link)| link.standby.request);
+        let has_rival = requests.any(|it| !depot.ownership.is_held_by(it.applicant.process));
+        // A cohort that stays together moves for next to nothing, so the depot's own order decides.
+        let preference = |&(hub, link): &(HubId, &StandbyLink)| {
+            let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
+            // Only its own hub can tell that a depot has restarted, and has not been copied.
+            let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
+            (has_rival && !is_holder(link), !is_alone, pace(hub), !is_invited, hub != entry.home, link.standby.rank)
+        };
+        let mut open: Vec<_> = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).collect();
+        open.sort_by_key(preference);
+        open.into_iter().map(|(hub, link)| (hub, link.standby)).collect()
+    }
+
+    /// The hub whose cohort a depot is in.
+    pub(super) fn hub_of(&self, depot: DepotId) -> Option<HubId> {
+        self.cohorts[&self.depots[depot as usize].cohort?].hub
+    }
+
+    /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
+    pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
+        let (record, since) = (&self.depots[depot as usize], self.now - STALE_AFTER);
+        // Nothing of one that is long gone can be waiting, unless it has asked, or some hub has been unable to say so.
+        let is_waiting_at = |hub| self.budget.was_refused(hub, since);
+        let may_have_asked = |hub: HubId| self.hubs[hub as usize].witness.was_held_up(self.ticks, STALE_AFTER);
+        let may_be_back = !record.liveness.is_older(self.now, 3 * STALE_AFTER)
+            || self.placement.asking.contains(&depot)
+            || self.placement.short_at >= Some(since)
+            || record.ownership.placed_at().chain(self.hub_of(depot)).any(is_waiting_at)
+            || (0..self.hubs.len() as HubId).any(|hub| may_have_asked(hub) && is_waiting_at(hub));
+        // A hub that lost its root while it was waiting for credit may have to save up for a handshake too.
+        let is_saving_up = |hub: HubId| {
+            let since = since - SAVING_UP;
+            self.hubs[hub as usize].has_only_lost_its_root(since) && self.budget.was_refused(hub, since)
+        };
+        // So may one that has restarted since, and for a second if the first was with a root that is cut off. It looks just like one
+        // that has died, so it is named only while there is no other to move to.
+        let is_last_hope = |hub: HubId| {
+            let record = &self.hubs[hub as usize];
+            let is_back = matches!(record.health(), Health::Up { since } if self.now - since >= LEADERLESS);
+            let has_others = || (0..).zip(&self.hubs).any(|(other, it)| other != hub && it.has_links());
+            self.budget.was_refused(hub, since - 2 * SAVING_UP) && !is_back && !has_others()
+        };
+        // The wait for a reset begins only once the root has heard the request.
+        let is_reset_late =
+            record.ownership.has_newcomer(self.ticks) && self.budget.was_any_refused(since - RESET_WAIT);
+        (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER))
+            || self.hub_of(depot).is_some_and(is_saving_up)
+            || record.via.is_some_and(is_last_hope)
+            || is_reset_late
+    }
+
+    pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {
+        let since = self.now - within;
+        let was_refused = |hub| self.budget.was_refused(hub, since);
+        // One whose hub has failed may be waiting at any hub that cannot afford to say so.
+        let is_anywhere = self.hub_of(depot).is_none_or(|hub| !self.hubs[hub as usize].is_up());
+        self.placement.short_at >= Some(since)
+            || self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot)).any(was_refused)
+            || (is_anywhere && self.budget.was_any_refused(since))
+    }
+}

@@ -1,0 +1,280 @@
+//! Applies a hub's report.
+//!
+//! Intervals replace older ones, but entries add, so a report that arrived twice or out of turn would count readings
+//! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
+//! behind its hub's back starts a new generation.
+
+use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, RuleTerms, Span, Time};
+
+use super::cohort::Cohort;
+use crate::command::Mail;
+use crate::{LeaderClock, State};
+use tiertrack_protocol::intervals::is_sane;
+use tiertrack_protocol::message::{AGE_UNIT, CohortId, HubReport, MemberReport, Staging};
+use tiertrack_protocol::tally::MOST_BYTES_IN_ALL;
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::timing::TICK;
+use tiertrack_protocol::validate::{MOST_OPEN_WINDOWS, are_sane_events, has_few_windows};
+use tiertrack_protocol::{Changes, Cursor};
+
+impl State {
+    /// `arrival` is a lower bound on the leader's clock when the report came, and an upper bound on its time on the way.
+    pub(super) fn take_report(
+        &mut self,
+        id: CohortId,
+        mut report: HubReport,
+        bytes: u32,
+        arrival: (LeaderClock, Duration),
+    ) {
+        let cohort = &self.cohorts[&id];
+        let hub = cohort.hub.expect("a linked cohort has a hub");
+        let (link, (clock, transit)) = (self.link_of(cohort).expect("it came on the active link"), arrival);
+        if report.generation != cohort.generation() {
+            return; // The sync that voided it is on its way.
+        }
+        self.bring_up_to_date(id, &mut report);
+        if report.seq != self.cohorts[&id].next_seq() || !self.is_well_formed(id, &report) {
+            tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
+            return self.unlink(hub, link, false);
+        }
+        let outruns_a_rule = report.members.iter().any(|member| self.outruns_a_rule(member));
+        if outruns_a_rule && self.cohorts[&id].revisions.has_any_after(report.revisions) {
+            return self.fence(id); // Once the hub has the rule, it waits for its depots to report under it.
+        }
+        if outruns_a_rule || report.members.iter().any(|member| self.outruns_a_query(member)) {
+            tracing::warn!(
+                hub = self.catalog.hubs[hub as usize].name,
+                "a hub missed a new query or rule; recalling its depots"
+            );
+            return self.orphan(hub);
+        }
+        let thaws = |it: &MemberReport| self.departing.contains(&it.depot) && it.cursor != self.cursor(it.depot);
+        let has_remnants = self.remnants_in(id).next().is_some();
+        let is_a_piece = matches!(report.staging, Staging::Keep(..));
+        if report.members.iter().any(thaws) || (has_remnants && report.remains.is_none() && !is_a_piece) {
+            tracing::warn!(
+                hub = self.catalog.hubs[hub as usize].name,
+                "a hub is back with word of a disk that has been replaced since; recalling its depots"
+            );
+            return self.orphan(hub);
+        }
+        if self.takes_up_staged(id, &report) {
+            return self.fence(id);
+        }
+        self.charge_queries(&report, bytes);
+        self.measure(id, &report, bytes);
+
+        let (mut moves, tuning, index) = (Vec::new(), self.tuning, &self.index);
+        let cohort = self.cohorts.get_mut(&id).expect("it was there a moment ago");
+        cohort.count_report(report.generation, report.seq);
+        let predicts = |cell| index.terms(cell).is_some_and(|terms| tuning.predicts(terms.rule));
+        cohort.intervals.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
+        for (key, old, new) in moves {
+            self.part_moved(key, old, new);
+        }
+        self.take_entries(id, &mut report);
+        for member in &report.members {
+            let has_moved = member.cursor != self.cursor(member.depot);
+            let before = self.cursor(member.depot);
+            self.move_depot(member.depot, member.cursor, &member.per_depot);
+            if has_moved {
+                self.hold_unless_recounted(member.depot);
+            }
+            self.take_excursions(member.depot, before, &member.excursions);
+            self.take_times(member, before);
+            self.note_arrivals(member, before);
+            self.drop_staged(member.depot);
+            let depot = &mut self.depots[member.depot as usize];
+            depot.reported.silent.apply(&member.silent);
+            if has_moved && !self.is_replaying_older {
+                depot.reported.lasts.apply(member.lasts.as_ref());
+                depot.ownership.has_covered(member.cursor);
+                depot.chronicle.note_older_losses(if member.lasts.is_some() { before } else { member.cursor });
+                if member.lasts.is_none() && before.is_at_floor() {
+                    depot.chronicle.note_older_floor();
+                }
+                depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
+            } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
+                depot.reported.lasts.apply(member.lasts.as_ref());
+            }
+            let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
+            depot.via = Some(hub);
+            depot.may_claim_sensors &= !has_moved;
+            let is_a_turn = has_moved && !self.is_replaying_older;
+            depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
+            depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
+            // A new leader may commit a report before its first tick, when the time is not known.
+            let is_timed = has_moved && clock.epoch == self.leader.clock.epoch && !self.is_replaying_older;
+            if let Some(time) = self.ticked_at.filter(|_| is_timed) {
+                depot.liveness.note_lead(
+                    member.cursor.time,
+                    time + clock.mono.saturating_since(self.leader.clock.mono),
+                    clock.epoch,
+                );
+            }
+            if member.age < u8::MAX {
+                if !self.is_replaying_older {
+                    depot.ownership.weigh_holder(member.cursor);
+                }
+                depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
+            }
+            // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
+            // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
+            if member.age < u8::MAX || has_moved {
+                depot.liveness.confirm(clock, age);
+            }
+        }
+        self.cohort(id).grants.honour(report.grant);
+
+        self.applied
+            .mail
+            .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
+        if let Some(remains) = report.remains.filter(|_| has_remnants) {
+            self.take_remains(id, remains);
+        }
+        if !report.parked.is_empty() {
+            for (depot, spans) in report.parked {
+                self.park(id, depot, spans);
+            }
+            self.fence(id);
+            self.release_departing();
+        }
+    }
+
+    fn take_times(&mut self, member: &MemberReport, before: Cursor) {
+        let mut chronicle = std::mem::take(&mut self.depots[member.depot as usize].chronicle);
+        let has_room = || self.depots.iter().map(|it| it.chronicle.tallied_bytes()).sum::<usize>() < MOST_BYTES_IN_ALL;
+        chronicle.tally(before, member.cursor, &member.times, has_room);
+        self.depots[member.depot as usize].chronicle = chronicle;
+    }
+
+    /// Moves a depot's cursor, together with the values that the root keeps for it alone.
+    pub(super) fn move_depot(&mut self, depot: DepotId, cursor: Cursor, per_depot: &Changes<MeasureNo>) {
+        self.touch_cursor(depot);
+        let old = self.cursor(depot);
+        assert!(cursor.time >= old.time, "coverage is never taken back");
+        self.depots[depot as usize].losses.cursor_moved(old, cursor);
+        let outline = self.index.outline(depot).clone();
+        let reported = &mut self.depots[depot as usize].reported;
+        let was = std::mem::replace(&mut reported.cursor, cursor).version;
+        let mut moves = Vec::new();
+        reported.per_depot.advance(0, per_depot, |_| false, |key, old, new| moves.push((key, old, new)));
+        // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
+        let mut joining = Vec::new();
+        if cursor.version > was {
+            for (key, span) in reported.per_depot.iter() {
+                let is_new = |cell: &&Cell| (was + 1..=cursor.version).contains(&self.index.born(**cell));
+                joining.extend(outline.feeds(key.id).iter().filter(is_new).map(|&id| (Key { id, window: None }, span)));
+            }
+        }
+        for (key, old, new) in moves {
+            for &id in outline.feeds(key.id) {
+                if was >= outline.version || self.index.born(id) <= was {
+                    self.part_moved(Key { id, window: None }, old, new);
+                }
+            }
+        }
+        for (key, span) in joining {
+            self.part_moved(key, None, Some(span));
+        }
+    }
+
+    /// Whether a depot would be covered past the end of a new query's first window without having heard of that query. If
+    /// it then lost its disk, the window could never be known. So it has to start again from the cursor that the root
+    /// holds, under its new layout. Windows are at least 10 s long, so only a hub that was slow or away meets this.
+    fn outruns_a_query(&self, member: &MemberReport) -> bool {
+        let (outline, new) = (self.index.outline(member.depot), member.cursor);
+        let passed = self.cursor(member.depot).time + 1..=new.time;
+        let is_outrun = |(&id, query): (&QueryId, &Query)| {
+            query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&(since + every)))
+                && outline.cells().iter().any(|cell| cell.query == id)
+        };
+        let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);
+        new.version < outline.version && unheard.any(is_outrun)
+    }
+
+    /// Whether a depot would be covered past a new rule's `since` without having heard of that rule, so that an excursion
+    /// could be covered and not listed. A rule is given notice, so here too only a hub that was slow or away meets this,
+    /// or one with a log that is ahead.
+    fn outruns_a_rule(&self, member: &MemberReport) -> bool {
+        let (depot, new) = (member.depot, member.cursor);
+        let was_allowed = |terms: RuleTerms| self.is_replaying_older && terms.since < Some(self.cursor(depot).time);
+        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot)) && !was_allowed(terms);
+        new.version < self.index.outline(depot).version
+            && self.catalog.rules.terms_at(depot).any(is_outrun)
+            && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))
+    }
+
+    /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.
+    fn is_well_formed(&self, id: CohortId, report: &HubReport) -> bool {
+        let members = &self.cohorts[&id].members;
+        let measure_is_sane = |depot, per_depot, key: Key<MeasureNo>, span| {
+            let rule = self.index.rule_of(depot, key.id);
+            rule.is_some_and(|rule| {
+                self.tuning.is_per_depot(rule) == per_depot && is_sane(key, span, rule, Span::LIMIT)
+            }) && self.horizon.for_hubs().admits_window(key)
+        };
+        let member_is_sane = |member: &MemberReport| {
+            members.contains(&member.depot) && {
+                let (old, new) = (self.cursor(member.depot), member.cursor);
+                let sensors = self.catalog.depots[member.depot as usize].sensors.len();
+                (new == old || (new.can_follow(old) && self.horizon.for_hubs().admits(new)))
+                    && new.version <= self.catalog.version
+                    && new.fleet <= self.catalog.fleet_version
+                    && (new != old || member.excursions.is_empty())
+                    && are_sane_events(&member.excursions, new, sensors)
+                    && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
+                    && member.lasts.iter().flatten().all(|(sensor, _)| usize::from(*sensor) < sensors)
+                    && member
+                        .per_depot
+                        .iter()
+                        .all(|&(k, span)| measure_is_sane(member.depot, true, k, span.unwrap_or_default()))
+            }
+        };
+        let covered_to = match report.staging {
+            Staging::Keep(backlog, _) => Some(backlog.through),
+            _ => report.members.iter().map(|member| member.cursor.time).max(),
+        };
+        let has_ended = |key: Key<Cell>| {
+            let end = key.window.zip(self.rule(key.id).and_then(|rule| rule.every)).map(|(start, every)| start + every);
+            end.is_some() && end <= covered_to
+        };
+        report.members.is_sorted_by(|a, b| a.depot < b.depot)
+            && report.members.iter().all(member_is_sane)
+            && report.changes.iter().all(|&(key, span)| span.is_none_or(|span| self.cell_is_sane(key, span)))
+            && report
+                .entries
+                .iter()
+                .all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0 && has_ended(key))
+            && report.remains.iter().flatten().all(|(&key, &span)| self.cell_is_sane(key, span))
+            && report.remains.as_ref().is_none_or(|it| self.has_room(id, &[], it.len()))
+            && self.can_stage(id, report)
+            && self.has_room(id, &[], report.changes.len())
+            && report.parked.is_sorted_by(|a, b| a.0 < b.0)
+            && report.parked.iter().all(|(depot, spans)| {
+                members.contains(depot)
+                    && has_few_windows(spans.keys().copied())
+                    && spans.iter().all(|(&key, &span)| measure_is_sane(*depot, false, key, span))
+            })
+    }
+
+    pub(super) fn cell_is_sane(&self, key: Key<Cell>, span: Span) -> bool {
+        self.rule(key.id).is_some_and(|rule| !self.tuning.is_per_depot(rule) && is_sane(key, span, rule, Span::LIMIT))
+            && self.horizon.for_hubs().admits_window(key)
+    }
+
+    /// Whether a cohort, with the depots that are `joining` it, could honestly have this many `changes` to its intervals.
+    /// It may end every window that its members can have open, and open as many.
+    pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
+        let Cohort { members, intervals, .. } = &self.cohorts[&id];
+        let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
+        let depots = depots.chain(self.remnants_in(id).map(|remnant| remnant.depot));
+        let (needed, mut room) = (intervals.len() + changes, 0);
+        // The first depot is nearly always enough.
+        needed <= MOST_OPEN_WINDOWS
+            || depots.into_iter().any(|depot| {
+                room += 3 * MOST_OPEN_WINDOWS * self.index.outline(depot).cells().len();
+                needed <= room
+            })
+    }
+}

@@ -1,0 +1,179 @@
+//! Brings the state and the hubs into line with an operator's change, while reports go on.
+//!
+//! The root's own layouts change at once. Each hub is sent a **revision**, and takes it up after its next report. Until
+//! then its reports are written under the old layouts, and the root can still apply them:
+//!
+//! - A cursor says which version of the catalog it covers, and a depot is no part of a query that was born later.
+//! - Cells are never renumbered, and those of a deleted query are passed over.
+//! - Measures may be. So a report says how many revisions its hub has taken up in this generation, and the root keeps the
+//!   [`Renumbering`]s of the rest.
+//!
+//! A sync names every member's present config, and a hub reports nothing until it has them. So a new generation starts with no
+//! revision outstanding, and a hub that has missed some fetches whole configs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Catalog, Compiler, DepotId, Outline, QueryId, Reviser, Shared};
+
+use super::cohort::Depot;
+use super::derived::index::DEPOTS_AT_ONCE;
+use super::hubs::HubRecord;
+use crate::State;
+use tiertrack_protocol::Renumbering;
+use tiertrack_protocol::message::{CohortId, HubReport, LayoutChange, MemberRevision, Revision, RootToHub};
+
+/// Bounds the size of a message to a crowded hub.
+pub(super) const CONFIGS_AT_ONCE: usize = 48;
+/// A hub that has yet to report under this many revisions that renumber is synced instead.
+const MOST_OUTSTANDING: usize = 64;
+
+/// A cohort's revisions in its present generation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Revisions {
+    sent: u64,
+    /// Those that renumber, and that no report has been written under yet, by their count from one.
+    outstanding: VecDeque<(u64, Shared<BTreeMap<DepotId, Renumbering>>)>,
+}
+
+impl Revisions {
+    /// Whether a hub that has taken up this many has more to come.
+    pub fn has_any_after(&self, taken_up: u64) -> bool {
+        taken_up < self.sent
+    }
+}
+
+/// What has become of one depot's layout.
+type News = (LayoutChange, Option<Renumbering>);
+
+impl State {
+    /// Call after each change, with the catalog as it was.
+    pub(super) fn revise(&mut self, before: &Catalog, is_new_fleet: bool) {
+        let (deleted, access) = (self.catalog.deleted_since(before), self.index.access.clone());
+        let mut news = vec![None; self.catalog.depots.len()];
+        if is_new_fleet || self.catalog.version != before.version {
+            self.revise_layouts(before, &mut news);
+            self.forget_queries(&deleted);
+            let first = if is_new_fleet { 0 } else { before.next_query() };
+            let counts: BTreeMap<_, _> = self.index.groups.iter().map(|(&id, all)| (id, all.len() as u32)).collect();
+            if is_new_fleet {
+                self.index.follow_fleet(&self.catalog);
+            } else if !deleted.is_empty() {
+                self.index.renumber(|depot| news[depot as usize].as_ref().and_then(|news: &News| news.1.as_ref()));
+            }
+            self.index.follow_queries(&self.catalog, first);
+            let cells = self.index.cells_from(first);
+            self.unsettled.extend(cells.filter(|cell| counts.get(&cell.query).is_none_or(|&old| cell.group >= old)));
+        }
+        self.index.follow_access(self.access.tokens(), self.access.revoked());
+
+        let linked = self.hubs.iter().filter(|record| record.active_link().is_some()).filter_map(HubRecord::cohort);
+        for id in linked.collect::<Vec<_>>() {
+            let revision_of = |&depot: &DepotId| {
+                let (layout, renumbering) = news[depot as usize].take().unwrap_or_default();
+                let has_new_tokens = access.digest(depot) != self.index.access.digest(depot);
+                (has_new_tokens || layout != LayoutChange::None).then(|| MemberRevision {
+                    depot,
+                    digest: self.index.digest(depot),
+                    layout,
+                    renumbering,
+                    tokens: has_new_tokens.then(|| self.index.access.tokens(depot)),
+                })
+            };
+            let members: Vec<_> = self.cohorts[&id].members.iter().filter_map(revision_of).collect();
+            // Hubs refuse revoked certificates, and ask again after a change of fleet about depots that were not in it.
+            if !members.is_empty() || is_new_fleet || access.revoked != self.index.access.revoked {
+                self.send_revisions(id, &deleted, members);
+            }
+        }
+    }
+
+    /// Replaces the outlines that change, and renumbers what the root keeps for those depots alone.
+    fn revise_layouts(&mut self, before: &Catalog, news: &mut [Option<News>]) {
+        let (catalog, outlines) = (&*self.catalog, &mut self.index.outlines);
+        outlines.resize_with(catalog.depots.len(), Arc::default);
+        self.depots.resize_with(catalog.depots.len(), Depot::default);
+        self.hubs.resize(catalog.hubs.len(), HubRecord::new(self.now));
+
+        let depots = self.depots.par_iter_mut().zip(outlines).zip(news).enumerate().with_min_len(DEPOTS_AT_ONCE);
+        let tools = || (Reviser::new(before, catalog), None::<Compiler>);
+        depots.for_each_init(tools, |(reviser, compiler), (id, ((depot, old), news))| {
+            let (id, old_count) = (id as DepotId, old.measures().len());
+            let (new, change, renumbering) = if catalog.has_same_sensors(before, id) {
+                let Some(revised) = reviser.revise(id, old) else { return };
+                let renumbering = Renumbering::of(revised.kept.into_iter().map(Some), old_count);
+                (revised.outline, LayoutChange::Amended(revised.amendment.into()), renumbering)
+            } else {
+                let new = Outline::of(&compiler.get_or_insert_with(|| catalog.compiler()).layout(id));
+                let renumbering = Renumbering::of(new.ancestors(old), old_count);
+                (new, LayoutChange::Replaced(None), renumbering)
+            };
+            renumbering.iter().for_each(|renumbering| depot.reported.per_depot.renumber(renumbering));
+            (*old, *news) = (Arc::new(new), Some((change, renumbering)));
+        });
+    }
+
+    /// No surviving row's interval changes.
+    fn forget_queries(&mut self, deleted: &[QueryId]) {
+        for &query in deleted {
+            self.ledger.forget(query);
+            self.totals.forget(query);
+            self.extremes.forget(query);
+            self.holds.retain(|key| key.id.query != query);
+            self.cohorts.par_iter_mut().for_each(|(_, cohort)| {
+                cohort.grants.retain(|cell| cell.query != query);
+                cohort.intervals.retain(|key| key.id.query != query);
+            });
+        }
+    }
+
+    fn send_revisions(&mut self, id: CohortId, deleted: &[QueryId], mut members: Vec<MemberRevision>) {
+        let hub = self.cohorts[&id].hub.expect("a linked cohort has a hub");
+        loop {
+            let rest = members.split_off(members.len().min(CONFIGS_AT_ONCE));
+            let renumberings: BTreeMap<_, _> =
+                members.iter().filter_map(|it| Some((it.depot, it.renumbering.clone()?))).collect();
+            let revisions = &mut self.cohort(id).revisions;
+            revisions.sent += 1;
+            revisions.outstanding.extend((!renumberings.is_empty()).then(|| (revisions.sent, renumberings.into())));
+
+            let whole = members.iter().filter(|it| matches!(it.layout, LayoutChange::Replaced(_)));
+            let whole = whole.map(|it| it.depot).collect();
+            let revision = Revision { deleted: deleted.to_vec(), revoked: self.index.access.revoked.clone(), members };
+            self.tell(hub, self.with_configs(RootToHub::Revise(revision), whole));
+            if rest.is_empty() {
+                break;
+            }
+            members = rest;
+        }
+        if self.cohorts[&id].revisions.outstanding.len() > MOST_OUTSTANDING {
+            self.fence(id);
+        }
+    }
+
+    /// Rewrites a report as it would be under the present layouts.
+    pub(super) fn bring_up_to_date(&mut self, id: CohortId, report: &mut HubReport) {
+        let exists = |query| self.index.has_query(query);
+        report.changes.retain(|(key, _)| exists(key.id.query));
+        report.entries.retain(|key, _| exists(key.id.query));
+        report.remains.iter_mut().for_each(|remains| remains.retain(|key, _| exists(key.id.query)));
+
+        let outstanding = &mut self.cohort(id).revisions.outstanding;
+        while outstanding.pop_front_if(|(count, _)| *count <= report.revisions).is_some() {}
+        for (_, renumberings) in outstanding {
+            for member in &mut report.members {
+                renumberings
+                    .get(&member.depot)
+                    .into_iter()
+                    .for_each(|it| member.per_depot = it.apply(&member.per_depot));
+            }
+            for (depot, spans) in &mut report.parked {
+                if let Some(renumbering) = renumberings.get(depot) {
+                    *spans = renumbering.apply(&Vec::from_iter(std::mem::take(spans))).into_iter().collect();
+                }
+            }
+        }
+    }
+}

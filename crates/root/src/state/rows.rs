@@ -1,0 +1,400 @@
+//! Each row's interval, and what is shown when that interval is too wide.
+//!
+//! A row is the merge of every cohort's part, and of the ledger's. If a command leaves it wider than its bound, the row
+//! is **held**: it keeps the value *and the coverage* that it had before that command, until it can be proved again.
+//! A ranking's rows are compared with each other, so they are held together.
+//! Holds are decided here, after every command, so they are the same on every root and after any restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Cell, DepotId, Fold, Key, QueryId, Rule, Span, Time, Version};
+
+use super::cohort::Depot;
+use super::derived::extremes::Extremes;
+use super::derived::index::Terms;
+use super::derived::totals::Totals;
+use super::remnants::Remnant;
+use crate::State;
+use tiertrack_protocol::Shared;
+use tiertrack_protocol::message::CohortId;
+
+/// More rows than a routine report touches.
+const USUAL_EDIT: usize = 3000;
+
+/// How far each depot is covered, by depot id.
+pub(crate) type Coverage = Vec<(Time, Version)>;
+
+/// What the command being applied has changed so far.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Edit {
+    /// Each row that was touched, as it was.
+    rows: foldhash::HashMap<Key<Cell>, Option<Span>>,
+    /// Each cursor that moved, as it was.
+    cursors: BTreeMap<DepotId, (Time, Version)>,
+    /// Maxima that may have fallen, and so must be found again.
+    rescan: BTreeSet<Key<Cell>>,
+    /// Windows that can never be known.
+    unknowable: Vec<(Cell, RangeInclusive<Time>)>,
+    /// As they were, if they have changed.
+    remnants: Option<Shared<Vec<Remnant>>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holds {
+    /// Each held row's last provable interval, and the state version at which it was held.
+    rows: BTreeMap<Key<Cell>, (Option<Span>, u64)>,
+    /// Windows that are held for good, with the version likewise. One that is not also in `rows` was empty then.
+    ranges: BTreeMap<Cell, Vec<(RangeInclusive<Time>, u64)>>,
+    /// How far each depot was covered just before that version.
+    coverage: BTreeMap<u64, Shared<Coverage>>,
+    /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held.
+    #[serde(with = "tiertrack_query::format::added")]
+    before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
+    /// Those that there were just before each version in `coverage`, if any.
+    #[serde(with = "tiertrack_query::format::added")]
+    remnants: BTreeMap<u64, Shared<Vec<Remnant>>>,
+}
+
+impl Holds {
+    pub fn get(&self, key: Key<Cell>) -> Option<(Option<Span>, &Shared<Coverage>)> {
+        let (span, version) = self.rows.get(&key).copied().or_else(|| Some((None, self.held_for_good(key)?)))?;
+        Some((span, &self.coverage[&version]))
+    }
+
+    /// How far a depot was covered before it heard of the sensors that were `added` in a version, if a row was held then.
+    pub fn covered_before(&self, depot: DepotId, added: Version) -> Option<Time> {
+        self.before_sensors.get(&depot)?.iter().rev().find(|&&(_, version)| version < added).map(|&(time, _)| time)
+    }
+
+    /// Those that there were when a row was held.
+    pub fn remnants(&self, key: Key<Cell>) -> &[Remnant] {
+        self.rows.get(&key).and_then(|row| self.remnants.get(&row.1)).map_or(&[], |remnants| remnants)
+    }
+
+    /// The version of the earliest range that this row is in.
+    fn held_for_good(&self, key: Key<Cell>) -> Option<u64> {
+        let (window, ranges) = (key.window?, self.ranges.get(&key.id)?);
+        ranges.iter().find(|(windows, _)| windows.contains(&window)).map(|&(_, version)| version)
+    }
+
+    fn has_ranking(&self, query: QueryId) -> bool {
+        self.rows.contains_key(&Key { id: Cell { query, group: 0 }, window: None })
+    }
+
+    /// The rows that are held one by one.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = Key<Cell>> + '_ {
+        self.rows.keys().copied()
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(Key<Cell>) -> bool) {
+        self.rows.retain(|&key, _| keep(key));
+        self.ranges.retain(|&id, ranges| {
+            ranges.retain(|(windows, _)| keep(Key { id, window: Some(*windows.end()) }));
+            !ranges.is_empty()
+        });
+        let ranges = self.ranges.values().flatten().map(|range| range.1);
+        let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).chain(ranges).collect();
+        self.coverage.retain(|version, _| used.contains(version));
+        self.remnants.retain(|version, _| used.contains(version));
+        if used.is_empty() {
+            self.before_sensors = Shared::default();
+        }
+    }
+}
+
+/// Whether the middle of `span` is within the query's bound of all of it.
+fn is_provable(query: Terms, span: Option<Span>) -> bool {
+    span.is_none_or(|span| span.width() <= query.rule.scale.room(query.allowance, span))
+}
+
+pub(crate) fn merge_parts(fold: Fold, a: Option<Span>, b: Option<Span>) -> Option<Span> {
+    a.zip(b).map(|(a, b)| fold.merge(a, b)).or(a).or(b)
+}
+
+impl State {
+    pub(crate) fn rule(&self, cell: Cell) -> Option<Rule> {
+        self.index.terms(cell).map(|terms| terms.rule)
+    }
+
+    pub(super) fn row(&self, key: Key<Cell>, fold: Fold) -> Option<Span> {
+        merge_parts(fold, self.totals.get(key), self.ledger.get(key))
+    }
+
+    /// Call before a depot's cursor moves.
+    pub(super) fn touch_cursor(&mut self, depot: DepotId) {
+        let cursor = self.cursor(depot);
+        self.edit.cursors.entry(depot).or_insert((cursor.time, cursor.version));
+    }
+
+    /// Call before they change.
+    pub(super) fn touch_remnants(&mut self) {
+        self.edit.remnants.get_or_insert_with(|| self.remnants.clone());
+    }
+
+    /// Call before a row's ledger entry or total changes.
+    fn touch_row(&mut self, key: Key<Cell>, fold: Fold) {
+        if !self.edit.rows.contains_key(&key) {
+            self.edit.rows.insert(key, self.row(key, fold));
+        }
+    }
+
+    /// Accounts for one open part of a row having changed.
+    pub(super) fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
+        let Some(terms) = self.index.terms(key.id).filter(|_| old != new) else { return };
+        if terms.has_extremes {
+            self.extremes.part_moved(key, old, new);
+        }
+        let fold = terms.rule.fold;
+        let total = self.totals.get(key);
+        let updated = if fold.is_extreme() {
+            let lowered = |end: fn(Span) -> i128| old.map(end) == total.map(end) && new.map(end) < old.map(end);
+            if lowered(|span| span.low) || lowered(|span| span.high) || self.is_of_moved_sensor(key.id, terms) {
+                self.touch_row(key, fold);
+                self.edit.rescan.insert(key);
+            }
+            merge_parts(fold, total, new)
+        } else {
+            let [total, old, new] = [total, old, new].map(Option::unwrap_or_default);
+            Some(total.minus(old).plus(new)).filter(|&sum| sum != Span::ZERO)
+        };
+        if updated != total {
+            self.touch_row(key, fold);
+            self.totals.set(key, updated);
+        }
+    }
+
+    pub(super) fn set_part(&mut self, cohort: CohortId, key: Key<Cell>, span: Option<Span>) {
+        let old = self.cohort(cohort).intervals.set(key, span);
+        self.part_moved(key, old, span);
+    }
+
+    /// Adds to an ended window for good.
+    pub(super) fn enter(&mut self, key: Key<Cell>, span: Span) {
+        if let (Some(Rule { fold, every: Some(every), .. }), Some(window)) = (self.rule(key.id), key.window)
+            && window >= self.ledger.horizon(every)
+        {
+            self.touch_row(key, fold);
+            self.ledger.add(key.id, window, fold, span);
+            self.backlog.amend(key.id.query, window, self.version);
+        }
+    }
+
+    /// Holds a cell's windows for good, as they were before this command. There may be millions, so only those that
+    /// have something to show are held one by one.
+    pub(super) fn hold_for_good(&mut self, cell: Cell, windows: RangeInclusive<Time>) {
+        let ranges = self.holds.ranges.get(&cell).into_iter().flatten();
+        let mut ranges =
+            ranges.map(|range| &range.0).chain(self.edit.unknowable.iter().filter(|it| it.0 == cell).map(|it| &it.1));
+        if ranges.any(|held| held.contains(windows.start()) && held.contains(windows.end())) {
+            return;
+        }
+        let key = |window| Key { id: cell, window: Some(window) };
+        let ended = self.ledger.windows(cell.query, windows.clone()).map(key);
+        let ended = ended.filter(|&key| self.ledger.get(key).is_some());
+        let open = self.totals.of_cell(cell).map(|(key, _)| key);
+        let others = open.chain(self.edit.rows.keys().copied()).chain(self.holds.keys());
+        let others = others.filter(|key| key.id == cell && key.window.is_some_and(|window| windows.contains(&window)));
+        let unknown = Span { low: -Span::LIMIT, high: Span::LIMIT, count: 0 };
+        for key in ended.chain(others).collect::<BTreeSet<_>>() {
+            self.enter(key, unknown);
+        }
+        self.edit.unknowable.push((cell, windows));
+    }
+
+    /// Ends a command: holds the rows that it made too wide, and frees those that it narrowed.
+    pub(super) fn publish(&mut self) {
+        let mut edit = std::mem::take(&mut self.edit);
+        for key in edit.rescan {
+            self.totals.set(key, self.find_extreme(key));
+        }
+        edit.cursors.iter().for_each(|(&depot, &(before, _))| self.note_coverage(depot, before));
+        let (mut held, mut freed) = (false, false);
+        let mut rankings = BTreeSet::new();
+        for (&key, &before) in &edit.rows {
+            let Some(query) = self.index.terms(key.id) else { continue };
+            if self.holds.held_for_good(key).is_some() {
+                continue;
+            }
+            let is_provable = is_provable(query, self.row(key, query.rule.fold));
+            if query.is_ranked {
+                rankings.extend((!is_provable || self.holds.has_ranking(key.id.query)).then_some(key.id.query));
+            } else if is_provable {
+                if self.holds.rows.remove(&key).is_some() {
+                    key.window.into_iter().for_each(|window| self.backlog.amend(key.id.query, window, self.version));
+                    freed = true;
+                }
+            } else if let std::collections::btree_map::Entry::Vacant(row) = self.holds.rows.entry(key) {
+                row.insert((before, self.version));
+                self.unsettled.insert(key.id);
+                held = true;
+            }
+        }
+        for query in rankings {
+            let was_held = self.holds.has_ranking(query);
+            let is_held = self.hold_ranking(query, &edit.rows);
+            (held, freed) = (held || (is_held && !was_held), freed || !is_held);
+        }
+        for (cell, windows) in edit.unknowable {
+            self.holds.ranges.entry(cell).or_default().push((windows, self.version));
+            held = true;
+        }
+        // The next report will need about as much room, unless this was something far larger.
+        edit.rows.clear();
+        self.edit.rows = edit.rows;
+        self.edit.rows.shrink_to(USUAL_EDIT);
+        if held || !self.holds.coverage.is_empty() {
+            edit.cursors.iter().for_each(|(&depot, &before)| self.note_new_sensors(depot, before));
+        }
+        if held {
+            let mut coverage = self.coverage();
+            edit.cursors.into_iter().for_each(|(depot, before)| coverage[depot as usize] = before);
+            self.holds.coverage.insert(self.version, coverage.into());
+            let remnants = edit.remnants.unwrap_or_else(|| self.remnants.clone());
+            self.holds.remnants.extend((!remnants.is_empty()).then_some((self.version, remnants)));
+        }
+        if freed {
+            self.holds.retain(|_| true);
+        }
+    }
+
+    /// Holds all of a ranking if any of it is too wide, and otherwise frees it. Returns whether it is held. `before` has the
+    /// cells that this command touched, as they were.
+    fn hold_ranking(&mut self, query: QueryId, before: &foldhash::HashMap<Key<Cell>, Option<Span>>) -> bool {
+        let cells = self.index.cells_from(query).take_while(|cell| cell.query == query);
+        let now: Vec<_> = cells.map(|id| Key { id, window: None }).map(|key| (key, self.totals.get(key))).collect();
+        let is_wide = |&(key, span): &(Key<Cell>, _)| self.index.terms(key.id).is_some_and(|it| !is_provable(it, span));
+        let wide: Vec<Cell> = now.iter().filter(|row| is_wide(row)).map(|(key, _)| key.id).collect();
+        if wide.is_empty() {
+            self.holds.rows.retain(|key, _| key.id.query != query);
+        } else if !self.holds.has_ranking(query) {
+            let then =
+                now.into_iter().map(|(key, span)| (key, (before.get(&key).map_or(span, |it| *it), self.version)));
+            self.holds.rows.extend(then);
+            self.unsettled.extend(&wide);
+        }
+        !wide.is_empty()
+    }
+
+    /// A held row covers a depot that has no sensor in it as far as `sources` does, and that must not move back if it gains one.
+    fn note_new_sensors(&mut self, depot: DepotId, before: (Time, Version)) {
+        let (heard, entry) = (before.1 + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize]);
+        let mut versions = entry.sensors.iter().map(|it| it.added).chain(entry.first_revivals.values().map(|it| it.0));
+        if !heard.is_empty() && versions.any(|version| heard.contains(&version)) {
+            self.holds.before_sensors.entry(depot).or_default().push(before);
+        }
+    }
+
+    /// Tells the alarms that a depot's cursor has moved on from `before`.
+    fn note_coverage(&mut self, depot: DepotId, mut before: Time) {
+        let Some(time) = self.cursor(depot).covered_to() else { return };
+        if before < 0 {
+            self.timeline.covered(depot, time);
+            before =
+                self.catalog.depots[depot as usize].sensors.first().map_or(time, |it| self.timeline.time_of(it.added));
+        }
+        self.backlog.cover(before, time, self.version);
+    }
+
+    /// Derives the totals from their parts.
+    pub(super) fn recount(&mut self) {
+        let (mut totals, mut extremes) = (Totals::default(), Extremes::default());
+        let mut add = |key: Key<Cell>, span| {
+            let terms = self.index.terms(key.id).expect("a cell outlives its parts");
+            if terms.has_extremes {
+                extremes.part_moved(key, None, Some(span));
+            }
+            let fold = terms.rule.fold;
+            let total = merge_parts(fold, totals.get(key), Some(span));
+            totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
+        };
+        self.cohorts.values().flat_map(|cohort| cohort.intervals.iter()).for_each(|(key, span)| add(key, span));
+        for (id, Depot { reported, .. }) in (0..).zip(&self.depots) {
+            let parts = self.index.by_cell(id, reported.cursor.version, reported.per_depot.iter());
+            parts.for_each(|(key, span)| add(key, span));
+        }
+        (self.totals, self.extremes) = (totals, extremes);
+        let is_moved = |&cell: &Cell| self.index.terms(cell).is_some_and(|terms| self.is_of_moved_sensor(cell, terms));
+        for id in Vec::from_iter(self.index.cells().filter(is_moved)) {
+            let key = Key { id, window: None };
+            self.totals.set(key, self.find_extreme(key));
+        }
+    }
+
+    /// Whether a cell may have several parts that are reported as maxima, but do not merge as such.
+    fn is_of_moved_sensor(&self, cell: Cell, terms: Terms) -> bool {
+        terms.poses_as_maximum && self.index.contributors(cell).len() > 1
+    }
+
+    fn find_extreme(&self, key: Key<Cell>) -> Option<Span> {
+        let (query, group) = (self.catalog.queries.get(&key.id.query)?, self.index.group(key.id)?);
+        let merge = |a, b| query.rule.fold.merge(a, b);
+        if self.index.terms(key.id)?.has_extremes {
+            return self.extremes.parts(key).reduce(merge);
+        }
+        let parts = self.index.sets[group.set].iter().zip(&group.measures).filter_map(|(&depot, &id)| {
+            let reported = &self.depots[depot as usize].reported;
+            reported.per_depot.get(Key { id, window: None }).filter(|_| query.born <= reported.cursor.version)
+        });
+        query.merge_depots(parts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
+
+    use super::*;
+    use crate::{Change, Command, Selection};
+    use tiertrack_protocol::Tuning;
+
+    const T: Time = 1_800_000_000_000;
+
+    /// Each sensor is at the depot that its name ends with.
+    fn fleet(sensors: &[&str]) -> Fleet {
+        let depot = |name: &str| FleetDepot { name: name.into(), hub: "h".into(), labels: Vec::new() };
+        let sensor = |name: &&str| FleetSensor { name: (*name).into(), depot: name[1..].into(), labels: Vec::new() };
+        Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![depot("0"), depot("1")],
+            sensors: sensors.iter().map(sensor).collect(),
+            ..Fleet::default()
+        }
+    }
+
+    /// Moves the second depot's cursor, and says how far the held row then covers it.
+    fn cover(state: &mut State, time: Time, version: Version) -> Option<Time> {
+        state.touch_cursor(1);
+        let cursor = &mut state.depots[1].reported.cursor;
+        (cursor.time, cursor.version, cursor.fleet) = (time, version, version);
+        state.publish();
+        let selection = Selection { from: Some(T), to: Some(T), queries: None };
+        let answers = state.read_snapshot(&selection, T + 5000, &[]).unwrap().answers();
+        answers.answers[0].rows[0].coverage.get("1").copied().unwrap_or(Some(time))
+    }
+
+    #[test]
+    fn a_held_rows_coverage_of_a_depot_does_not_move_back_when_it_gains_its_first_sensor() {
+        let (sql, every) = ("SELECT count(*) FROM readings WHERE sensor >= 't'".into(), Some("1m".into()));
+        let text = QueryText { sql, within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None };
+        let catalog = Catalog::found(&fleet(&["t0", "d1"]), &[("q".into(), text)].into()).unwrap().into();
+        let mut state = State::default();
+        state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: T });
+        let add = |state: &mut State, sensors| {
+            state.apply(Command::Admin {
+                who: String::new(),
+                time: T,
+                change: Change::ApplyFleet(fleet(sensors).into()),
+            });
+        };
+        cover(&mut state, T + 1, 0);
+        state.hold_for_good(Cell { query: 0, group: 0 }, T..=T);
+        assert_eq!([2, 3].map(|at| cover(&mut state, T + at, 0)), [Some(T + 2), Some(T + 3)]);
+
+        add(&mut state, &["t0", "d1", "t1"]);
+        assert_eq!([(4, 0), (5, 1)].map(|(at, version)| cover(&mut state, T + at, version)), [Some(T + 4); 2]);
+        add(&mut state, &["t0", "d1", "t1", "u1"]);
+        assert_eq!([(6, 1), (7, 2)].map(|(at, version)| cover(&mut state, T + at, version)), [Some(T + 4); 2]);
+    }
+}

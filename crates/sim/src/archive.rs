@@ -1,0 +1,262 @@
+//! A simulated object store, and promise 8.
+//!
+//! A write takes a while, and lands even if its hub has died. Each is checked as it lands, to have only readings that the
+//! root has counted. Each snapshot is checked to claim only what has landed.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tiertrack_hub::{ArchiveReply, ArchiveRequest};
+use tiertrack_protocol::answers::{Answers, Source};
+use tiertrack_protocol::time::Duration;
+use tiertrack_query::{Millis, Time};
+use tiertrack_series::{Decoder, Ranges, Upload};
+
+use super::action::Action;
+use super::clock::{EPOCH, Instant, NEVER};
+use super::gap::Gaps;
+use super::net::Host;
+use super::oracle::Demands;
+use super::pick;
+use super::plan::{Ending, Plan};
+use super::roster::Node;
+use super::truth::{DepotTruth, Logged};
+use super::world::World;
+
+const MOST_LAG: Millis = 120_000;
+/// A backlog is archived at least this many times as fast as it built up.
+const CATCH_UP: Millis = 10;
+/// How soon a write is tried again, or its answer offered again to a paused hub.
+const RETRY: Millis = 2000;
+
+struct Write {
+    hub: usize,
+    /// Its hub has not restarted since.
+    is_awaited: bool,
+    uploads: Vec<Upload>,
+    due: Instant,
+}
+
+/// One depot's part of the archive, and how the root has shown it.
+#[derive(Default)]
+struct Shelf {
+    stored: HashSet<(u16, Time, i64)>,
+    lost: Ranges,
+    /// Every reading that any root has counted.
+    counted: HashSet<(u16, Time, i64)>,
+    /// How many of the depot's facts are in `counted`, and how many have been looked for in `stored`.
+    noted: usize,
+    checked: usize,
+    /// How many had been looked for when the roots' backup was made. The disks of that day are what excuse those.
+    checked_at_backup: usize,
+    shown: Option<Time>,
+    covered_to: Option<Time>,
+    backlog_until: Instant,
+}
+
+pub struct Store {
+    rng: Rng,
+    pub down_until: Instant,
+    writes: Vec<Write>,
+    shelves: Vec<Shelf>,
+    /// Readings that were checked to be stored, and that were excused.
+    pub found: u64,
+    pub excused: u64,
+    /// The depot, sensor and time of each reading that was stored, in a world with a checker of its own.
+    pub named: HashSet<(usize, String, Time)>,
+}
+
+/// The archive knows a sensor by its name, whatever labels a disk logged it under.
+fn key(logged: Logged) -> (u16, Time, i64) {
+    (logged.device as u16, logged.reading.time, logged.reading.value)
+}
+
+impl Plan {
+    /// Seven seeds in eight have an archive, which some lose for a while. The rest of each world is as it was.
+    pub fn with_archive(mut self) -> Plan {
+        let rng = &mut Rng::with_seed(self.seed ^ 0xa2c1_17e5);
+        self.has_archive = rng.u32(0..8) > 0;
+        self.tuning.archive_every = Duration::from_secs(pick(rng, &[2, 5, 5, 20, 60]));
+        if self.has_archive && self.ending != Ending::Calm && rng.u32(0..3) == 0 {
+            let at = rng.i64(0..=self.steps.last().map_or(0, |step| step.0));
+            self.steps.push((at, Action::ArchiveDown { millis: pick(rng, &[5000, 40_000, 200_000]) }));
+            self.steps.sort_by_key(|step| step.0);
+        }
+        self
+    }
+}
+
+impl Store {
+    pub fn new(seed: u64) -> Store {
+        let (writes, shelves, named) = Default::default();
+        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0, named }
+    }
+
+    pub fn next_due(&self) -> Instant {
+        self.writes.iter().map(|write| write.due).min().unwrap_or(NEVER)
+    }
+
+    pub fn hub_stopped(&mut self, hub: usize) {
+        self.writes.iter_mut().filter(|write| write.hub == hub).for_each(|write| write.is_awaited = false);
+    }
+
+    /// By depot, how many of its facts have been looked for.
+    pub fn checked(&self) -> Vec<usize> {
+        self.shelves.iter().map(|shelf| shelf.checked).collect()
+    }
+
+    /// The roots may now show less than they did.
+    pub fn roots_restored(&mut self, checked: &[usize]) {
+        for (depot, shelf) in self.shelves.iter_mut().enumerate() {
+            (shelf.shown, shelf.noted, shelf.checked) = (None, 0, 0);
+            shelf.checked_at_backup = checked.get(depot).copied().unwrap_or(0);
+        }
+    }
+}
+
+impl World {
+    /// Call after each step of a hub.
+    pub fn start_writes(&mut self, hub: usize) {
+        for request in self.relays[hub].process.iter_mut().flat_map(|process| process.archive_requests()) {
+            if let ArchiveRequest::Store(uploads) = request {
+                let longest = pick(&mut self.store.rng, &[50, 50, 500, 3000]);
+                let due = self.now + self.store.rng.i64(1..longest);
+                self.store.writes.push(Write { hub, is_awaited: true, uploads, due });
+            }
+        }
+    }
+
+    pub fn finish_write(&mut self) -> Result<()> {
+        let place = self.store.writes.iter().position(|write| write.due <= self.now).expect("one was due");
+        let write = self.store.writes.remove(place);
+        let (node, is_down) = (Node::Hub(write.hub), self.now < self.store.down_until);
+        let mut refused = Vec::new();
+        for (place, upload) in write.uploads.iter().enumerate().filter(|_| !is_down) {
+            match self.shelve(upload) {
+                Err(error) if self.forger.is_none() => return Err(error),
+                outcome => refused.extend(outcome.is_err().then_some(place)),
+            }
+        }
+        if write.is_awaited && (is_down || self.net.host(node) == Host::Paused) {
+            self.store.writes.push(Write { due: self.now + RETRY, ..write });
+        } else if write.is_awaited {
+            return self.reply_from_archive(write.hub, ArchiveReply::Stored { refused });
+        }
+        Ok(())
+    }
+
+    fn shelve(&mut self, Upload { depot, sensors, piece }: &Upload) -> Result<()> {
+        self.note(format_args!("{depot} is stored from {} to {}, less {:?}", piece.after, piece.to, piece.lost));
+        let number: usize = depot[1..].parse()?;
+        if self.has_own_checker {
+            for run in Decoder::new(piece.block.clone()) {
+                let run = run?;
+                let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
+                self.store.named.extend(run.points.iter().map(|point| (number, name.clone(), point.time)));
+            }
+            return Ok(());
+        }
+        let (shelf, roster) = (self.store.shelves.get_mut(number), &self.oracle.roster.depots[number].sensors);
+        let shelf = shelf.context("the archive has a depot that was never shown")?;
+        for run in Decoder::new(piece.block.clone()) {
+            let run = run?;
+            let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
+            let is_named = roster.get(run.key as usize).is_some_and(|sensor| sensor.name == *name);
+            ensure!(is_named, "the archive has a sensor under the wrong name: {name}");
+            let device = self.oracle.roster.depots[number].device(name).expect("it has that name") as u16;
+            for reading in run.points.iter().map(|point| (device, point.time, point.value)) {
+                let counts = self.forger.is_some() || shelf.counted.contains(&reading);
+                ensure!(counts, "the archive has a reading that does not count: {depot} {reading:?}");
+                shelf.stored.insert(reading);
+            }
+        }
+        shelf.lost = shelf.lost.union(&piece.lost);
+        Ok(())
+    }
+
+    /// Call with each snapshot, once the oracle has followed it.
+    pub fn check_archive(&mut self, answers: &Answers, demands: Demands) -> Result<()> {
+        let Store { shelves, down_until, found, excused, .. } = &mut self.store;
+        shelves.resize_with(self.oracle.truths.len(), Shelf::default);
+        for source in answers.sources.iter().chain(&answers.retired).filter(|_| self.forger.is_none()) {
+            let depot: usize = source.depot[1..].parse()?;
+            ensure!(self.plan.has_archive || source.archived_to.is_none(), "there is no archive: {source:?}");
+            let (shelf, truth) = (&mut shelves[depot], &self.oracle.truths[depot]);
+            let had_room = !self.sites[depot].was_full;
+            let gaps = shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
+            self.oracle.gaps.extend(gaps);
+
+            let lag = source.covered_to.unwrap_or(EPOCH) - source.archived_to.unwrap_or(EPOCH);
+            let leaps = source.covered_to > shelf.covered_to.map(|before| before + 10_000);
+            if leaps || source.stale || demands.fresh >> depot & 1 == 0 || self.now <= *down_until + RETRY {
+                shelf.backlog_until = shelf.backlog_until.max(self.now + lag / CATCH_UP);
+            }
+            shelf.covered_to = source.covered_to;
+            let is_due = self.plan.has_archive && self.now > shelf.backlog_until;
+            ensure!(!is_due || lag <= MOST_LAG, "the archive is behind: by {lag} ms, {source:?}");
+        }
+        Ok(())
+    }
+
+    /// How many of the readings that count at a depot are not in the archive.
+    #[cfg(test)]
+    pub fn unstored(&self, depot: usize) -> usize {
+        let facts = self.oracle.truths[depot].facts.iter();
+        facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))).count()
+    }
+
+    /// For a network at rest. Returns the gaps that it met.
+    pub fn check_all_archived(&self) -> Result<Gaps> {
+        let mut gaps = Gaps::new();
+        for depot in self.oracle.roster.working_depots().filter(|_| self.plan.has_archive) {
+            let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
+            ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
+            // A copy may have passed over what the depot's own disk has.
+            for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))) {
+                let gap = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
+                gaps.extend(
+                    gap.with_context(|| format!("a reading on the disk was never archived: d{depot} {fact:?}"))?,
+                );
+            }
+        }
+        Ok(gaps)
+    }
+}
+
+impl Shelf {
+    fn follow(
+        &mut self,
+        source: &Source,
+        truth: &DepotTruth,
+        had_room: bool,
+        found: &mut u64,
+        excused: &mut u64,
+    ) -> Result<Gaps> {
+        let mut gaps = Gaps::new();
+        ensure!(source.archived_to >= self.shown, "archived_to moved backward: from {:?}", self.shown);
+        ensure!(source.archived_to <= source.covered_to, "archived_to has passed covered_to");
+        self.shown = source.archived_to;
+        ensure!(source.unarchived.is_none() || truth.has_lost_anything(had_room), "a loss is shown that never was");
+        let new = &truth.facts[std::mem::replace(&mut self.noted, truth.facts.len())..];
+        self.counted.extend(new.iter().map(|fact| key(fact.logged)));
+
+        for fact in truth.facts[self.checked..].iter().take_while(|fact| Some(fact.logged.logged_at) <= self.shown) {
+            self.checked += 1;
+            if self.stored.contains(&key(fact.logged)) {
+                *found += 1;
+                continue;
+            }
+            let at = fact.logged.logged_at;
+            // A disk that has come back owes what another passed over, until the archive gets past its reset.
+            let is_owed = self.checked <= self.checked_at_backup && self.shown <= source.reset_at;
+            let gap = truth.may_have_lost(&fact.logged, had_room).or(is_owed.then_some(None));
+            gaps.extend(gap.with_context(|| format!("the archive lacks a reading: {:?}", fact.logged))?);
+            let is_owned_up_to = Ranges::of(at - 1, at).without(&self.lost).is_empty();
+            ensure!(is_owned_up_to, "the archive hides that it lacks a reading: {:?}", fact.logged);
+            ensure!(source.unarchived.is_some_and(|it| it.to >= at), "a loss is not shown: {:?}", fact.logged);
+            *excused += 1;
+        }
+        Ok(gaps)
+    }
+}

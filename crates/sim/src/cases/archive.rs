@@ -1,0 +1,249 @@
+//! Plans in which the archive is down for longer than a depot means to keep its readings.
+
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::{Log, Millis, Time};
+use tiertrack_root::{Change, Command};
+
+use super::{after, calm};
+use crate::action::Action;
+use crate::clock::{EPOCH, HOUR};
+use crate::oracle::Edit;
+use crate::plan::Plan;
+use crate::question::{Aggregate, Bound, Question};
+use crate::roster::Node;
+use crate::sensors::Temper;
+use crate::trial::come_to_rest;
+use crate::world::World;
+
+/// Its first depot keeps readings for no time at all, and the archive has been down for ten minutes.
+fn in_an_outage() -> World {
+    in_an_outage_from(100_000)
+}
+
+fn in_an_outage_from(start: Millis) -> World {
+    let (condition, group_by, bound) = (None, Vec::new(), Bound::Absolute(0.0));
+    let count = Question {
+        aggregate: Aggregate::Count,
+        every: Some(60_000),
+        held_for: None,
+        over: None,
+        ranking: None,
+        condition,
+        group_by,
+        bound,
+    };
+    let plan = Plan { retention: 0, has_archive: true, questions: [("count".into(), count)].into(), ..calm(1, 2) };
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(start).unwrap();
+    after(&mut world, Action::ArchiveDown { millis: HOUR }, 600_000);
+    world
+}
+
+fn trimmed_to(world: &mut World) -> Time {
+    world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to)
+}
+
+fn heal(world: &mut World) -> Source {
+    after(world, Action::Heal, 130_000);
+    come_to_rest(world).unwrap();
+    world.shown.0.sources[0].clone()
+}
+
+#[test]
+fn a_depot_trims_nothing_until_it_is_archived() {
+    let mut world = in_an_outage();
+    assert!(trimmed_to(&mut world) <= EPOCH + 100_000 && !world.shown.0.sources[0].stale);
+    assert_eq!((heal(&mut world).unarchived, world.store.excused), (None, 0));
+    assert!(trimmed_to(&mut world) > EPOCH + 400_000);
+}
+
+#[test]
+fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_says_so() {
+    let mut world = in_an_outage();
+    after(&mut world, Action::FillDisk { depot: 0 }, 3000);
+    after(&mut world, Action::FreeDisk { depot: 0 }, 60_000);
+    let (trimmed_to, told) = (trimmed_to(&mut world), world.shown.0.sources[0].unarchived);
+    assert!((EPOCH + 120_000..EPOCH + 250_000).contains(&trimmed_to), "{trimmed_to}");
+    assert_eq!(told.map(|told| told.to), Some(trimmed_to));
+    heal(&mut world);
+    assert!(world.store.excused > 0);
+}
+
+#[test]
+fn a_full_disk_gives_up_as_little_when_nothing_has_ever_been_archived() {
+    let mut world = in_an_outage_from(0);
+    after(&mut world, Action::FillDisk { depot: 0 }, 3000);
+    assert!((EPOCH..EPOCH + 100_000).contains(&trimmed_to(&mut world)));
+}
+
+#[test]
+fn a_reset_that_leaves_the_disk_in_place_loses_only_what_was_damaged() {
+    let mut world = in_an_outage();
+    // The damage must fall in an open window, after the totals that were last saved.
+    world.run_for(30_000).unwrap();
+    after(&mut world, Action::Damage { depot: 0, percent: 99, batches: 1 }, 0);
+    let source = heal(&mut world);
+    assert!(source.reset_at.is_some() && world.store.excused <= 3, "{} lost: {source:?}", world.store.excused);
+}
+
+/// After its first return it has readings that do not count, so the size of its log no longer proves which did.
+#[test]
+fn a_depot_that_is_brought_back_twice_and_restarted_archives_all_that_was_covered() {
+    let (mut world, node) = (in_an_outage(), Node::Depot(1));
+    let restart = [(Action::Kill { node }, 0), (Action::Start { node }, 30_000)];
+    for _ in 0..2 {
+        let away = [(Action::cut(node, None), 20_000), (Action::Retire { node }, 60_000)];
+        let back = [(Action::BringBack { node }, 0), (Action::Mend { node }, 100_000)];
+        for (action, millis) in away.into_iter().chain(restart).chain(back).chain(restart) {
+            after(&mut world, action, millis);
+        }
+    }
+    heal(&mut world);
+    let source = &world.shown.0.sources[1];
+    assert_eq!((world.oracle.truths[1].resets.len(), source.unarchived, world.store.excused), (2, None, 0));
+}
+
+#[test]
+fn a_retired_depot_archives_all_that_was_covered() {
+    let node = Node::Depot(1);
+    for is_restarted in [false, true] {
+        let mut world = in_an_outage();
+        after(&mut world, Action::Retire { node }, 60_000);
+        if is_restarted {
+            for node in [node, Node::Hub(0)] {
+                after(&mut world, Action::Kill { node }, 0);
+                after(&mut world, Action::Start { node }, 30_000);
+            }
+        }
+        heal(&mut world);
+        let source = &world.shown.0.retired[0];
+        assert_eq!((source.archived_to, source.unarchived, world.store.excused), (source.covered_to, None, 0));
+    }
+}
+
+/// The disk is lost and the roots go back to a backup, so only the hub still knows how far the depot was archived.
+#[test]
+fn restored_roots_do_not_take_archived_readings_for_lost() {
+    let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
+    world.run_for(100_000).unwrap();
+    after(&mut world, Action::BackupRoots, 200_000);
+    let archived_to = world.shown.0.sources[0].archived_to.unwrap();
+    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 150_000);
+    let missed = world.shown.0.sources[0].unarchived;
+    assert!(missed.is_none_or(|it| it.from > archived_to), "the archive has some of these: {missed:?}");
+}
+
+#[test]
+fn a_retired_depot_archives_its_last_readings_after_a_restore() {
+    let (mut world, node) = (in_an_outage(), Node::Depot(1));
+    after(&mut world, Action::cut(node, None), 0);
+    after(&mut world, Action::Retire { node }, 60_000);
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::RestoreRoots, 20_000);
+    after(&mut world, Action::Heal, 300_000);
+    let source = &world.shown.0.retired[0];
+    assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
+}
+
+/// The roots reset it as it is brought back, and it never hears of that.
+#[test]
+fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
+    let node = Node::Depot(1);
+    for meanwhile in [&[][..], &[Action::BackupRoots, Action::RestoreRoots]] {
+        let mut world = in_an_outage();
+        after(&mut world, Action::Unplug { node }, 0);
+        after(&mut world, Action::Retire { node }, 60_000);
+        after(&mut world, Action::BringBack { node }, 20_000);
+        after(&mut world, Action::Retire { node }, 60_000);
+        meanwhile.iter().for_each(|&action| after(&mut world, action, 20_000));
+        after(&mut world, Action::Heal, 300_000);
+        let source = &world.shown.0.retired[0];
+        assert!(source.reset_at.is_some());
+        assert_eq!((source.archived_to, source.unarchived, world.unstored(1)), (source.covered_to, None, 0));
+    }
+}
+
+/// Its own hub can tell it nothing, and it still has its session there when another says that it is retired.
+#[test]
+fn a_depot_that_is_retired_with_its_hub_hears_of_it_and_archives_its_last_readings() {
+    retire_with_its_hub(&[1, 0]);
+}
+
+#[test]
+fn so_does_one_that_knows_no_other_hub() {
+    retire_with_its_hub(&[1]);
+}
+
+/// The last time, it is away for long, and the hub restarts meanwhile.
+#[test]
+fn a_depot_that_knows_only_its_own_hub_finds_its_new_home_when_that_is_retired() {
+    let (depot, hub) = (Node::Depot(1), Node::Hub(1));
+    for faults in [&[][..], &[Action::cut(hub, None)], &[Action::cut(depot, None), Action::Kill { node: hub }]] {
+        let mut world = knowing_only(&[1]);
+        faults.iter().for_each(|&fault| after(&mut world, fault, 1000));
+        retire_hub(&mut world, false);
+        after(&mut world, Action::Heal, 0);
+        after(&mut world, Action::Start { node: hub }, 40_000);
+        let source = &world.shown.0.sources[1];
+        assert!(!source.stale && source.hub == "h0", "it is stranded after {faults:?}");
+    }
+}
+
+/// The second depot is started with these hubs.
+fn knowing_only(hubs: &[usize]) -> World {
+    let mut world =
+        World::new(Plan { has_archive: true, ..Plan::quiet(&[1, 1], 2, Default::default()) }, false).unwrap();
+    if world.sites[1].hubs != hubs {
+        world.sites[1].hubs = hubs.to_vec();
+        world.act(Action::Reboot { depot: 1, error: 0 }).unwrap();
+    }
+    world.run_for(100_000).unwrap();
+    world
+}
+
+/// One change retires the second hub, and rehomes or retires its depot.
+fn retire_hub(world: &mut World, is_depot_retired: bool) {
+    let mut roster = world.oracle.roster.clone();
+    (roster.hubs[1], roster.depots[1].retired, roster.depots[1].home) = (false, is_depot_retired, 0);
+    let (time, change) = (world.control.time(world.now), Change::ApplyFleet(roster.fleet().into()));
+    world.control.administer(
+        world.now,
+        Command::Admin { who: "operator".into(), time, change },
+        Some(Edit::Fleet(roster)),
+    );
+    world.run_for(60_000).unwrap();
+}
+
+fn retire_with_its_hub(hubs: &[usize]) {
+    let mut world = knowing_only(hubs);
+    retire_hub(&mut world, true);
+    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired(), "it has not heard");
+    let source = &world.shown.0.retired[0];
+    assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
+}
+
+/// The oracle excuses a lag while a hub is throttled. The contract does so only while its depots are stale.
+#[test]
+fn the_archive_keeps_up_with_current_depots_whose_hub_is_throttled() {
+    for down in [70_000, 130_000] {
+        let questions = super::budget::costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect();
+        let mut plan = Plan { has_archive: true, questions, ..calm(1, 60) };
+        plan.tuning.limit_ppm = 9000;
+        let mut world = World::new(plan, false).unwrap();
+        (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+        world.run_for(100_000).unwrap();
+        after(&mut world, Action::ArchiveDown { millis: down }, down);
+        let lag = |source: &Source| source.covered_to.unwrap() - source.archived_to.unwrap_or(EPOCH);
+        let (mut due, mut judged) = (world.now + lag(&world.shown.0.sources[0]) / 10, 0);
+        for _ in 0..90 {
+            world.run_for(1000).unwrap();
+            let source = &world.shown.0.sources[0];
+            due = if source.stale { due.max(world.now + lag(source) / 10) } else { due };
+            assert!(world.now <= due || lag(source) <= 120_000, "the archive is behind: {source:?}");
+            judged += usize::from(world.now > due && !world.shown.0.throttled.is_empty());
+        }
+        assert!(judged > 60, "{judged}");
+    }
+}

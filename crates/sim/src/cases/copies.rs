@@ -1,0 +1,255 @@
+//! Copies of a depot that is connected, but is not confirming in. The simulation fails as soon as a copy is welcomed.
+
+use super::budget::{costly, network_of};
+use super::{HOME, after, calm, network};
+use crate::action::Action;
+use crate::net::Host;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::sensors::Temper;
+use crate::world::World;
+
+/// Runs a copy of the first depot for a while, and waits for the alarm.
+fn copy_raises_alarm(world: &mut World, runs_for: i64) -> bool {
+    world.switch_on_copy(0, None).unwrap();
+    let off_at = world.now + runs_for;
+    let mut is_named = false;
+    while world.now < off_at + 90_000 {
+        world.run_for(1000).unwrap();
+        is_named |= world.control.state.copied_depots().any(|name| name == "d0");
+        if world.now == off_at {
+            world.stop(Node::Copy(0), Host::Dead);
+        }
+    }
+    is_named
+}
+
+#[test]
+fn a_copy_does_not_displace_a_depot_that_is_sending_a_backlog() {
+    for (hubs, can_reach_home) in [(1, true), (2, true), (2, false)] {
+        let mut homes = vec![0; hubs];
+        homes[0] = 2;
+        let questions = [("history".to_owned(), Plan::history_question())];
+        let mut world = World::new(Plan::quiet(&homes, 2, questions.into()), false).unwrap();
+        after(&mut world, Action::UploadHistory { depot: 0, minutes: 60_000 }, 15_000);
+        if !can_reach_home {
+            after(&mut world, Action::cut(Node::Copy(0), Some(HOME)), 0);
+        }
+        assert!(world.shown.0.sources[0].stale, "the backlog has gone too quickly");
+        assert!(copy_raises_alarm(&mut world, 20_000), "{hubs} hubs");
+    }
+}
+
+#[test]
+fn a_copy_does_not_displace_a_depot_whose_disk_is_full() {
+    let mut world = network(2, 2);
+    after(&mut world, Action::Backup { depot: 0 }, 5000);
+    after(&mut world, Action::FillDisk { depot: 0 }, 30_000);
+    assert!(copy_raises_alarm(&mut world, 60_000));
+}
+
+/// The hub speaks far less often than the copy runs.
+#[test]
+fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {
+    for phase in (0..24_000).step_by(6000) {
+        let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        world.run_for(30_000 + phase).unwrap();
+        assert!(copy_raises_alarm(&mut world, 12_000), "{phase}");
+    }
+}
+
+/// Their hub has died, and the one that they have gone to takes minutes to say so and adopt them.
+#[test]
+fn a_copy_does_not_displace_a_depot_however_long_its_move_waits_for_budget() {
+    for wait in [0, 30_000, 60_000] {
+        let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
+        while world.sites.iter().any(|site| !site.process.as_ref().unwrap().is_admitted()) {
+            world.run_for(1000).unwrap();
+        }
+        after(&mut world, Action::Kill { node: HOME }, wait);
+        (0..60).step_by(10).for_each(|depot| world.switch_on_copy(depot, None).unwrap());
+        world.run_for(180_000).unwrap_or_else(|error| panic!("after {wait} ms: {error:#}"));
+    }
+}
+
+/// Neither has logged anything, so only the order in which they started tells the original from the copy.
+#[test]
+fn a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switched_off() {
+    for has_asked in [false, true] {
+        let mut world = World::new(Plan::quiet(&[2, 0], 0, Default::default()), false).unwrap();
+        world.run_for(30_000).unwrap();
+        let node = Node::Depot(1);
+        after(&mut world, Action::cut(node, Some(HOME).filter(|_| has_asked)), 0);
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 4000);
+        after(&mut world, Action::cut(node, None), 15_000);
+        after(&mut world, Action::Displace { depot: 1 }, 20_000);
+        after(&mut world, Action::Mend { node }, 20_000);
+        after(&mut world, Action::StopCopy { depot: 1 }, 40_000);
+    }
+}
+
+/// Its note is from before the restore, but it is the restored roots that have refused it, and that now admit it.
+#[test]
+fn a_depot_that_restored_roots_took_for_the_copy_does_not_shut_itself_out() {
+    let mut world = World::new(Plan::quiet(&[2], 0, Default::default()), false).unwrap();
+    world.run_for(20_000).unwrap();
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::cut(Node::Depot(1), None), 0);
+    after(&mut world, Action::Reboot { depot: 1, error: 0 }, 5000);
+    after(&mut world, Action::RestoreRoots, 15_000);
+    after(&mut world, Action::Displace { depot: 1 }, 20_000);
+    after(&mut world, Action::Mend { node: Node::Depot(1) }, 20_000);
+    after(&mut world, Action::StopCopy { depot: 1 }, 40_000);
+}
+
+#[test]
+fn a_depot_with_no_readings_that_restarts_while_a_copy_has_its_place_gets_it_back() {
+    for is_restored in [false, true] {
+        let mut world = World::new(Plan::quiet(&[2, 0], 0, Default::default()), false).unwrap();
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::BackupRoots, 5000);
+        after(&mut world, Action::cut(Node::Depot(1), None), 15_000);
+        after(&mut world, Action::Displace { depot: 1 }, 20_000);
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 1000);
+        after(&mut world, Action::Mend { node: Node::Depot(1) }, 25_000);
+        after(&mut world, Action::StopCopy { depot: 1 }, 0);
+        after(&mut world, if is_restored { Action::RestoreRoots } else { Action::Heal }, 45_000);
+    }
+}
+
+/// It loses power, so its hub sees no link close, and it can then reach only another hub.
+#[test]
+fn a_dead_holder_gives_way_while_its_hub_is_throttled() {
+    let mut world = network_of(2, 60, 5000, Temper::Walk, costly());
+    let (node, time) = (Node::Depot(0), world.shown.0.time);
+    after(&mut world, Action::cut(node, Some(HOME)), 0);
+    after(&mut world, Action::Unplug { node }, 0);
+    after(&mut world, Action::Start { node }, 0);
+    while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+        world.run_for(500).unwrap();
+    }
+    assert!(world.shown.0.time - time < 40_000, "after {} ms", world.shown.0.time - time);
+}
+
+/// The copy remembers that it is one, so it takes no welcome from restored roots, which have forgotten that.
+#[test]
+fn a_copy_that_takes_no_welcome_does_not_keep_the_place_that_restored_roots_have_given_it() {
+    let (mut world, node) = (network(2, 1), Node::Depot(0));
+    after(&mut world, Action::BackupRoots, 5000);
+    after(&mut world, Action::StartCopy { depot: 0 }, 40_000);
+    after(&mut world, Action::cut(Node::Copy(0), None), 0);
+    after(&mut world, Action::RestoreRoots, 10_000);
+    after(&mut world, Action::Kill { node }, 0);
+    after(&mut world, Action::Mend { node: Node::Copy(0) }, 20_000);
+    after(&mut world, Action::Start { node }, 45_000);
+    assert!(!world.shown.0.sources[0].stale);
+}
+
+/// The root gives the place to a copy while the depot is cut off, and its word of that is lost with the hub's link.
+#[test]
+fn a_hub_that_has_missed_a_place_does_not_go_on_speaking_for_the_wrong_process() {
+    let (mut world, node, root) = (network(2, 1), Node::Depot(0), Some(Node::Root(0)));
+    after(&mut world, Action::Pause { node }, 0);
+    after(&mut world, Action::Reset { node }, 20);
+    after(&mut world, Action::Displace { depot: 0 }, 0);
+    while !world.control.is_about_to_hear_a_request() {
+        assert!(world.now < 60_000);
+        world.run_for(1).unwrap();
+    }
+    after(&mut world, Action::Cut { node: HOME, other: root, delay: None, deaf: true, mute: false }, 100);
+    after(&mut world, Action::StopCopy { depot: 0 }, 0);
+    after(&mut world, Action::Reset { node: HOME }, 0);
+    after(&mut world, Action::Heal, 40_000);
+    after(&mut world, Action::Kill { node: HOME }, 10_000);
+    super::assert_all_fresh_through(&world, Node::Hub(1));
+}
+
+/// The root places the dead process at a hub where its idle link still stands.
+#[test]
+fn a_dead_holder_that_was_being_moved_gives_way_while_the_budget_is_short() {
+    for failure in [Action::Pause { node: HOME }, Action::Kill { node: HOME }] {
+        let (mut world, node) = (network_of(3, 30, 4666, Temper::Walk, costly()), Node::Depot(0));
+        world.run_for(60_000).unwrap();
+        let died_at = world.now;
+        after(&mut world, Action::Unplug { node }, 0);
+        after(&mut world, failure, 8000);
+        after(&mut world, Action::Start { node: HOME }, 0);
+        after(&mut world, Action::Start { node }, 0);
+        while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+            world.run_for(500).unwrap();
+        }
+        assert!(world.now - died_at < 45_000, "after {} ms", world.now - died_at);
+    }
+}
+
+/// The last report of the process that died is resent by its kernel, and reaches the hub just before the next would have been reset.
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_dead_processs_last_report_that_comes_very_late_delays_a_reset() {
+    for off in (3000..11_000).step_by(200) {
+        let (mut world, node) = (network(6, 1), Node::Depot(0));
+        (1..5).for_each(|hub| after(&mut world, Action::Unplug { node: Node::Hub(hub) }, 0));
+        after(&mut world, Action::cut(HOME, None), 2300);
+        after(&mut world, Action::Wipe { depot: 0 }, off);
+        after(&mut world, Action::Start { node }, 18_400 - off);
+        after(&mut world, Action::Mend { node: HOME }, 30_000);
+    }
+}
+
+/// The second depot's log has been trimmed past the roots' backup, so it will be reset if they are restored.
+fn trimmed_past_a_backup() -> World {
+    let mut world = World::new(Plan { retention: 0, ..calm(1, 2) }, false).unwrap();
+    world.run_for(20_000).unwrap();
+    after(&mut world, Action::BackupRoots, 180_000);
+    world
+}
+
+fn restore_and_reset(world: &mut World) {
+    after(world, Action::RestoreRoots, 40_000);
+    assert!(world.shown.0.sources[1].reset_at.is_some());
+}
+
+fn run_a_copy(world: &mut World) {
+    after(world, Action::StartCopy { depot: 1 }, 30_000);
+    assert_eq!(world.refused_copies(), 1);
+}
+
+fn pause_the_original(world: &mut World) {
+    let node = Node::Depot(1);
+    world.act(Action::Pause { node }).and_then(|()| world.run_for(60_000)).unwrap_or_else(|error| panic!("{error:#}"));
+    after(world, Action::Start { node }, 120_000);
+    assert!(!world.shown.0.sources[1].stale);
+}
+
+#[test]
+fn a_copy_stays_out_after_a_depot_has_been_reset_with_the_disk_that_it_had() {
+    let mut world = trimmed_past_a_backup();
+    restore_and_reset(&mut world);
+    run_a_copy(&mut world);
+    pause_the_original(&mut world);
+}
+
+/// The restored roots have never heard of either process.
+#[test]
+fn a_copy_that_was_refused_before_a_restore_stays_out_though_that_resets_its_depot() {
+    for phase in (0..5000).step_by(1000) {
+        let mut world = trimmed_past_a_backup();
+        after(&mut world, Action::Reboot { depot: 1, error: 0 }, 40_000);
+        run_a_copy(&mut world);
+        after(&mut world, Action::cut(Node::Copy(1), None), phase);
+        restore_and_reset(&mut world);
+        after(&mut world, Action::Mend { node: Node::Copy(1) }, 40_000);
+        pause_the_original(&mut world);
+    }
+}
+
+/// The roots see just the same if a spare has taken over, and the real depot is then switched on.
+#[test]
+#[should_panic(expected = "a reset without a lost disk")]
+fn known_issue_a_copy_that_starts_soon_after_a_reset_is_kept_out_only_briefly() {
+    let mut world = network(1, 2);
+    after(&mut world, Action::Wipe { depot: 1 }, 0);
+    after(&mut world, Action::Start { node: Node::Depot(1) }, 60_000);
+    run_a_copy(&mut world);
+    pause_the_original(&mut world);
+}

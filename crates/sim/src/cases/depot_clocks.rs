@@ -1,0 +1,376 @@
+//! What a depot whose clock is wrong does with readings.
+
+use tiertrack_depot::{Incoming, IntakeError};
+use tiertrack_query::{Millis, Reading, Time};
+use tiertrack_root::{Change, Command};
+
+use super::known_issues::{count, hushed};
+use super::{after, calm};
+use crate::action::Action;
+use crate::clock::{DAY, EPOCH, HOUR, YEAR};
+use crate::excursions::Rule;
+use crate::oracle::Edit;
+use crate::pick;
+use crate::plan::Plan;
+use crate::question::{Column, Condition};
+use crate::roster::Node;
+use crate::world::World;
+
+const DEPOT: Node = Node::Depot(0);
+
+fn network() -> World {
+    let mut world = World::new(Plan { true_clocks: false, retention: HOUR, ..calm(2, 2) }, false).unwrap();
+    world.run_for(40_000).unwrap();
+    world
+}
+
+/// Whether a reading that is this far ahead of true time is rejected, or else is to be sent again. It must not be logged.
+#[track_caller]
+fn is_rejected(world: &mut World, ahead: Millis) -> bool {
+    let (site, sensor) = (&mut world.sites[0], &world.oracle.roster.depots[0].sensors[0].name);
+    let reading = Incoming { sensor, time: EPOCH + world.now + ahead, value: 0 };
+    match site.process.as_mut().unwrap().ingest(site.clock.now(world.now), [Ok(reading)]) {
+        Ok(receipt) if receipt.accepted == 0 => true,
+        Err(IntakeError::ClockInDoubt) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn error_of_date(world: &World) -> Time {
+    let site = &world.sites[0];
+    site.process.as_ref().unwrap().date(site.clock.now(world.now)) - (EPOCH + world.now)
+}
+
+#[test]
+fn a_clock_that_the_root_contradicts_vouches_for_no_reading() {
+    for fault in [Action::SetClock { node: DEPOT, error: 3 * DAY }, Action::Reboot { depot: 0, error: 3 * HOUR }] {
+        let mut world = network();
+        after(&mut world, fault, 10_000);
+        assert!(!is_rejected(&mut world, 3 * HOUR));
+        after(&mut world, Action::SetClock { node: DEPOT, error: 0 }, 5000);
+        assert!(is_rejected(&mut world, 3 * HOUR));
+    }
+}
+
+#[test]
+fn a_clock_that_stood_still_rejects_no_reading() {
+    let mut world = network();
+    after(&mut world, Action::cut(DEPOT, None), 0);
+    after(&mut world, Action::Unplug { node: DEPOT }, 90_000);
+    after(&mut world, Action::Reboot { depot: 0, error: -88_000 }, 5000);
+    assert!(!is_rejected(&mut world, 0));
+    after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+    assert!(is_rejected(&mut world, HOUR) && error_of_date(&world).abs() < 2000);
+}
+
+/// The readings are then this far ahead of their log times. No cursor may fall there, where all their windows are open.
+fn put_a_clock_right_in_an_outage(lag: Millis) {
+    let questions = [("q0".into(), count(10_000))].into();
+    let mut world = hushed(Plan { true_clocks: false, retention: 30 * DAY, questions, ..calm(1, 2) });
+    world.has_own_checker = true;
+    let (off_at, before) = (EPOCH + world.now, world.control.state.cursor(0).readings);
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += lag;
+    after(&mut world, Action::Heal, 0);
+    after(&mut world, Action::cut(DEPOT, None), 0);
+    after(&mut world, Action::Reboot { depot: 0, error: 30_000 - lag }, 60_000);
+    after(&mut world, Action::SetClock { node: DEPOT, error: 0 }, 0);
+    let (sensor, mut sent) = (world.oracle.roster.depots[0].sensors[0].name.clone(), 0);
+    let mut send = |world: &mut World, times: &[Time]| {
+        let (batch, site) =
+            (times.iter().map(|&time| Ok(Incoming { sensor: &sensor, time, value: 0 })), &mut world.sites[0]);
+        sent += site.process.as_mut().unwrap().ingest(site.clock.now(world.now), batch).unwrap().accepted as u64;
+        world.run_for(10_000).unwrap();
+    };
+    send(&mut world, &Vec::from_iter((off_at..off_at + lag).step_by(10_000)));
+    for _ in 0..80 {
+        let time = EPOCH + world.now;
+        send(&mut world, &[time]);
+    }
+    after(&mut world, Action::Mend { node: DEPOT }, 0);
+    for _ in 0..3000 {
+        world.run_for(100).unwrap();
+        let cursor = world.control.state.cursor(0);
+        assert!(cursor.newest < cursor.time + HOUR, "its history goes up as open windows");
+    }
+    assert_eq!([sent, world.control.state.cursor(0).readings - before], [lag as u64 / 10_000 + 80; 2]);
+}
+
+#[test]
+fn a_backlog_counts_though_its_depots_clock_stood_still_for_days_and_was_put_right_in_the_outage() {
+    put_a_clock_right_in_an_outage(2 * DAY);
+}
+
+#[test]
+fn a_backlog_goes_up_as_one_though_its_depots_clock_stood_still_for_hours() {
+    put_a_clock_right_in_an_outage(12 * HOUR);
+}
+
+#[test]
+fn readings_without_a_time_are_not_dated_by_a_log_that_is_ahead() {
+    let mut world = network();
+    for error in [HOUR, 0] {
+        after(&mut world, Action::Reboot { depot: 0, error }, 15_000);
+        assert!(world.shown.0.sources[0].covered_to > Some(EPOCH + HOUR));
+        assert!(error_of_date(&world).abs() < 2000);
+    }
+}
+
+#[test]
+fn no_reading_expires_because_every_clock_is_ahead() {
+    let mut world = network();
+    world.run_for(200_000).unwrap();
+    // The second start finds a log that ends at the wrong date.
+    for _ in 0..2 {
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::SetClock { node, error: 40 * HOUR }, 0));
+        world.nodes().into_iter().for_each(|node| after(&mut world, Action::Start { node }, 0));
+        world.run_for(200_000).unwrap();
+        assert!(world.control.time(world.now) > EPOCH + DAY && !world.sites[0].disk().trimmed);
+    }
+}
+
+fn change_rule(world: &mut World, held_for: Option<Millis>) {
+    put_rule(world, "x", held_for.map(|held_for| Rule { condition: Condition::Between(-100, 100), held_for }));
+}
+
+fn put_rule(world: &mut World, name: &str, rule: Option<Rule>) {
+    let change = match &rule {
+        Some(rule) => Change::PutRule { name: name.into(), text: rule.text() },
+        None => Change::DeleteRule { name: name.into() },
+    };
+    let command = Command::Admin { who: "operator".into(), time: world.control.time(world.now), change };
+    world.control.administer(world.now, command, Some(Edit::Rule(name.into(), rule)));
+    world.run_for(100).unwrap();
+}
+
+/// Gives the first depot a run that lasts 10 s, and ends it.
+fn have_excursion(world: &mut World) {
+    after(world, Action::Silence { depot: 0, millis: HOUR }, 0);
+    for value in [1000, 0, 0, 1000] {
+        let (batch, oracle) =
+            ([Reading { sensor: 0, time: EPOCH + world.now, value: value * 1000 }], &mut world.oracle);
+        world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+        world.run_for(10_000).unwrap();
+    }
+}
+
+/// How many excursions the first sensor has, at a depot whose log is ten minutes ahead.
+fn listed_after(story: impl FnOnce(&mut World)) -> usize {
+    let mut world = network();
+    have_excursion(&mut world);
+    change_rule(&mut world, Some(5000));
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    story(&mut world);
+    after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+    world.control.state.excursions().newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0)).count()
+}
+
+#[test]
+fn a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahead() {
+    for changes in [&[Some(6000)][..], &[None], &[None, Some(6000)], &[Some(6000), Some(7000), None]] {
+        for is_cut_off in [false, true] {
+            let listed = listed_after(|world| {
+                is_cut_off.then(|| after(world, Action::cut(DEPOT, None), 5000));
+                have_excursion(world);
+                changes.iter().for_each(|&held_for| change_rule(world, held_for));
+            });
+            assert_eq!(listed, 1, "{changes:?}, {is_cut_off}");
+        }
+    }
+}
+
+#[test]
+fn a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    have_excursion(&mut world);
+    change_rule(&mut world, Some(5000));
+    let began = world.now;
+    while world.control.state.awaits_excursions_of(0) && world.now < began + 7000 {
+        world.run_for(100).unwrap();
+    }
+    assert!(world.now > began && !world.control.state.awaits_excursions_of(0));
+    assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0));
+    assert_eq!(world.control.state.excursions().later_since(0), None);
+}
+
+/// The oracle demands every excursion that is covered and after the `since` that is shown.
+#[test]
+fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
+    let (cut, wipe) = (Action::cut(DEPOT, None), Action::Wipe { depot: 0 });
+    for faults in [&[cut][..], &[cut, wipe]] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        have_excursion(&mut world);
+        let covered_to = world.shown.0.sources[0].covered_to;
+        faults.iter().for_each(|&fault| after(&mut world, fault, if fault == cut { 1000 } else { 30_000 }));
+        change_rule(&mut world, Some(5000));
+        world.run_for(8000).unwrap();
+        let since = world.control.state.excursions().later_since(0);
+        assert!(since >= covered_to && !world.control.state.awaits_excursions_of(0));
+
+        world.run_for(10_000).unwrap();
+        let is_listed_elsewhere = world.control.state.excursions().open().any(|id| id.depot == 1);
+        assert!(is_listed_elsewhere, "one wrong clock keeps the rule from another depot");
+        after(&mut world, Action::Heal, 60_000);
+        assert_eq!(world.control.state.excursions().later_since(0), since);
+    }
+}
+
+#[test]
+fn a_disk_that_was_lost_before_a_rule_was_made_does_not_move_its_since() {
+    for is_cut_off in [false, true] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        have_excursion(&mut world);
+        after(&mut world, Action::Wipe { depot: 0 }, 1000);
+        after(&mut world, Action::Start { node: DEPOT }, 0);
+        while world.shown.0.sources[0].reset_at.is_none() {
+            world.run_for(10).unwrap();
+        }
+        after(&mut world, if is_cut_off { Action::cut(DEPOT, None) } else { Action::Heal }, 30_000);
+        change_rule(&mut world, Some(5000));
+        world.run_for(8000).unwrap();
+        assert_eq!(world.control.state.excursions().later_since(0), None, "{is_cut_off}");
+        after(&mut world, Action::Heal, 60_000);
+    }
+}
+
+#[test]
+fn a_new_rule_lists_the_runs_of_a_sensor_whose_retirement_a_fast_log_dates_after_its_since() {
+    for is_cut_off in [false, true] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        let began = EPOCH + world.now;
+        have_excursion(&mut world);
+        for _ in 0..2 {
+            let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
+            world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+            world.run_for(10_000).unwrap();
+        }
+        after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 30_000);
+        is_cut_off.then(|| after(&mut world, Action::cut(DEPOT, None), 1000));
+        change_rule(&mut world, Some(5000));
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+        let record = world.control.state.excursions();
+        let own =
+            record.newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0) && id.start > began);
+        assert_eq!(Vec::from_iter(own.map(|(_, it)| it.is_cut)), [true, false], "{is_cut_off}");
+    }
+}
+
+/// The second depot is waited for, and meanwhile another rule gives the first a new layout.
+#[test]
+fn a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_does_not_apply_there() {
+    let mut world = network();
+    (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: 600_000 }, 10_000));
+    after(&mut world, Action::cut(DEPOT, None), 1000);
+    put_rule(&mut world, "elsewhere", Some(Rule { condition: Condition::Is(Column::Depot, "d1"), held_for: 5000 }));
+    change_rule(&mut world, Some(5000));
+    assert!(world.control.state.awaits_excursions_of(0));
+    world.run_for(8000).unwrap();
+    assert_eq!(world.control.state.excursions().later_since(0), None);
+    after(&mut world, Action::Heal, 60_000);
+}
+
+/// Known issue: release 0.2.0 promised that a rule's `since` is 1.5 s after its request.
+#[test]
+#[should_panic(expected = "its since is late")]
+fn known_issue_a_new_rules_since_is_late_while_a_log_that_is_ahead_is_away() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    after(&mut world, Action::cut(DEPOT, None), 1000);
+    change_rule(&mut world, Some(5000));
+    world.run_for(8000).unwrap();
+    assert!(world.control.state.excursions().later_since(0) <= Some(EPOCH + world.now), "its since is late");
+}
+
+#[test]
+fn a_log_that_is_ahead_is_covered_no_further_without_a_new_rule() {
+    let mut world = network();
+    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+    let deaf =
+        Action::Cut { node: Node::Hub(0), other: Some(Node::Root(0)), delay: Some(5000), deaf: true, mute: false };
+    after(&mut world, deaf, 0);
+    change_rule(&mut world, Some(5000));
+    let before = world.control.state.cursor(0);
+    for _ in 0..200 {
+        world.run_for(100).unwrap();
+        let cursor = world.control.state.cursor(0);
+        assert!(cursor.time == before.time || cursor.version > before.version);
+    }
+}
+
+/// Its hub holds a report of its that the root cannot take without the first rule. The oracle checks the rows meanwhile.
+#[test]
+fn a_depot_that_stops_amid_new_rules_makes_no_other_stale() {
+    for (seed, gap) in (0..40).zip([1300, 1700, 2100, 2500].into_iter().cycle()) {
+        let mut plan = Plan { seed, true_clocks: false, commit_delay: 60, ..calm(1, 4) };
+        (plan.weather.latency, plan.weather.loss_percent) = (200, 4);
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 20_000 + 50 * seed as i64);
+        after(&mut world, Action::PutRule { number: 0, seed: 1_521_773_365_394_081_794 }, 300);
+        after(&mut world, Action::Pause { node: DEPOT }, gap - 300);
+        after(&mut world, Action::PutRule { number: 1, seed: 15_467_446_356_344_336_166 }, 4400);
+        after(&mut world, Action::PutRule { number: 2, seed: 9_346_642_886_473_867_182 }, 10_000);
+        after(&mut world, Action::Start { node: DEPOT }, 40_000);
+    }
+}
+
+#[test]
+fn rules_may_change_as_a_log_that_is_ahead_loses_sensors_and_disks() {
+    for seed in 0..200 {
+        let (rng, mut world) = (&mut fastrand::Rng::with_seed(seed), network());
+        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
+        for _ in 0..12 {
+            let (number, sensor, error) = (rng.usize(0..2), rng.usize(0..3), pick(rng, &[0, 600_000, 1_200_000]));
+            let (put, cut) = (Action::PutRule { number, seed: rng.u64(..) }, Action::cut(DEPOT, None));
+            let (boot, mend) = (Action::Reboot { depot: 0, error }, Action::Mend { node: DEPOT });
+            let (retire, wipe) = (Action::RetireSensor { depot: 0, sensor }, Action::Wipe { depot: 0 });
+            let action =
+                pick(rng, &[put, put, put, Action::DeleteRule { number }, cut, boot, mend, retire, retire, wipe]);
+            after(&mut world, action, pick(rng, &[100, 3000, 15_000, 40_000]));
+        }
+        after(&mut world, Action::Heal, 60_000);
+    }
+}
+
+/// The sweep seldom brings these together. The oracle checks every list, and each place where a rule begins or ends.
+#[test]
+fn rules_may_change_at_any_point_of_an_outage_with_wrong_boots() {
+    for seed in 0..200 {
+        let (rng, mut world) = (&mut fastrand::Rng::with_seed(seed), network());
+        for _ in 0..14 {
+            let (number, error) = (rng.usize(0..2), pick(rng, &[0, 20_000, 600_000, 630_000]));
+            let (put, cut) = (Action::PutRule { number, seed: rng.u64(..) }, Action::cut(DEPOT, None));
+            let (boot, mend) = (Action::Reboot { depot: 0, error }, Action::Mend { node: DEPOT });
+            let (delete, off) = (Action::DeleteRule { number }, Action::Unplug { node: DEPOT });
+            let action = pick(rng, &[put, put, put, delete, delete, cut, cut, boot, boot, mend, off]);
+            after(&mut world, action, pick(rng, &[100, 3000, 15_000, 40_000]));
+        }
+        after(&mut world, Action::Heal, 60_000);
+    }
+}
+
+/// A root that is still asking its hubs for the time welcomes depots without it. They restart too, so have none of their own.
+#[test]
+fn a_clock_that_is_days_ahead_is_overruled_though_the_root_boots_without_the_time() {
+    for (error, second_hub_after) in [HOUR, -3 * YEAR].into_iter().flat_map(|error| [(error, 0), (error, 8000)]) {
+        let mut world = network();
+        after(&mut world, Action::cut(DEPOT, None), 5000);
+        (world.feeding, world.has_own_checker) = (false, true);
+        let (root, hubs) = (Node::Root(0), [0, 1].map(Node::Hub));
+        [DEPOT, root, hubs[0], hubs[1]].into_iter().for_each(|node| after(&mut world, Action::Kill { node }, 0));
+        after(&mut world, Action::Mend { node: DEPOT }, 90_000);
+        after(&mut world, Action::SetClock { node: root, error }, 0);
+        after(&mut world, Action::Reboot { depot: 0, error: 3 * DAY }, 0);
+        after(&mut world, Action::Start { node: root }, 0);
+        after(&mut world, Action::Start { node: hubs[0] }, second_hub_after);
+        after(&mut world, Action::Start { node: hubs[1] }, 30_000 - second_hub_after);
+        let lead = world.control.state.cursor(0).time - (EPOCH + world.now);
+        assert!(lead.abs() < 5000, "its log is {lead} ms ahead, with {error} and {second_hub_after}");
+    }
+}

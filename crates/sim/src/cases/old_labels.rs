@@ -1,0 +1,342 @@
+//! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
+
+use tiertrack_query::{Log, Millis, Profile, Reading, Time};
+
+use super::calm;
+use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
+use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
+use crate::action::Action;
+use crate::clock::{DAY, EPOCH, YEAR};
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::trial::come_to_rest;
+use crate::world::World;
+
+const RELABEL: Action = Action::Relabel { depot: 1, sensor: 0 };
+
+/// The first sensor has this period, and has read since its depot was backed up if it `has_read`.
+fn with_an_image(period: Option<Millis>, has_read: bool) -> World {
+    let mut plan = plan();
+    plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period, ..Profile::default() })];
+    let mut world = hushed(plan);
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (BACKUP, 0)]);
+    if has_read {
+        read(&mut world, 0, -900_000, 5000);
+    }
+    world
+}
+
+/// The image has a whole excursion before it reaches a hub, and begins another. Both must be listed.
+fn run_the_image(world: &mut World) {
+    play(world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
+    let first = EPOCH + world.now + 10_000;
+    have_excursion(world);
+    let second = EPOCH + world.now;
+    (0..2).for_each(|_| read(world, 0, WARM, 10_000));
+    let mended = EPOCH + world.now;
+    play(world, &[(MEND, 60_000)]);
+    let listed = listed(world);
+    assert_eq!(listed.len(), 2, "an excursion is never listed: {listed:?}");
+    assert_eq!(listed[1], (first, Some(first + 20_000), false));
+    assert!(listed[0].0 == second && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+}
+
+/// The oracle has no model of a restore that undoes a relabel.
+fn restore_roots(world: &mut World) {
+    world.has_own_checker = true;
+    play(world, &[(Action::RestoreRoots, 30_000)]);
+    assert!(world.control.state.catalog().depots[1].ended.contains_key(&0));
+}
+
+fn listed(world: &World) -> Vec<(Time, Option<Time>, bool)> {
+    let record = world.control.state.excursions();
+    record.newest_first(None, false).map(|(id, it)| (id.start, it.end, it.is_cut)).collect()
+}
+
+fn variants() -> impl Iterator<Item = (Option<Millis>, bool)> {
+    [None, Some(60_000)].into_iter().flat_map(|period| [(period, true), (period, false)])
+}
+
+#[test]
+fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
+    for (period, has_read) in variants() {
+        let mut world = with_an_image(period, has_read);
+        play(&mut world, &[(RELABEL, 20_000)]);
+        put_rule(&mut world, 6000);
+        world.run_for(10_000).unwrap();
+        run_the_image(&mut world);
+        come_to_rest(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn an_old_copys_excursions_are_listed_at_a_sensor_that_a_restore_has_ended() {
+    for ((period, has_read), is_applied_again) in variants().flat_map(|it| [(it, true), (it, false)]) {
+        let mut world = with_an_image(period, has_read);
+        play(&mut world, &[(Action::BackupRoots, 0), (RELABEL, 20_000)]);
+        restore_roots(&mut world);
+        if is_applied_again {
+            play(&mut world, &[(RELABEL, 20_000)]);
+        }
+        run_the_image(&mut world);
+    }
+}
+
+/// The roots take a depot's word for what follows a sensor's end, so the depot must not let a period confirm a run there.
+#[test]
+fn a_period_confirms_no_run_after_the_end_that_restored_roots_are_told_of() {
+    let mut world = with_an_image(Some(60_000), true);
+    play(&mut world, &[(Action::BackupRoots, 0)]);
+    read(&mut world, 0, WARM, 100);
+    play(&mut world, &[(RELABEL, 20_000)]);
+    assert_eq!(listed(&world), []);
+    restore_roots(&mut world);
+    assert_eq!(listed(&world), []);
+}
+
+/// A door opens at a depot that is cut off and logs nothing else. It stays open for longer than the rule's `for`.
+fn demand_an_open_door(world: &mut World, meanwhile: &[(Action, Millis)]) {
+    let opened = EPOCH + world.now;
+    read(world, 0, WARM, 15_000);
+    play(world, meanwhile);
+    let mended = EPOCH + world.now;
+    play(world, &[(MEND, 60_000)]);
+    let listed = listed(world);
+    assert_eq!(listed.len(), 1, "an excursion is never listed after {meanwhile:?}");
+    assert!(listed[0].0 == opened && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+    come_to_rest(world).unwrap();
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_depot_that_has_yet_to_hear_of_an_edit() {
+    let (retire, kill) = (Action::RetireSensor { depot: 1, sensor: 0 }, Action::Kill { node: Node::Depot(1) });
+    for edit in [RELABEL, retire, Action::RelabelDepot { depot: 1 }] {
+        for meanwhile in [&[(edit, 2000)][..], &[(kill, 0), (edit, 2000), (START, 5000)]] {
+            let mut world = with_an_image(Some(60_000), true);
+            play(&mut world, &[(CUT, 2000)]);
+            demand_an_open_door(&mut world, meanwhile);
+        }
+    }
+}
+
+/// A door opens at a depot that is cut off, and is relabelled before the depot hears of that, with this done to the depot meanwhile.
+fn demand_an_open_door_despite(trouble: impl Fn(&mut World), relief: impl Fn(&mut World)) {
+    let mut world = with_an_image(Some(60_000), true);
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 2000)]);
+    let opened = EPOCH + world.now;
+    read(&mut world, 0, WARM, 15_000);
+    play(&mut world, &[(RELABEL, 2000)]);
+    trouble(&mut world);
+    play(&mut world, &[(MEND, 30_000)]);
+    relief(&mut world);
+    world.run_for(30_000).unwrap();
+    let listed = listed(&world);
+    assert!(matches!(listed[..], [(start, Some(_), true)] if start == opened), "it is never listed: {listed:?}");
+}
+
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_after_damage_to_the_end_of_its_log() {
+    demand_an_open_door_despite(|world| world.sites[1].disk().has_open_cut = true, |_| ());
+}
+
+/// Nothing may be reported on the strength of a seal that a restart would forget.
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_when_it_cannot_seal_its_log() {
+    for (is_full, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let trouble = |world: &mut World| {
+            let disk = world.sites[1].disk();
+            (disk.refuses_seals, disk.full, disk.has_reserve) = (true, is_full, false);
+        };
+        demand_an_open_door_despite(trouble, |world| {
+            let (covered, disk) = (world.control.state.cursor(1).time, world.sites[1].disk());
+            assert!(!is_full || Some(covered - 1200) <= disk.last_time(), "a seal in memory is reported");
+            (disk.refuses_seals, disk.full) = (false, false);
+            play(world, &[(Action::Reboot { depot: 1, error: 0 }, 0)][..usize::from(restarts)]);
+        });
+    }
+}
+
+/// The depot boots two days on. The root boots with no time beside a hub, and waits for a hub that is off. It does so again when the depot has
+/// held out for as long as it will.
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_lacks_the_time() {
+    let mut plan = Plan { true_clocks: false, ..calm(2, 2) };
+    plan.roster.depots[1].sensors[0].profiles = vec![(Some(0), Profile { period: Some(60_000), ..Profile::default() })];
+    let mut world = hushed(plan);
+    world.has_own_checker = true;
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
+    read(&mut world, 0, WARM, 100);
+    let boot_root_and_hub = |world: &mut World| {
+        let (root, node) = (Action::BootYearsOut { node: Node::Root(0), error: -3 * YEAR }, Node::Hub(0));
+        play(world, &[(Action::Kill { node }, 0), (root, 0), (Action::Start { node }, 0), (MEND, 0)]);
+    };
+    play(&mut world, &[Node::Depot(1), Node::Hub(1)].map(|node| (Action::Kill { node }, 0)));
+    play(&mut world, &[(RELABEL, 10_000)]);
+    boot_root_and_hub(&mut world);
+    play(
+        &mut world,
+        &[(Action::Reboot { depot: 1, error: 2 * DAY }, 3000), (CUT, 0), (Action::Kill { node: Node::Hub(0) }, 30_000)],
+    );
+    boot_root_and_hub(&mut world);
+    world.run_for(90_000).unwrap();
+    assert!(world.control.state.cursor(1).time > EPOCH + DAY, "the depot has heard the time after all");
+    assert_eq!(listed(&world).len(), 1, "it is never listed");
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel() {
+    // An edit at another depot changes only the version of this one's fleet.
+    for (depot, is_quiet) in [(0, true), (1, true), (1, false)] {
+        let mut world = with_an_image(Some(60_000), true);
+        world.has_own_checker = true;
+        // A depot goes on sealing until it has given up its link, and such a seal would confirm the run.
+        let cut = (CUT, if is_quiet { 30_000 } else { 2000 });
+        play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), cut]);
+        read(&mut world, 0, WARM, 15_000);
+        let fleet = world.control.state.cursor(1).fleet;
+        // Its offer of a sensor that the roots have forgotten would use up the version.
+        play(&mut world, &[(Action::Kill { node: Node::Depot(0) }, 0)][..usize::from(is_quiet)]);
+        play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
+        assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
+        let mended = EPOCH + world.now;
+        play(&mut world, &[(MEND, 60_000)]);
+        let listed = listed(&world);
+        assert_eq!(listed.len(), 1, "it is never listed");
+        assert!(listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+    }
+}
+
+/// Damage takes one uncovered reading before a run begins. The run is covered, and 20 s short of its rule's time when the depot's
+/// backup, which has every reading, is put back, if it is. Returns how many excursions are listed.
+fn listed_after_damage(is_put_back: bool) -> usize {
+    let mut world = with_an_image(Some(600_000), false);
+    world.has_own_checker = true;
+    put_rule(&mut world, 50_000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 15_000)]);
+    (0..2).for_each(|_| read(&mut world, 0, -900_000, 1000));
+    let damaged = world.sites[1].disk().tip().last[0].as_ref().unwrap().logged_at;
+    read(&mut world, 0, -900_000, 1000);
+    read(&mut world, 0, WARM, 100);
+    play(&mut world, &[(BACKUP, 0), (Action::Kill { node: Node::Depot(1) }, 0)]);
+    world.sites[1].disk().damage(damaged - 1, damaged).unwrap();
+    play(&mut world, &[(MEND, 0), (START, 30_000)]);
+    play(&mut world, if is_put_back { &[(RESTORE, 0), (START, 120_000)] } else { &[(MEND, 120_000)] });
+    assert_eq!(world.control.answers(world.now, None).unwrap().sources[1].reset_at.is_some(), is_put_back);
+    listed(&world).len()
+}
+
+#[test]
+#[should_panic(expected = "the excursion is never listed")]
+fn known_issue_the_reset_for_a_backups_lost_readings_drops_a_run_that_had_yet_to_be_confirmed() {
+    assert_eq!(listed_after_damage(false), 1);
+    assert_eq!(listed_after_damage(true), 1, "the excursion is never listed");
+}
+
+#[test]
+fn a_period_confirms_a_run_only_if_it_had_lasted_when_its_depot_heard_that_it_was_retired() {
+    let cases = [(0, 0, 1000), (0, 0, 15_000), (40_000, 1, 1000), (40_000, 1, 15_000)];
+    for ((open_for, count, away_for), restarts) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, node) = (with_an_image(Some(60_000), true), Node::Depot(1));
+        world.has_own_checker = true;
+        put_rule(&mut world, 30_000);
+        play(&mut world, &[(MEND, 10_000), (CUT, 2000)]);
+        read(&mut world, 0, WARM, open_for);
+        play(&mut world, &[(Action::Retire { node }, away_for), (MEND, 90_000)]);
+        assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);
+        play(&mut world, &[(Action::BringBack { node }, 60_000)]);
+        assert_eq!(listed(&world).len(), count, "{open_for} {away_for} {restarts}");
+    }
+}
+
+/// A door stays open at a depot that is cut off. The depot is retired, hears of that with an open cut in its log, and is brought back.
+fn retire_after_damage(restarts: bool) {
+    let (mut world, node) = (with_an_image(Some(60_000), true), Node::Depot(1));
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 30_000)]);
+    read(&mut world, 0, WARM, 15_000);
+    world.sites[1].disk().has_open_cut = true;
+    play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000)]);
+    assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);
+    play(&mut world, &[(Action::BringBack { node }, 60_000)]);
+    assert_eq!(listed(&world).len(), 1, "it is never listed");
+}
+
+#[test]
+fn a_period_confirms_a_run_though_the_depot_hears_of_its_retirement_after_damage_to_the_end_of_its_log() {
+    retire_after_damage(false);
+}
+
+/// The seal that dates the retirement is only in memory.
+#[test]
+#[should_panic(expected = "it is never listed")]
+fn known_issue_a_period_confirms_no_run_at_a_damaged_depot_that_restarts_while_it_is_retired() {
+    retire_after_damage(true);
+}
+
+/// A run's first reading is covered. Its depot is cut off, logs the rest of the excursion, and is perhaps retired and brought back.
+fn finish_a_covered_run_in_an_outage(is_retired: bool) {
+    let (mut world, node) = (with_an_image(None, true), Node::Depot(1));
+    world.has_own_checker = true;
+    let opened = EPOCH + world.now;
+    read(&mut world, 0, WARM, 3000);
+    assert_eq!(world.control.state.cursor(1).readings, 2);
+    play(&mut world, &[(CUT, 20_000)]);
+    read(&mut world, 0, WARM, 2000);
+    read(&mut world, 0, -900_000, 2000);
+    if is_retired {
+        play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000), (Action::BringBack { node }, 0)]);
+    }
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(world.control.state.cursor(1).readings, 4);
+    assert_eq!(listed(&world), [(opened, Some(opened + 25_000), false)], "it is never listed");
+}
+
+#[test]
+fn a_run_that_begins_before_an_outage_and_ends_in_it_is_listed() {
+    finish_a_covered_run_in_an_outage(false);
+}
+
+/// The reset that brings the depot back cuts the run at its cursor, though it was over before the retirement.
+#[test]
+#[should_panic(expected = "it is never listed")]
+fn known_issue_a_run_that_began_before_an_outage_is_not_listed_if_its_depot_is_retired_and_brought_back() {
+    finish_a_covered_run_in_an_outage(true);
+}
+
+#[test]
+fn a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel() {
+    for has_read in [false, true] {
+        let mut world = with_an_image(Some(60_000), has_read);
+        play(&mut world, &[(RELABEL, 20_000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
+        demand_an_open_door(&mut world, &[]);
+    }
+}
+
+#[test]
+fn an_old_copy_confirms_no_run_that_a_relabel_has_cut_short() {
+    let mut world = with_an_image(Some(60_000), true);
+    put_rule(&mut world, 19_000);
+    world.run_for(10_000).unwrap();
+    read(&mut world, 0, WARM, 2000);
+    play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 60_000), (MEND, 60_000)]);
+    assert_eq!(listed(&world), []);
+}
+
+#[test]
+fn an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_short() {
+    let mut world = with_an_image(Some(60_000), true);
+    put_rule(&mut world, 19_000);
+    world.run_for(10_000).unwrap();
+    read(&mut world, 0, WARM, 2000);
+    play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 30_000)]);
+    let (batch, oracle) = ([Reading { sensor: 1, time: EPOCH + world.now, value: -900_000 }], &mut world.oracle);
+    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.has_own_checker = true;
+    play(&mut world, &[(MEND, 60_000)]);
+    assert_eq!(listed(&world), [], "a run that was cut short is listed");
+}

@@ -1,0 +1,91 @@
+//! Processes that follow one another so closely that word of the earlier comes after word of the later.
+
+use super::{HOME, after, assert_all_fresh_through, calm, network};
+use crate::action::Action;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::world::World;
+
+/// While there is no leader, one root holds the hello of a run that has died, and another that of its successor.
+#[test]
+fn a_hub_is_not_shut_out_by_the_late_hello_of_a_run_that_the_roots_never_knew() {
+    for (seed, first, second) in (0..27).map(|it| (it as u64, it % 3, it / 3 % 3)).filter(|it| it.1 != it.2) {
+        let mut world = World::new(Plan { seed, roots: 3, ..calm(1, 2) }, false).unwrap();
+        world.run_for(40_000).unwrap();
+        after(&mut world, Action::Kill { node: HOME }, 60_000);
+        after(&mut world, Action::Depose, 0);
+        for reachable in [first, second] {
+            after(&mut world, Action::Kill { node: HOME }, 0);
+            after(&mut world, Action::Mend { node: HOME }, 0);
+            for root in (0..3).filter(|&root| root != reachable) {
+                after(&mut world, Action::cut(HOME, Some(Node::Root(root))), 0);
+            }
+            after(&mut world, Action::Start { node: HOME }, 300);
+        }
+        world.run_for(5000).unwrap();
+        after(&mut world, Action::Mend { node: HOME }, 40_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+/// The copy is asking at the first fallback, and has not yet been shown to be one. The oracle sees that nobody is stale.
+#[test]
+fn a_copy_that_must_wait_does_not_keep_a_depot_at_a_failed_hub() {
+    for wait in (0..8000).step_by(500) {
+        let mut world = network(4, 2);
+        after(&mut world, Action::StartCopy { depot: 0 }, wait);
+        after(&mut world, Action::cut(HOME, Some(Node::Root(0))), 0);
+        world.run_for(20_000).unwrap();
+        assert!(world.shown.0.sources.iter().all(|source| !source.stale) && world.oracle.gaps.is_empty());
+    }
+}
+
+/// The oracle checks the log time of each batch.
+#[test]
+fn an_empty_depot_that_is_paused_as_it_connects_does_not_take_an_old_heartbeat_for_the_time() {
+    for millis in (0..3000).step_by(50) {
+        let (mut plan, node) = (Plan { seed: millis as u64, ..calm(1, 2) }, Node::Depot(0));
+        (plan.weather.latency, plan.weather.user_timeout) = (200, false);
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(millis).unwrap();
+        after(&mut world, Action::Pause { node }, 100_000);
+        after(&mut world, Action::Start { node }, 40_000);
+    }
+}
+
+#[test]
+fn a_hub_in_a_crash_loop_keeps_to_the_limit_though_it_has_a_new_disk_each_time() {
+    for (hubs, life) in [1, 2].into_iter().flat_map(|hubs| [900, 3400, 4000, 6400, 8000].map(|life| (hubs, life))) {
+        crash_with_new_disks(&mut World::new(Plan { roots: 3, ..calm(hubs, 2) }, false).unwrap(), life);
+    }
+}
+
+fn crash_with_new_disks(world: &mut World, life: i64) {
+    for _ in 0..60 {
+        after(world, Action::Kill { node: HOME }, 100);
+        world.relays[0].dial_debt = None;
+        after(world, Action::Start { node: HOME }, life);
+    }
+}
+
+/// The reserve for dials pays for a handshake every 21 s, and no hub could wait that long at each first start.
+#[test]
+#[should_panic(expected = "a minute is over the limit")]
+fn known_issue_a_crash_loop_with_new_disks_breaks_the_limit_if_a_burst_has_just_spent_it() {
+    let mut world = World::new(calm(1, 2), false).unwrap();
+    world.run_for(70_000).unwrap();
+    (0..14).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
+    crash_with_new_disks(&mut world, 6400);
+}
+
+/// Restored roots know of the last minute only from hubs.
+#[test]
+fn a_hub_that_has_restarted_tells_restored_roots_what_its_last_run_had_used() {
+    let mut world = World::new(calm(1, 2), false).unwrap();
+    after(&mut world, Action::BackupRoots, 70_000);
+    (0..12).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
+    after(&mut world, Action::Kill { node: HOME }, 0);
+    after(&mut world, Action::RestoreRoots, 0);
+    after(&mut world, Action::Start { node: HOME }, 1000);
+    (0..30).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
+}

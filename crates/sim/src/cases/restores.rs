@@ -1,0 +1,233 @@
+//! Plans in which the roots go back past changes of the fleet. The first sensor starts as a thermometer.
+
+use tiertrack_query::{FleetSensor, MAX_GROUPS};
+
+use crate::action::Action;
+use crate::rewinds::Step::{ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew};
+use crate::rewinds::{Rewinds, Step, run_seed, run_seed_with_columns};
+use crate::roster::{Node, REGIONS};
+
+const HUBS: [Node; 2] = [Node::Hub(0), Node::Hub(1)];
+
+fn relabel(kind: usize) -> Step {
+    Relabel { sensor: 0, kind }
+}
+
+fn play(steps: &[Step]) -> Rewinds {
+    let mut rewinds = Rewinds::new(0, false).unwrap();
+    steps.iter().for_each(|&step| rewinds.after(step, 25_000).unwrap());
+    rewinds
+}
+
+#[test]
+fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
+    let changes = [relabel(1), Move { sensor: 1, depot: 2 }, Relabel { sensor: 5, kind: 0 }];
+    let steps = [&[Backup][..], &changes, &[RelabelDepot { depot: 1, region: 2 }, Restore(0), ApplyAgain]].concat();
+    play(&steps).come_to_rest().unwrap();
+}
+
+#[test]
+fn two_relabels_that_are_applied_again_as_one_are_kept_apart() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    play(&[Backup, relabel(1), relabel(2), first, second, Restore(0), ApplyAgain]).come_to_rest().unwrap();
+}
+
+/// The two fleets have one version, and their layouts one digest.
+#[test]
+fn a_relabel_after_a_restore_is_not_taken_for_another_that_the_restore_undid() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup]);
+    for (region, steps) in [("east", &[first, second, Restore(0)][..]), ("west", &[])] {
+        let mut fleet = rewinds.fleet.clone();
+        fleet.depots[0].labels[0] = region.to_owned();
+        rewinds.apply(fleet).and_then(|()| rewinds.run_for(20_000)).unwrap();
+        steps.iter().for_each(|&step| rewinds.after(step, 0).unwrap());
+    }
+    rewinds.come_to_rest().unwrap();
+}
+
+#[test]
+fn roots_that_start_anew_after_a_relabel_count_what_was_logged_under_both_labels() {
+    play(&[relabel(1), StartAnew]).come_to_rest().unwrap();
+    play(&[relabel(1), relabel(0), StartAnew]).come_to_rest().unwrap();
+}
+
+#[test]
+fn restoring_an_older_backup_and_then_a_newer_one_neither_merges_nor_misses_excursions() {
+    play(&[relabel(1), Backup, relabel(0), Backup, Restore(1), Restore(0), Restore(1)]).come_to_rest().unwrap();
+}
+
+/// No other depot has been in the third region. The backup has this one as having left it, and it has gone back since.
+#[test]
+fn no_window_of_a_retired_group_settles_after_a_restore_until_its_depot_has_been_heard() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let [there, back] = [2, 0].map(|region| RelabelDepot { depot: 0, region });
+    let mut rewinds = play(&[there, back, Backup, there, first, second, Restore(0)]);
+    let settled = |rewinds: &mut Rewinds| {
+        let answer = rewinds.answers().unwrap().answers.into_iter().find(|it| it.query == "windows").unwrap();
+        Vec::from_iter(answer.rows.into_iter().filter(|row| row.settled).map(|it| (it.window, it.group, it.value)))
+    };
+    let early = settled(&mut rewinds);
+    rewinds.come_to_rest().unwrap();
+    let last = settled(&mut rewinds);
+    assert_eq!(early.iter().find(|row| !last.contains(row)), None);
+}
+
+/// Its catch-up takes several steps. The second region has another depot, and the third has none.
+#[test]
+fn no_window_settles_without_a_sensor_that_restored_roots_took_back_while_its_depot_catches_up() {
+    for region in [1, 2] {
+        let mut rewinds = play(&[Backup, RelabelDepot { depot: 0, region }]);
+        for _ in 0..900 {
+            rewinds.world.run_for(9000).and_then(|()| rewinds.run_for(1000)).unwrap();
+        }
+        rewinds.after(Fault(Action::Kill { node: Node::Depot(0) }), 0).unwrap();
+        rewinds.after(Restore(0), 90_000).unwrap();
+        let covered_to = |rewinds: &Rewinds| rewinds.world.control.state.cursor(0).time;
+        let backup = covered_to(&rewinds);
+        rewinds.after(Fault(Action::Start { node: Node::Depot(0) }), 0).unwrap();
+        while covered_to(&rewinds) == backup {
+            rewinds.run_for(50).unwrap();
+        }
+        let (from, answers) = (covered_to(&rewinds), rewinds.answers().unwrap().answers);
+        let rows = answers.into_iter().find(|it| it.query == "windows").unwrap().rows;
+        let owed = rows.iter().filter(|row| (Some(from)..Some(backup + 8_000_000)).contains(&row.window));
+        let owed = Vec::from_iter(owed.filter(|row| row.group["region"] == REGIONS[region]));
+        let kinds = &rewinds.fleet.sensors;
+        let is_fed = |kind: &String| kinds.iter().any(|it| it.depot == "d0" && it.labels[0] == *kind);
+        assert!(!owed.is_empty(), "it has caught up in one step");
+        let wrong = owed.iter().find(|row| is_fed(&row.group["kind"]) && (row.settled || row.covered_to != Some(from)));
+        assert!(wrong.is_none(), "{wrong:?}");
+    }
+}
+
+#[test]
+fn an_open_window_keeps_a_relabelled_sensors_readings_if_a_column_came_back_while_its_depot_was_off() {
+    let (off, toggle) = (Fault(Action::Kill { node: Node::Depot(0) }), Step::ToggleColumn);
+    play(&[toggle, off, Relabel { sensor: 1, kind: 0 }, toggle, toggle, Backup, Restore(0)]).come_to_rest().unwrap();
+}
+
+const DAIRY: Step = Column(Some("dairy"));
+const VACCINES: Step = Column(Some("vaccines"));
+
+#[test]
+fn after_a_restore_readings_keep_the_text_of_a_column_that_was_dropped_and_added_again() {
+    play(&[DAIRY, Backup, Column(None), VACCINES, Restore(0)]).come_to_rest().unwrap();
+    play(&[DAIRY, Backup, Column(None), VACCINES, Column(None), DAIRY, Restore(0)]).come_to_rest().unwrap();
+}
+
+#[test]
+fn a_depot_that_is_cut_off_counts_its_readings_under_the_text_that_a_column_had_before_it_was_dropped() {
+    let cut = Fault(Action::cut(Node::Depot(0), None));
+    play(&[DAIRY, cut, Column(None), VACCINES]).come_to_rest().unwrap();
+}
+
+/// The backup has the sensors without the column, and the depots have had them with each text. A depot that is away keeps its
+/// old hub's part of each row standing, so whatever its neighbour fails to take out of that counts twice.
+#[test]
+fn restored_roots_may_be_given_a_column_with_its_later_texts_before_the_hubs_are_back() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let away = Fault(Action::Kill { node: Node::Depot(1) });
+    let back = HUBS.map(|node| Fault(Action::Start { node }));
+    play(&[Backup, DAIRY, VACCINES, away, first, second, Restore(0), VACCINES, back[0], back[1]])
+        .come_to_rest()
+        .unwrap();
+}
+
+#[test]
+fn a_depot_that_is_cut_off_keeps_its_texts_though_restored_roots_fill_the_column_otherwise() {
+    let cut = Fault(Action::cut(Node::Depot(0), None));
+    play(&[Backup, DAIRY, cut, Restore(0), VACCINES]).come_to_rest().unwrap();
+    play(&[Backup, DAIRY, cut, Restore(0), VACCINES, relabel(1)]).come_to_rest().unwrap();
+}
+
+/// It is added long after the restore, when the roots take no other offers.
+#[test]
+fn readings_keep_the_text_of_a_column_that_two_sets_of_roots_filled_differently() {
+    let mut rewinds = play(&[Backup, DAIRY, Backup]);
+    rewinds.after(Restore(1), 400_000).unwrap();
+    [VACCINES, Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    rewinds.come_to_rest().unwrap();
+}
+
+/// The column is added between the roots' taking back two numbers of one name, and the depot's hearing of that.
+#[test]
+fn sensors_that_are_taken_back_keep_their_texts_in_a_column_that_the_roots_are_yet_to_be_given() {
+    run_seed_with_columns(1224).unwrap();
+}
+
+/// Whether the first sensor is in `latest`, and what `silent` says of it.
+fn first_sensor(rewinds: &mut Rewinds) -> (bool, Option<i64>) {
+    let answers = rewinds.answers().unwrap();
+    let rows = &answers.answers.iter().find(|it| it.query == "count").unwrap().rows;
+    let is_in_latest = rows.iter().any(|row| &*row.group["sensor"] == "s0-0" && row.value == Some(1.0));
+    (is_in_latest, answers.sources[0].silent["s0-0"])
+}
+
+#[test]
+#[should_panic(expected = "it has left `latest`")]
+fn known_issue_a_quiet_sensor_leaves_latest_if_a_restore_undoes_its_relabel() {
+    let mut rewinds = play(&[Hush(Some(0)), Backup]);
+    let before = first_sensor(&mut rewinds);
+    assert!(before.0 && before.1.is_some());
+    [relabel(1), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    assert_eq!(first_sensor(&mut rewinds), before, "it has left `latest`");
+    rewinds.after(Hush(None), 0).unwrap();
+    rewinds.come_to_rest().unwrap();
+}
+
+/// It may have read at the other depot, and a run must not leap that.
+#[test]
+fn a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_its_move() {
+    let mut rewinds = play(&[Hush(Some(0)), Backup, Move { sensor: 0, depot: 1 }, Restore(0)]);
+    assert_eq!(first_sensor(&mut rewinds), (false, None));
+}
+
+#[test]
+fn random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts() {
+    (0..60).for_each(|seed| run_seed_with_columns(seed).unwrap_or_else(|e| panic!("{seed}: {e:#}")));
+}
+
+/// One query has a group for each sensor.
+#[test]
+fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup, Relabel { sensor: 5, kind: 0 }, first, second, Restore(0)]);
+    let (mut fleet, last) = (rewinds.fleet.clone(), rewinds.fleet.sensors[5].clone());
+    let more = (fleet.sensors.len()..MAX_GROUPS).map(|no| FleetSensor { name: format!("x{no}"), ..last.clone() });
+    fleet.sensors.extend(more);
+    rewinds.apply(fleet).unwrap();
+    rewinds.may_lose = true;
+    rewinds.come_to_rest().unwrap();
+    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.lost.len()).eq([1, 0, 0]));
+}
+
+/// Each costs every hub three handshakes. The simulation holds every minute to the limit.
+#[test]
+fn restores_in_quick_succession_keep_to_the_traffic_limit() {
+    for (seed, millis) in (0..12).flat_map(|seed| [3000, 8000, 13_000].map(|millis| (seed, millis))) {
+        let mut rewinds = Rewinds::new(seed, false).unwrap();
+        (0..5).for_each(|_| rewinds.after(Restore(0), millis).unwrap());
+    }
+}
+
+#[test]
+fn random_restores_and_changes_of_fleet_lose_nothing() {
+    let outcomes =
+        (0..160).filter_map(|seed| run_seed(seed, false).map(|it| it.unwrap_or_else(|e| panic!("{seed}: {e:#}"))));
+    assert!(outcomes.sum::<u64>() > 0, "no restore undid a change");
+}
+
+/// Each time that the column is added, the sensor's first incarnation is given the text that its name has by then.
+#[test]
+fn a_retired_sensor_is_known_again_though_other_roots_filled_a_later_column_otherwise() {
+    let (node, mut rewinds) = (Node::Depot(0), Rewinds::new(0, false).unwrap());
+    let unheard = [relabel(1), Fault(Action::cut(node, None)), Step::ToggleColumn, Backup, Restore(1)];
+    let otherwise = [Fault(Action::Heal), Step::ToggleColumn, Restore(0)];
+    unheard.into_iter().for_each(|step| rewinds.after(step, 3000).unwrap());
+    otherwise.into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
+    // It has had three changes of kind. With one more, the roots would have its first readings under another number.
+    let sensors = &rewinds.world.control.state.catalog().depots[0].sensors;
+    assert_eq!(sensors.iter().filter(|sensor| sensor.name == "s0-0").count(), 4);
+    rewinds.come_to_rest().unwrap();
+}

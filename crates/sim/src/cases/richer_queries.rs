@@ -1,0 +1,76 @@
+//! Rows that are made from many cells, when some of those have to be held.
+
+use std::cmp::Ordering;
+
+use tiertrack_protocol::answers::Row;
+use tiertrack_root::{Change, Command};
+
+use super::{HOME, after, network};
+use crate::action::Action;
+use crate::oracle::Edit;
+use crate::plan::Plan;
+use crate::question::{Aggregate, Bound, Column, Condition, Question, Ranking};
+use crate::roster::Node;
+use crate::sensors::Temper;
+use crate::world::World;
+
+const COUNT: Question = Question {
+    aggregate: Aggregate::Count,
+    every: None,
+    over: None,
+    held_for: None,
+    ranking: None,
+    condition: None,
+    group_by: Vec::new(),
+    bound: Bound::Absolute(1.0),
+};
+
+fn rows(world: &World) -> &[Row] {
+    &world.shown.0.answers.last().expect("there is a query").rows
+}
+
+/// A dead hub leaves its width with the one depot that is away. The means are then over ever fewer readings, so their bounds
+/// shrink until that is too much.
+#[test]
+fn a_ranking_is_held_as_a_whole_and_freed_as_a_whole() {
+    let question = Question {
+        aggregate: Aggregate::Avg,
+        condition: Some(Condition::Value(Ordering::Greater, 1)),
+        group_by: vec![Column::Kind],
+        ranking: Some(Ranking { limit: 3, descending: true }),
+        ..COUNT
+    };
+    let mut world = World::new(Plan::quiet(&[12, 0], 6, [("q0".to_owned(), question)].into()), false).unwrap();
+    (0..12).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+    world.run_for(60_000).unwrap();
+    after(&mut world, Action::Unplug { node: Node::Depot(0) }, 0);
+    after(&mut world, Action::Kill { node: HOME }, 15_000);
+    (1..12).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Door }, 3000));
+    world.run_for(30_000).unwrap();
+    assert!(rows(&world).len() == 3 && rows(&world).iter().all(|row| row.held), "{:?}", rows(&world));
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 40_000);
+    assert!(!rows(&world).is_empty() && rows(&world).iter().all(|row| !row.held), "{:?}", rows(&world));
+}
+
+/// One depot is covered into the query's first window without having heard of it, and then loses its disk. By then the other
+/// has filled several more windows.
+#[test]
+fn a_sliding_row_with_an_unknowable_window_is_held_until_that_has_slid_out() {
+    let percentile =
+        Question { aggregate: Aggregate::Percentile(0.5), condition: Some(Condition::Between(-2, 6)), ..COUNT };
+    for question in [COUNT, percentile] {
+        let question = Question { every: Some(10_000), over: Some(120_000), ..question };
+        let mut world = network(1, 2);
+        world.run_for(7000).unwrap();
+        let time = world.control.time(world.now) - 10_000;
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        let change = Change::PutQuery { name: "q1".into(), text: question.text() };
+        let command = Command::Admin { who: "operator".into(), time, change };
+        world.control.administer(world.now, command, Some(Edit::Put("q1".into(), question)));
+        world.run_for(40_000).unwrap();
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
+        assert!(rows(&world)[0].held && rows(&world)[0].value.is_some(), "{:?}", rows(&world));
+        world.run_for(110_000).unwrap();
+        assert!(!rows(&world)[0].held && rows(&world)[0].stale_sources == 0, "{:?}", rows(&world));
+    }
+}

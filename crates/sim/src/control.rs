@@ -1,0 +1,306 @@
+//! The control room: one replicated log, as Raft would keep it, and the root processes in front of it.
+//!
+//! Commands commit in order, some time after they are proposed. When the leader is lost, those in flight commit up to
+//! some point and the rest never do. Its successor starts from a snapshot and the commands since. A root that is paused,
+//! or cut off from the others, forwards nothing, and applies what it has missed when it is back.
+
+use std::collections::VecDeque;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
+use tiertrack_protocol::{Effects, Now};
+use tiertrack_query::{Millis, Time};
+use tiertrack_root::SteadyClock;
+use tiertrack_root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
+
+use super::clock::{Clock, Instant, NEVER};
+use super::net::Arrival;
+use super::oracle::Edit;
+
+pub struct Root {
+    pub clock: Clock,
+    steady: SteadyClock,
+    /// `None` while it is not running.
+    pub sessions: Option<Sessions>,
+    pub is_paused: bool,
+    /// It is cut off from the other roots until then.
+    pub isolated_until: Instant,
+    pub wake_at: Instant,
+    unapplied: Vec<Applied>,
+}
+
+impl Root {
+    pub fn off(clock: Clock) -> Root {
+        let (steady, unapplied) = (SteadyClock::new(clock.now(0)), Vec::new());
+        Root { clock, steady, sessions: None, is_paused: false, isolated_until: 0, wake_at: NEVER, unapplied }
+    }
+
+    pub fn start(clock: Clock, at: Instant, id: u64) -> Root {
+        let (steady, sessions) = (SteadyClock::new(clock.now(at)), Some(Sessions::new(id, clock.now(at))));
+        Root { steady, sessions, wake_at: at, ..Root::off(clock) }
+    }
+
+    pub fn is_in_touch(&self, at: Instant) -> bool {
+        self.sessions.is_some() && !self.is_paused && at >= self.isolated_until
+    }
+
+    fn now(&mut self, at: Instant) -> Now {
+        self.steady.read(self.clock.now(at))
+    }
+
+    pub fn time(&mut self, at: Instant) -> Time {
+        self.steady.shown(self.clock.now(at))
+    }
+}
+
+pub struct Proposal {
+    commits_at: Instant,
+    pub command: Command,
+    /// What it means to the checker.
+    pub edit: Option<Edit>,
+}
+
+pub struct ControlRoom {
+    rng: Rng,
+    pub state: State,
+    pub roots: Vec<Root>,
+    pub leader: Option<usize>,
+    sequencer: Option<Sequencer>,
+    /// When the roots next send heartbeats, and the leader looks at its timers.
+    pub heartbeat_at: Instant,
+    /// The longest that a command takes to commit.
+    pub commit_delay: Millis,
+    /// In bytes, of all that have been committed.
+    pub largest_command: usize,
+    proposed: VecDeque<Proposal>,
+    snapshot: Vec<u8>,
+    /// The commands since, as they would be on disk.
+    journal: Vec<Vec<u8>>,
+}
+
+impl ControlRoom {
+    /// One command in this many is followed by a snapshot.
+    const SNAPSHOT_ODDS: u32 = 40;
+
+    pub fn new(rng: Rng, roots: Vec<Root>, founding: Command, commit_delay: Millis) -> ControlRoom {
+        let mut state = State::default();
+        state.apply(founding);
+        let (snapshot, proposed, journal) = (state.snapshot(), VecDeque::new(), Vec::new());
+        ControlRoom {
+            rng,
+            state,
+            roots,
+            leader: None,
+            sequencer: None,
+            heartbeat_at: NEVER,
+            commit_delay,
+            largest_command: 0,
+            proposed,
+            snapshot,
+            journal,
+        }
+    }
+
+    pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
+        let root = &mut self.roots[number];
+        let sessions = root.sessions.as_mut().expect("only a running root is stepped");
+        let effects = sessions.step(root.clock.now(at), &self.state, arrival.event());
+        self.forward(at, number, false);
+        effects
+    }
+
+    /// Has a root send the leader what it has to send.
+    fn forward(&mut self, at: Instant, number: usize, is_heartbeat: bool) {
+        let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return };
+        let (leaders_now, root) = (self.roots[leader].now(at), &mut self.roots[number]);
+        let (now, is_in_touch) = (root.clock.now(at), root.is_in_touch(at));
+        let Some(sessions) = root.sessions.as_mut().filter(|_| is_in_touch) else { return };
+        let mut commands = Vec::new();
+        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()).with_wall_clock(now.wall));
+        while let Some(forward) = next.take().or_else(|| sessions.forward(now)) {
+            let (more, receipt) = sequencer.take(leaders_now, forward);
+            commands.extend(more);
+            sessions.forwarded(now, Some(receipt));
+        }
+        commands.into_iter().for_each(|command| self.propose(at, command, None));
+    }
+
+    /// Returns what each root then does on its links.
+    pub fn send_heartbeats(&mut self, at: Instant) -> Vec<(usize, Effects)> {
+        let effects = self.catch_up(at);
+        (0..self.roots.len()).for_each(|root| self.forward(at, root, true));
+        let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return effects };
+        let root = &mut self.roots[leader];
+        let now = root.now(at);
+        let commands = if sequencer.due_at() <= now.mono { sequencer.tick(now) } else { Vec::new() };
+        self.heartbeat_at = root.clock.instant_of(sequencer.due_at(), at).clamp(at + 1, at + ROOT_TO_LEADER_HEARTBEAT);
+        commands.into_iter().for_each(|command| self.propose(at, command, None));
+        effects
+    }
+
+    fn propose(&mut self, at: Instant, command: Command, edit: Option<Edit>) {
+        let commits_at = at + self.rng.i64(self.commit_delay / 4..=self.commit_delay);
+        self.proposed.push_back(Proposal { commits_at, command, edit });
+    }
+
+    pub fn takes_changes(&mut self, at: Instant) -> bool {
+        let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
+        let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
+        !is_busy && root.steady.can_answer(root.clock.now(at)) && self.sequencer.is_some()
+    }
+
+    /// The time to date a change by, if the leader is sure of it.
+    pub fn confirmed_time(&mut self, at: Instant) -> Option<Time> {
+        let root = &mut self.roots[self.leader?];
+        root.steady.confirmed(root.clock.now(at))
+    }
+
+    /// Call only if it [`ControlRoom::takes_changes`].
+    pub fn administer(&mut self, at: Instant, change: Command, edit: Option<Edit>) {
+        self.propose(at, change, edit);
+    }
+
+    pub fn next_commit(&self) -> Instant {
+        self.proposed.front().map_or(NEVER, |proposal| proposal.commits_at)
+    }
+
+    /// Whether the next command to commit says that a process asks at its depot's own hub, where no other is left.
+    #[cfg(test)]
+    pub fn is_about_to_hear_a_request(&self) -> bool {
+        use tiertrack_protocol::message::{HubToRoot, Presence};
+        let is_alone = |it: &Presence| it.link.and_then(|link| link.request).is_some_and(|it| it.applicant.is_alone);
+        let next = self.proposed.front().and_then(|proposal| proposal.command.message());
+        matches!(next, Some(HubToRoot::Presence(changes)) if changes.iter().any(is_alone))
+    }
+
+    pub fn take_committed(&mut self) -> Option<Proposal> {
+        self.proposed.pop_front()
+    }
+
+    pub fn apply(&mut self, command: Command) -> Applied {
+        self.journal.push(postcard::to_stdvec(&command).expect("a command can be serialised"));
+        self.largest_command = self.largest_command.max(self.journal.last().map_or(0, Vec::len));
+        let applied = self.state.apply(command);
+        if self.rng.u32(0..Self::SNAPSHOT_ODDS) == 0 {
+            (self.snapshot, self.journal) = (self.state.capture()(), Vec::new());
+        }
+        applied
+    }
+
+    /// Hands a result to every root, and returns what each then does on its links.
+    pub fn announce(&mut self, at: Instant, applied: Applied) -> Vec<(usize, Effects)> {
+        self.pass_barriers(at);
+        if let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) {
+            let root = &mut self.roots[leader];
+            sequencer.applied(&applied);
+            sequencer.consult(root.clock.now(at), &mut root.steady);
+        }
+        self.roots.iter_mut().filter(|it| it.sessions.is_some()).for_each(|it| it.unapplied.push(applied.clone()));
+        self.catch_up(at)
+    }
+
+    fn catch_up(&mut self, at: Instant) -> Vec<(usize, Effects)> {
+        let mut effects = Vec::new();
+        for (number, root) in self.roots.iter_mut().enumerate().filter(|(_, root)| root.is_in_touch(at)) {
+            let (sessions, now) = (root.sessions.as_mut().expect("it is in touch"), root.clock.now(at));
+            effects.extend(root.unapplied.drain(..).map(|it| (number, sessions.applied(now, &self.state, it))));
+        }
+        (0..self.roots.len()).for_each(|root| self.forward(at, root, false));
+        effects
+    }
+
+    /// Followers learn the leader's time from their read barriers.
+    fn pass_barriers(&mut self, at: Instant) {
+        let Some(leader) = self.leader else { return };
+        let Root { clock, steady, .. } = &mut self.roots[leader];
+        let time = steady.told(clock.now(at));
+        for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
+        {
+            steady.check(clock.now(at), self.state.recorded_time());
+            steady.follow(clock.now(at), time, Duration::ZERO);
+        }
+    }
+
+    /// Has a root that has just started compare its clock with the state.
+    pub fn doubts_its_clock(&mut self, at: Instant, number: usize) -> bool {
+        let Root { clock, steady, .. } = &mut self.roots[number];
+        steady.check(clock.now(at), self.state.recorded_time());
+        steady.is_asking()
+    }
+
+    pub fn lose_leader(&mut self) {
+        (self.sequencer, self.heartbeat_at) = (None, NEVER);
+        if self.leader.take().is_some() {
+            self.proposed.truncate(self.rng.usize(0..=self.proposed.len()));
+        }
+    }
+
+    /// Call once every earlier command has been applied.
+    pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
+        // A lone root believes the clock that it founds the network by.
+        if let ([root], 1) = (&mut self.roots[..], self.state.version()) {
+            root.steady.check(root.clock.now(at), None);
+        }
+        self.doubts_its_clock(at, number);
+        self.recover(at)?;
+        let root = &mut self.roots[number];
+        let now = root.now(at);
+        let own = root.sessions.as_ref().expect("only a running root is elected").id();
+        let sequencer = self.sequencer.insert(Sequencer::new(self.rng.u64(1..), own, now, &self.state));
+        sequencer.consult(root.clock.now(at), &mut root.steady);
+        (self.leader, self.heartbeat_at) = (Some(number), at);
+        Ok(())
+    }
+
+    /// Carries on with the state that a restart would find, which must be the same in every way.
+    pub fn recover(&mut self, at: Instant) -> Result<()> {
+        let mut restored = State::restore(&self.snapshot)?;
+        for command in &self.journal {
+            restored.apply(postcard::from_bytes(command)?);
+        }
+        let (all, time) = (Selection { from: Some(0), ..Selection::default() }, self.time(at));
+        let answers = |state: &State| state.read_snapshot(&all, time, &[]).map(|snapshot| snapshot.answers());
+        ensure!(answers(&restored) == answers(&self.state), "a restored root answers differently: at {time}");
+        ensure!(restored.snapshot() == self.state.snapshot(), "a restored root's state differs: at {time}");
+        ensure!(restored.digest()() == self.state.digest()(), "a restored root's digest differs: at {time}");
+        self.state = restored;
+        Ok(())
+    }
+
+    /// Call while no root is running.
+    pub fn restore(&mut self, backup: &[u8], restore_id: u64) -> Result<()> {
+        self.state = State::restore(backup)?;
+        self.state.branch(restore_id);
+        (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
+        Ok(())
+    }
+
+    /// The time that answers are given at.
+    pub fn time(&mut self, at: Instant) -> Time {
+        self.roots[self.leader.unwrap_or(0)].time(at)
+    }
+
+    #[cfg(test)]
+    pub fn leader_clock(&mut self, at: Instant) -> tiertrack_root::LeaderClock {
+        let now = self.roots[self.leader.expect("there is a leader")].now(at);
+        self.sequencer.as_ref().expect("a leader has one").clock(now)
+    }
+
+    pub fn can_judge(&mut self, at: Instant) -> bool {
+        let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
+        let (now, time) = (root.now(at), root.time(at));
+        root.steady.can_answer(root.clock.now(at))
+            && self.sequencer.as_ref().is_some_and(|leader| self.state.can_judge(time, &[leader.clock(now)]))
+    }
+
+    /// With no leader there would be a 503, but what the state would show must be true all the same.
+    pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
+        let root = &mut self.roots[self.leader.unwrap_or(0)];
+        let (now, time) = (root.now(at), root.time(at));
+        let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
+        Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
+    }
+}

@@ -1,0 +1,575 @@
+//! Promise 7, checked after every command: the root lists exactly the excursions of the readings that it covers.
+//!
+//! The runs are followed forward over every covered reading, from the first. So this shares nothing with a depot, which
+//! looks back from a cursor and keeps only the end of each run.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use tiertrack_protocol::Cursor;
+use tiertrack_query::{DepotId, Millis, RuleText, Time, Version};
+use tiertrack_root::{Excursion, State};
+
+use super::action::Action;
+use super::clock::{DAY, Instant};
+use super::gap::{Gap, Gaps};
+use super::pick;
+use super::plan::{Ending, Plan};
+use super::question::{Condition, LONGEST_FOR};
+use super::roster::{Depot, KINDS, LIMITS, Labels, REGIONS, Roster, Sensor};
+use super::truth::{DepotTruth, Fact, Logged};
+
+/// A rule's notice, and the time between two ticks.
+const PLACING_ERROR: Millis = 2000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rule {
+    pub condition: Condition,
+    pub held_for: Millis,
+}
+
+impl Rule {
+    pub fn random(rng: &mut Rng) -> Rule {
+        Rule { condition: Condition::random(rng, 1), held_for: pick(rng, &[5000, 5000, 8000, LONGEST_FOR]) }
+    }
+
+    /// Tries every label, and every value at or between the constants that conditions have.
+    fn means(&self, other: &Rule) -> bool {
+        let labels = |region, kind, limit| Labels { region, kind, limit, depot: String::new(), sensor: String::new() };
+        let all = REGIONS.into_iter().flat_map(|region| KINDS.map(|kind| LIMITS.map(|it| labels(region, kind, it))));
+        let values = || (-6..=14).map(|halves| halves * 500);
+        let agree = |labels: &Labels, value, previous| {
+            let holds = |rule: &Rule| rule.condition.holds(labels, value, previous) == Some(true);
+            holds(self) == holds(other)
+        };
+        self.held_for == other.held_for
+            && all.flatten().all(|labels| {
+                values().all(|value| values().map(Some).chain([None]).all(|previous| agree(&labels, value, previous)))
+            })
+    }
+
+    pub fn text(&self) -> RuleText {
+        RuleText { when: self.condition.to_string(), held_for: format!("{}ms", self.held_for), unit: None }
+    }
+}
+
+impl Plan {
+    /// Three seeds in four have rules, and half of those change them just when something else is happening.
+    pub fn with_rules(mut self) -> Plan {
+        let rng = &mut Rng::with_seed(self.seed ^ 0xe7c0_5510);
+        self.rules = (0..rng.u32(0..4)).map(|number| (format!("x{number}"), Rule::random(rng))).collect();
+        let changes = if self.rules.is_empty() || self.ending == Ending::Calm { 0 } else { pick(rng, &[0, 0, 2, 6]) };
+        for _ in 0..changes {
+            let near = rng.choice(&self.steps).map_or(0, |step| step.0);
+            let (at, number) = (near + pick(rng, &[0, 300, 4000, 15_000]), rng.usize(0..4));
+            let put = Action::PutRule { number, seed: rng.u64(..) };
+            self.steps.push((at, pick(rng, &[put, put, Action::DeleteRule { number }])));
+        }
+        self.steps.sort_by_key(|step| step.0);
+        self
+    }
+}
+
+/// Consecutive readings of one sensor that satisfy a rule.
+#[derive(Clone, Debug)]
+struct Run {
+    readings: Vec<Logged>,
+    /// The version of the fleet that the reading which ended it was logged under.
+    ended_under: Option<Version>,
+    /// With whether it was cut.
+    end: Option<(Time, bool)>,
+    /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
+    /// depot heard of a retirement.
+    has_stood: Option<bool>,
+}
+
+/// One rule at one depot.
+#[derive(Clone, Default)]
+struct Trail {
+    /// How many of the depot's covered readings and resets have been followed.
+    facts: usize,
+    resets: usize,
+    /// How far it was covered when the rule was made.
+    made_at: Option<Time>,
+    /// How far it was covered when it first reported under the rule, or had to have.
+    heard_at: Option<Time>,
+    running: BTreeMap<usize, Run>,
+    /// The excursions that have ended.
+    ended: Vec<Run>,
+    retired: BTreeMap<usize, Time>,
+    /// The sensors that were retired before the rule was made, but after its `since` in this log, with when that was shown.
+    late_retired: BTreeMap<usize, Time>,
+    /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
+    was_left_out: bool,
+    /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
+    since: Option<Time>,
+    until: Option<Time>,
+    /// When the rule really ended.
+    ended_at: Instant,
+    /// All clocks were true then, so no start excuses a move.
+    had_true_clocks: bool,
+    /// What the depot's log time really was when the rule ended, if it was running.
+    log_time_at_end: Option<Time>,
+    /// When it had last logged a reading then, and on which disk. A restart can take its clock back as far as that, and
+    /// another disk knows nothing of it.
+    logged_by_end: Option<(Time, usize)>,
+}
+
+#[derive(Clone)]
+struct Ruling {
+    name: String,
+    rule: Rule,
+    born: Version,
+    since: Option<Time>,
+    until: Option<Time>,
+    /// The `since` that clients are told.
+    shown_since: Option<Time>,
+    /// By depot.
+    trails: Vec<Trail>,
+}
+
+/// What the rest of the oracle knows, once it has followed a snapshot.
+pub struct Scene<'a> {
+    pub roster: &'a Roster,
+    pub truths: &'a [DepotTruth],
+    /// Bits by depot: those that have left the fleet, and are no longer waited for.
+    pub released: u64,
+    /// Every depot must have heard of every rule by now.
+    pub is_at_rest: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Excursions {
+    /// In the order that they were made, which is that of their ids.
+    rulings: Vec<Ruling>,
+    /// By depot, what it was last checked at.
+    checked_at: Vec<Option<(Time, Version, bool)>>,
+    /// By depot and sensor, the first covered time at which it was retired.
+    retired_at: BTreeMap<(usize, usize), Time>,
+    changes: u64,
+    catalog_version: Version,
+    /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
+    tallies: Vec<[u64; 3]>,
+    pub gaps: Gaps,
+}
+
+impl Excursions {
+    pub fn new(rules: &BTreeMap<String, Rule>) -> Excursions {
+        let mut excursions = Excursions::default();
+        rules.iter().for_each(|(name, rule)| excursions.put(name, Some(rule.clone()), None, 0));
+        excursions
+    }
+
+    /// Adds, changes or deletes a rule.
+    pub fn put(&mut self, name: &str, rule: Option<Rule>, time: Option<Time>, born: Version) {
+        if let Some(old) = self.rulings.iter_mut().find(|it| it.name == name && it.until.is_none()) {
+            if Some(&old.rule) == rule.as_ref() {
+                return;
+            }
+            old.until = time;
+        }
+        let ruling = |rule| Ruling {
+            name: name.into(),
+            rule,
+            born,
+            since: time,
+            until: None,
+            shown_since: time,
+            trails: Vec::new(),
+        };
+        self.rulings.extend(rule.map(ruling));
+        self.checked_at.clear();
+    }
+
+    /// The root may carry on with a rule that has been put again in other words, but only if they mean the same.
+    fn undo_rewording(&mut self, state: &State) {
+        let Some((new, earlier)) = self.rulings.split_last_mut().filter(|(new, _)| new.trails.is_empty()) else {
+            return;
+        };
+        let Some((old, id)) = earlier.iter_mut().zip(0..).filter(|(old, _)| old.name == new.name).last() else {
+            return;
+        };
+        if state.catalog().rules.get(id).is_some_and(|rule| rule.terms.until.is_none()) && old.rule.means(&new.rule) {
+            old.until = None;
+            self.rulings.pop();
+        }
+    }
+
+    /// Call after each edit. The root says where a change of rule falls in each log. That may
+    /// be later than the change only as far as the log is ahead, and not at all with `true_clocks`.
+    pub fn place_changes(
+        &mut self,
+        now: Instant,
+        state: &State,
+        truths: &[DepotTruth],
+        log_times: &[Option<Time>],
+        true_clocks: bool,
+    ) -> Result<()> {
+        self.undo_rewording(state);
+        let mut latest = BTreeMap::<(String, usize), Option<Time>>::new();
+        for (id, ruling) in (0..).zip(&mut self.rulings) {
+            ruling.trails.resize_with(truths.len(), Trail::default);
+            for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
+                let earlier = latest.get(&(ruling.name.clone(), depot)).copied();
+                let reached_at = truth.reached_at.filter(|_| !true_clocks);
+                let log_time = reached_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
+                let terms = state.catalog().rules.get(id).map(|rule| rule.terms_at(depot as DepotId));
+                if trail.since.is_none() {
+                    trail.since = terms.map_or(ruling.since, |terms| terms.since);
+                    let most = ruling.since.max(earlier.and_then(|until| until.max(log_time)));
+                    ensure!((ruling.since..=most).contains(&trail.since), "a rule begins wrongly: d{depot}, {terms:?}");
+                }
+                if trail.until.is_none() {
+                    trail.until = terms.map_or(ruling.until, |terms| terms.until);
+                    (trail.ended_at, trail.had_true_clocks) = (now, true_clocks);
+                    trail.logged_by_end = truth.last_logged_at().zip(truth.only_disk());
+                    trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
+                    let most = ruling.until.max(trail.since).max(log_time);
+                    ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
+                }
+                latest.insert((ruling.name.clone(), depot), trail.until);
+            }
+        }
+        Ok(())
+    }
+
+    /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be only
+    /// towards where its log really was, and never to before the change. After two starts it may go too far, but not past the last.
+    fn follow_moves(&mut self, state: &State, truths: &[DepotTruth]) -> Result<()> {
+        for (id, ruling) in (0..).zip(&mut self.rulings) {
+            let Some(rule) = state.catalog().rules.get(id) else { continue };
+            for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
+                let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
+                // A change has notice, and a depot may start before that is over.
+                let in_notice = truth.starts.iter().filter(|it| (0..=PLACING_ERROR).contains(&(it.0 - trail.ended_at)));
+                let at_end = trail.log_time_at_end.max(in_notice.map(|it| it.1).max());
+                let latest = trail.until.max(at_end.map(|time| time + PLACING_ERROR));
+                let furthest = latest.max(truth.second_start_after(trail.ended_at));
+                let furthest = if trail.had_true_clocks { trail.until } else { furthest };
+                let unruled = truth.first_logged_after(trail.ended_at + PLACING_ERROR);
+                let is_late =
+                    trail.until.is_some() && terms.until > latest && unruled.is_some() && unruled <= terms.until;
+                self.gaps.extend(is_late.then_some(Gap::RuleOutlastsItsEnd));
+                let logged = trail.logged_by_end.filter(|it| truth.only_disk() == Some(it.1)).map(|it| it.0);
+                let earliest = ruling.until.max(trail.until.min(logged));
+                let moves = [
+                    (&mut trail.until, terms.until, earliest..=furthest),
+                    (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
+                ];
+                for (old, new, allowed) in moves.into_iter().filter(|(old, new, _)| old.is_some() && **old != *new) {
+                    ensure!(
+                        allowed.contains(&new) && covered_to < new.min(*old),
+                        "a rule moves wrongly: d{depot}, {terms:?}"
+                    );
+                    *old = new;
+                }
+                trail.since = trail.since.and(terms.since);
+            }
+        }
+        Ok(())
+    }
+
+    /// What is listed under the other rules of one rule's name that overlap with it at a depot.
+    fn twins(&self, no: usize, depot: usize, listed: &[Listed]) -> Twins {
+        let terms = |it: &Ruling| it.trails.get(depot).map(|trail| (trail.since, trail.until.unwrap_or(Time::MAX)));
+        let (own, mut twins) = (&self.rulings[no], Twins::new());
+        for (_, (other, listed)) in self.rulings.iter().zip(listed).enumerate().filter(|it| it.0 != no) {
+            let Some((a, b)) = terms(own).zip(terms(other)).filter(|_| other.name == own.name) else { continue };
+            for &key in listed.keys().filter(|_| a.0.max(b.0) < Some(a.1.min(b.1))) {
+                twins.entry(key).and_modify(|until| *until = b.1.max(*until)).or_insert(b.1);
+            }
+        }
+        twins
+    }
+
+    pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let total = |at: usize| self.tallies.iter().map(|tally| tally[at]).sum();
+        ["excursions_checked", "excursions_cut", "excursions_excused"].into_iter().zip((0..).map(total))
+    }
+
+    pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
+        if std::mem::replace(&mut self.catalog_version, state.catalog().version) != state.catalog().version {
+            self.follow_moves(state, scene.truths)?;
+        }
+        let (record, depots) = (state.excursions(), scene.truths.len());
+        let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
+        self.checked_at.resize(depots, None);
+        self.tallies.resize(depots, [0; 3]);
+        for depot in 0..depots {
+            let cursor = state.cursor(depot as DepotId);
+            let at = Some((cursor.time, cursor.version, scene.released >> depot & 1 == 1));
+            if std::mem::replace(&mut self.checked_at[depot], at) == at && !has_changed && !scene.is_at_rest {
+                continue;
+            }
+            self.tallies[depot] = [0; 3];
+            for (no, sensor) in scene.roster.depots[depot].sensors.iter().enumerate() {
+                if sensor.retired_in.is_some_and(|version| version <= cursor.fleet) {
+                    self.retired_at.entry((depot, no)).or_insert(cursor.time);
+                }
+            }
+            let mut listed = vec![Listed::new(); self.rulings.len()];
+            for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
+                let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
+                of_rule.insert((id.sensor.into(), id.start), excursion);
+                ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
+            }
+            let twins = Vec::from_iter((0..listed.len()).map(|no| self.twins(no, depot, &listed)));
+            for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
+                ruling.trails.resize_with(depots, Trail::default);
+                if state.catalog().rules.get(id).is_some() {
+                    ruling.shown_since = record.later_since(id).or(ruling.since);
+                }
+                let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
+                (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
+                if ruling.trails[depot].made_at.is_none() && ruling.since.is_some() {
+                    let own = self.retired_at.range((depot, 0)..(depot + 1, 0)).map(|(key, &time)| (key.1, time));
+                    ruling.trails[depot].late_retired = own.filter(|it| Some(it.1) > ruling.since).collect();
+                }
+                let outcome = ruling.follow(depot, cursor, scene).and_then(|()| {
+                    ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
+                });
+                (ruling.since, ruling.until) = everywhere;
+                outcome.with_context(|| {
+                    format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// By sensor and start.
+type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
+/// The same, with the end of the rule that each is listed under.
+type Twins = BTreeMap<(usize, Time), Time>;
+
+impl Ruling {
+    /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
+    fn is_excursion(&self, run: &Run, sensor: &Sensor) -> Option<bool> {
+        let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
+        let is_meanwhile =
+            |version| Some(first.fleet) < version && run.ended_under.is_none_or(|end| version <= Some(end));
+        let later = sensor.profiles.iter().filter(|it| is_meanwhile(it.0)).map(|it| it.1);
+        let periods = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(|it| it.period.is_some()));
+        match run.has_stood {
+            _ if Some(last.logged_at) <= self.since => Some(false),
+            _ if last.reading.time - first.reading.time >= self.rule.held_for => Some(true),
+            _ if !periods.contains(&true) => Some(false),
+            Some(true) if periods.contains(&false) => None,
+            has_stood => has_stood,
+        }
+    }
+
+    /// Notes that nothing which was logged by `time` has ended the runs.
+    fn wait_until<'a>(&self, runs: impl IntoIterator<Item = &'a mut Run>, time: Time, is_sure: bool) {
+        let time = self.until.map_or(time, |until| until.min(time));
+        let due = runs.into_iter().filter(|run| run.readings[0].logged_at + self.rule.held_for <= time);
+        due.filter(|run| run.has_stood == Some(false)).for_each(|run| run.has_stood = is_sure.then_some(true));
+    }
+
+    /// Takes in what has been covered since the last call.
+    fn follow(&mut self, depot: usize, cursor: Cursor, scene: &Scene) -> Result<()> {
+        let (mut trail, truth) = (std::mem::take(&mut self.trails[depot]), &scene.truths[depot]);
+        let Depot { sensors, retired, .. } = &scene.roster.depots[depot];
+        let end = |trail: &mut Trail, sensor: usize, time: Time, is_cut: bool| {
+            let run =
+                trail.running.remove(&sensor).filter(|run| self.is_excursion(run, &sensors[sensor]) != Some(false));
+            trail.ended.extend(run.map(|run| Run { end: Some((time, is_cut)), ..run }));
+        };
+        let cut_all = |trail: &mut Trail, time| {
+            Vec::from_iter(trail.running.keys().copied()).into_iter().for_each(|sensor| end(trail, sensor, time, true));
+        };
+        // A reset is a step by itself. What a rule had yet to look at has gone with the disk. That may be only what was
+        // covered before the rule was made.
+        if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
+            let (reset_at, _) = truth.resets[truth.resets.len() - 1];
+            cut_all(&mut trail, reset_at);
+            let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
+            let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];
+            let is_promised = |Fact { logged, previous, .. }: &Fact| {
+                let (sensor, previous) = (&sensors[usize::from(logged.reading.sensor)], previous.map(|it| it.value));
+                Some(logged.logged_at) > self.shown_since
+                    && trail.made_at.is_some_and(|made_at| logged.logged_at > made_at)
+                    && self.until.is_none_or(|until| logged.logged_at <= until)
+                    && sensor.retired_in.is_none_or(|version| version > self.born)
+                    && self.rule.condition.holds(&sensor.labels, logged.reading.value, previous) == Some(true)
+            };
+            ensure!(!unseen.iter().any(is_promised), "a reading after `since` went unjudged with its disk");
+        }
+        // A depot whose clock is ahead may have been covered past `since` before there was any such rule. The `since`
+        // that is shown must then allow for that, and the depot must be covered no further without the rule.
+        // And a rule that is made once a depot has left the fleet is not for its sensors.
+        let made_at = *trail.made_at.get_or_insert(if *retired { Time::MAX } else { truth.covered_to });
+        let promised_after = self.shown_since.min(self.since.max(Some(made_at)));
+        let is_due = self.since.is_some() && made_at < Time::MAX && promised_after < Some(truth.covered_to);
+        if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
+            trail.heard_at.get_or_insert(truth.covered_to);
+        }
+        if trail.heard_at.is_some() {
+            for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
+                let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
+                // Another disk may have heard of a retirement before this one did.
+                // A rule is still for a sensor that was retired before it, but for what the depot had been covered to then.
+                let is_over = |&shown_at: &Time| logged.logged_at <= shown_at;
+                // Or that was after its `since`, in a log that was ahead.
+                let is_promised = trail.late_retired.get(&sensor).is_some_and(|&time| logged.logged_at <= time);
+                if self.until.is_some_and(|until| logged.logged_at > until)
+                    || trail.retired.get(&sensor).is_some_and(is_over) && !is_promised
+                {
+                    continue;
+                }
+                self.wait_until(trail.running.get_mut(&sensor), logged.logged_at - 1, true);
+                let last = trail.running.get(&sensor).and_then(|run| run.readings.last()).map(|it| it.reading.time);
+                if let Some(last) = last.filter(|_| fact.previous.is_none()) {
+                    end(&mut trail, sensor, last, true);
+                }
+                if self.rule.condition.holds(
+                    &sensors[sensor].labels,
+                    logged.reading.value,
+                    fact.previous.map(|it| it.value),
+                ) == Some(true)
+                {
+                    let run = Run { readings: Vec::new(), ended_under: None, end: None, has_stood: Some(false) };
+                    trail.running.entry(sensor).or_insert(run).readings.push(logged);
+                } else if let Some(run) = trail.running.get_mut(&sensor) {
+                    run.ended_under = Some(logged.fleet);
+                    if logged.reading.time - run.readings[0].reading.time >= self.rule.held_for {
+                        run.has_stood = Some(true);
+                    }
+                    end(&mut trail, sensor, logged.reading.time, false);
+                }
+                if fact.is_overtaken {
+                    end(&mut trail, sensor, logged.reading.time, true);
+                }
+            }
+        }
+        for (sensor, time) in trail.late_retired.clone() {
+            if let Some(run) = trail.running.get_mut(&sensor).filter(|run| run.readings[0].logged_at <= time) {
+                self.wait_until([run], time, false);
+                end(&mut trail, sensor, self.until.map_or(time, |until| until.min(time)), true);
+            }
+        }
+        trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.until.is_some();
+        let is_gone = |sensor: usize| {
+            sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet)
+                || scene.released >> depot & 1 == 1
+        };
+        for (&sensor, run) in &mut trail.running {
+            self.wait_until([run], truth.covered_to, !is_gone(sensor));
+        }
+        self.until.filter(|&until| until <= truth.covered_to).into_iter().for_each(|until| cut_all(&mut trail, until));
+        for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {
+            end(&mut trail, sensor, truth.covered_to, true);
+            let is_retired = sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet);
+            trail.retired.extend(is_retired.then_some((sensor, truth.covered_to)));
+        }
+        self.trails[depot] = trail;
+        Ok(())
+    }
+
+    fn judge(
+        &self,
+        depot: usize,
+        (mut listed, twins): (Listed, &Twins),
+        scene: &Scene,
+        tally: &mut [u64; 3],
+        gaps: &mut Gaps,
+    ) -> Result<()> {
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
+            ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
+        }
+        let holes = truth.holes(self.since.is_some());
+        // Whether a hole in these log times excuses a wrong verdict. What restored roots no longer find in a trimmed log is no gap.
+        let mut excuse = |(from, to): (Time, Time)| {
+            let hit = holes.iter().filter(|(hole, _)| hole.after < to && from <= hole.to).map(|it| it.1).min();
+            gaps.extend((hit == Some(true)).then_some(Gap::ExcursionWrongAfterDamage));
+            hit.is_some()
+        };
+        for run in trail.ended.iter().chain(trail.running.values()) {
+            if let Err(error) = self.compare(depot, run, &mut listed, twins, scene, tally) {
+                ensure!(excuse(truth.span_of_run(&run.readings[0], &run.readings[run.readings.len() - 1])), error);
+                tally[2] += 1;
+            }
+        }
+        // A run that has lost its start begins later, and one that has lost the reading that ended it carries on.
+        for (&(sensor, start), excursion) in &listed {
+            let own = truth.facts.iter().map(|it| &it.logged).filter(|it| usize::from(it.reading.sensor) == sensor);
+            let mut own = own.filter(|it| (start..=excursion.end.unwrap_or(Time::MAX)).contains(&it.reading.time));
+            let span = own.next().map(|first| truth.span_of_run(first, own.next_back().unwrap_or(first)));
+            let is_excused = span.is_some_and(&mut excuse);
+            ensure!(is_excused, "an excursion is listed that did not happen: {:?}", ((sensor, start), excursion));
+        }
+        Ok(())
+    }
+
+    /// Checks one run, and takes its excursion out of `listed`.
+    fn compare(
+        &self,
+        depot: usize,
+        run: &Run,
+        listed: &mut Listed,
+        twins: &Twins,
+        scene: &Scene,
+        tally: &mut [u64; 3],
+    ) -> Result<()> {
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
+        let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
+        if verdict == Some(false) {
+            return Ok(());
+        }
+        // A new rule looks back only as far as a log must be kept, which here is seconds.
+        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
+        // Nor need it look back for more than a day.
+        let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
+        let a_day_back = last_before.map(|it| it.reading.time - DAY);
+        let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
+        let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
+        let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
+        let Some((skipped, excursion)) = found else {
+            // Where two rules of one name overlap, a run is listed under one of them for as long as that holds.
+            let last = run.readings[run.readings.len() - 1].logged_at;
+            if twins.get(&(sensor, first.reading.time)).is_some_and(|&until| last <= until) {
+                return Ok(());
+            }
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
+            let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
+            let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
+            let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
+            ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
+            tally[2] += 1;
+            return Ok(());
+        };
+        let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
+        let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
+        // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
+        let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
+        let last = run.readings[run.readings.len() - 1].logged_at;
+        let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
+        ensure!(
+            excursion.end.map(|end| (end, excursion.is_cut)) == end || excursion.is_cut && end.is_some_and(is_sooner),
+            "an excursion ends wrongly: {}",
+            describe()
+        );
+        let values = || run.readings[skipped..].iter().map(|it| it.reading.value);
+        let (min, max) = (excursion.extremes.min, excursion.extremes.max);
+        let is_exact = (values().min(), values().max()) == (Some(min), Some(max));
+        let has_had = is_exact || values().any(|value| value == min) && values().any(|value| value == max);
+        let must_be_exact = run.end.is_some_and(|(_, is_cut)| !is_cut);
+        ensure!(if must_be_exact { is_exact } else { has_had }, "an excursion's extremes are wrong: {}", describe());
+        tally[0] += 1;
+        tally[1] += u64::from(excursion.is_cut);
+        Ok(())
+    }
+}
+
+#[test]
+fn only_a_rule_with_the_same_meaning_may_be_taken_for_a_rewording() {
+    let between = |low, high| Condition::Between(low, high);
+    let means =
+        |condition| Rule { condition, held_for: 5000 }.means(&Rule { condition: between(1, 3), held_for: 5000 });
+    assert!(means(Condition::Or([between(1, 2), between(2, 3)].into())));
+    assert!(!means(Condition::Or([between(1, 2), between(3, 3)].into())));
+}

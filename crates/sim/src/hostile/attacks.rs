@@ -1,0 +1,359 @@
+//! Attacks that take more than a changed number, and so are written by hand.
+
+use std::sync::Arc;
+
+use tiertrack_hub::ArchiveReply;
+use tiertrack_protocol::message::{
+    DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Presence, Usage, Welcome,
+};
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
+use tiertrack_query::{Claim, ExcursionEvent, Extremes, Key, Layout, Sensor, Span, Stage};
+
+use super::forger::Lies;
+use super::*;
+
+const YEAR: Millis = 365 * DAY;
+
+struct ToHub<F>(F);
+struct ToRoot<F>(F);
+struct Welcomes<F>(F);
+struct Follows<F>(F);
+struct Heartbeats<F>(F);
+
+impl<F: FnMut(&DepotToHub) -> Option<DepotToHub>> Lies for Follows<F> {
+    fn after_to_hub(&mut self, message: &DepotToHub) -> Option<DepotToHub> {
+        self.0(message)
+    }
+}
+
+impl<F: FnMut(&mut DepotToHub)> Lies for ToHub<F> {
+    fn to_hub(&mut self, message: &mut DepotToHub) {
+        self.0(message);
+    }
+}
+
+impl<F: FnMut(&mut HubToRoot)> Lies for ToRoot<F> {
+    fn to_root(&mut self, message: &mut HubToRoot) {
+        self.0(message);
+    }
+}
+
+impl<F: FnMut(&mut Welcome)> Lies for Welcomes<F> {
+    fn to_depot(&mut self, message: &mut HubToDepot) {
+        if let HubToDepot::Welcome(welcome) = message {
+            self.0(welcome);
+        }
+    }
+}
+
+impl<F: FnMut(&mut HubHeartbeat)> Lies for Heartbeats<F> {
+    fn to_depot(&mut self, message: &mut HubToDepot) {
+        if let HubToDepot::Heartbeat(heartbeat) = message {
+            self.0(heartbeat);
+        }
+    }
+}
+
+/// Restarts the thief in a network at rest, and lets it lie for 40 s.
+fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
+    under_attack_after(20_000, thief, lies)
+}
+
+/// The same, once the roots have run for so long.
+fn under_attack_after(wait: Millis, thief: Node, lies: impl Lies + 'static) -> World {
+    let mut world = network(thief, 1, false).unwrap();
+    world.run_for(wait).unwrap();
+    world.forger().lies = Some(Box::new(lies));
+    world.act(Action::Kill { node: thief }).and_then(|()| world.act(Action::Start { node: thief })).unwrap();
+    world.run_for(40_000).unwrap();
+    assert!(world.forger().forged > 0);
+    world
+}
+
+fn rewrite_layout(welcome: &mut Welcome, honest: &DepotConfig, change: impl FnOnce(&mut Layout)) {
+    let mut layout = Layout::clone(&honest.layout);
+    change(&mut layout);
+    let config = DepotConfig::new(layout.into(), honest.tokens.clone(), honest.revoked.clone());
+    (welcome.digest, welcome.config) = (config.digest, Some(Arc::new(config)));
+}
+
+fn config_of_first_depot() -> Arc<DepotConfig> {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    world.run_for(20_000).unwrap();
+    world.sites[0].process.as_ref().unwrap().config().unwrap().clone()
+}
+
+#[test]
+fn a_depot_cannot_fill_the_root_with_windows_in_the_future_even_if_its_cursor_is_there_too() {
+    let layout = config_of_first_depot().layout.clone();
+    let id = layout.measures.iter().position(|measure| measure.rule.every == Some(DAY)).unwrap() as u32;
+    for moves_cursor in [false, true] {
+        let lie = move |message: &mut DepotToHub| {
+            let DepotToHub::Report(report) = message else { return };
+            let windows = (1..4000).map(|day| Key { id, window: Some((EPOCH / DAY + day) * DAY) });
+            report.entries.extend(windows.map(|key| (key, Span::exact(1))));
+            if moves_cursor {
+                (report.cursor.time, report.cursor.newest) = (report.cursor.time + 20 * YEAR, EPOCH + 20 * YEAR);
+                report.changes.retain(|(key, _)| key.window.is_none());
+            }
+        };
+        let mut world = under_attack(THIEF_DEPOT, ToHub(lie));
+        // Each window that was kept would take over ten bytes.
+        assert!(world.control.state.snapshot().len() < 30_000);
+        recover(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn an_announcement_that_repeats_a_name_is_not_committed() {
+    let lie = |message: &mut HubToRoot| {
+        if let HubToRoot::Presence(changes) = message {
+            *changes = vec![Presence { name: "d0".into(), ..Presence::default() }; 5000];
+        }
+    };
+    let mut world = under_attack(THIEF_HUB, ToRoot(lie));
+    assert!(world.control.largest_command < 10_000, "{}", world.control.largest_command);
+    recover(&mut world).unwrap();
+}
+
+/// The sensors that the root has for a depot, after the thief's hub has said that this depot had one more.
+fn sensors_after_a_false_offer(depot: usize) -> usize {
+    let basis = (config_of_first_depot().layout.fleet, 3, 0);
+    let lie = move |message: &mut HubToRoot| {
+        if matches!(message, HubToRoot::Report(report) if report.seq == 3) {
+            let labels = vec![("kind".into(), "made up".into())];
+            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
+            *message = HubToRoot::Offers(vec![(
+                format!("d{depot}"),
+                Offer { restore_id: EPOCH as u64, basis, claims, log_times: None },
+            )]);
+        }
+    };
+    under_attack(THIEF_HUB, ToRoot(lie)).control.state.catalog().depots[depot].sensors.len()
+}
+
+#[test]
+fn a_hub_cannot_make_up_sensors_for_a_depot_that_reports_through_another() {
+    assert_eq!(sensors_after_a_false_offer(2), 3);
+}
+
+#[test]
+#[should_panic(expected = "the root has a sensor that no fleet ever had")]
+fn known_issue_soon_after_a_restore_a_stolen_key_can_make_up_sensors() {
+    assert_eq!(sensors_after_a_false_offer(0), 3, "the root has a sensor that no fleet ever had");
+}
+
+#[test]
+fn a_depot_that_makes_offers_without_end_makes_no_other_stale() {
+    let mut rng = Rng::with_seed(1);
+    let lie = move |message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            let labels = vec![("kind".into(), (0..8000).map(|_| rng.char(' '..='~')).collect())];
+            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
+            *message =
+                DepotToHub::Offer { session, offer: Offer { restore_id: EPOCH as u64, claims, ..Offer::default() } };
+        }
+    };
+    makes_no_other_stale(ToHub(lie));
+}
+
+#[test]
+fn a_depot_that_refuses_every_welcome_makes_no_other_stale() {
+    makes_no_other_stale(ToHub(|message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            *message = DepotToHub::Ping { session, need: Need::Seeking(None) };
+        }
+    }));
+}
+
+#[test]
+fn a_depot_that_loses_its_disk_at_every_welcome_makes_no_other_stale() {
+    makes_no_other_stale(ToHub(|message: &mut DepotToHub| {
+        if let DepotToHub::Opening { session, .. } = *message {
+            *message = DepotToHub::Lost { session };
+        }
+    }));
+}
+
+#[test]
+fn a_depot_that_asks_every_hub_for_a_place_and_takes_it_back_makes_no_other_stale() {
+    let mut is_seeking = false;
+    makes_no_other_stale(Follows(move |message: &DepotToHub| {
+        let (DepotToHub::Ping { session, .. } | DepotToHub::Opening { session, .. }) = *message else { return None };
+        is_seeking ^= true;
+        Some(DepotToHub::Ping { session, need: if is_seeking { Need::Seeking(None) } else { Need::Standby } })
+    }));
+}
+
+/// They are too few or too recent for any one report to be a backlog.
+#[test]
+fn a_depot_that_makes_up_events_at_every_beat_makes_no_other_stale() {
+    for (events, is_late) in [(90, true), (90, false), (400, false), (5000, false)] {
+        let mut rng = Rng::with_seed(1);
+        let lie = move |message: &mut DepotToHub| {
+            let DepotToHub::Report(report) = message else { return };
+            let Cursor { time, newest, .. } = report.cursor;
+            for _ in 0..events {
+                let (min, max) = (rng.i64(-1 << 39..0), rng.i64(0..1 << 39));
+                let end = if is_late { rng.i64(0..=newest.max(0)) } else { newest };
+                let (stage, extremes) = (Stage::Ended(end), Some(Extremes { min, max }));
+                report.excursions.push(ExcursionEvent { rule: 0, sensor: 0, at: rng.i64(0..=time), stage, extremes });
+            }
+        };
+        println!("{events} at each beat");
+        makes_no_other_stale(ToHub(lie));
+    }
+}
+
+fn makes_no_other_stale(lies: impl Lies + 'static) {
+    let (mut world, mut stale) = (under_attack(THIEF_DEPOT, lies), 0);
+    for _ in 0..600 {
+        world.run_for(1000).unwrap();
+        stale += world.control.answers(world.now, None).unwrap().sources[1..].iter().filter(|it| it.stale).count();
+    }
+    assert_eq!(stale, 0, "after {} lies", world.forger().forged);
+}
+
+#[test]
+fn a_false_floor_is_undone_by_an_honest_hub() {
+    let lie = |welcome: &mut Welcome| {
+        let cursor = &mut welcome.cursor;
+        (cursor.mark, cursor.newest, cursor.floor.time) = (None, EPOCH + YEAR, EPOCH + YEAR);
+    };
+    recover(&mut under_attack(THIEF_HUB, Welcomes(lie))).unwrap();
+}
+
+#[test]
+fn one_hub_cannot_carry_a_log_into_next_year_while_another_can_be_reached() {
+    let mut world = under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.cursor.time += YEAR));
+    recover(&mut world).unwrap();
+    assert!(world.sites.iter_mut().all(|site| site.disk().last_time() < Some(EPOCH + DAY)));
+}
+
+#[test]
+fn a_beat_of_zero_is_refused() {
+    recover(&mut under_attack(THIEF_HUB, Welcomes(|welcome: &mut Welcome| welcome.tuning.beat = Duration::ZERO)))
+        .unwrap();
+}
+
+#[test]
+fn a_false_config_under_the_true_digest_is_refused() {
+    let honest = config_of_first_depot();
+    let lie = move |welcome: &mut Welcome| {
+        welcome.config = Some(Arc::new(DepotConfig { layout: Arc::default(), ..DepotConfig::clone(&honest) }));
+        welcome.restore_id += 1;
+    };
+    recover(&mut under_attack(THIEF_HUB, Welcomes(lie))).unwrap();
+}
+
+/// With them, every honest config lacks sensors, and a new sensor has no number left.
+#[test]
+fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
+    let honest = config_of_first_depot();
+    let lie = move |welcome: &mut Welcome| {
+        let made_up = (3..u16::MAX).map(|no| Sensor { name: no.to_string(), retired: Some(0), ..Sensor::default() });
+        rewrite_layout(welcome, &honest, |layout| layout.sensors.extend(made_up));
+    };
+    let mut world = under_attack(THIEF_HUB, Welcomes(lie));
+    assert_eq!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.len(), usize::from(u16::MAX));
+    world.act(Action::AddSensor { depot: 0 }).unwrap();
+    recover(&mut world).unwrap();
+    assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
+}
+
+fn leaves_no_log_ahead(lies: impl Lies + 'static) {
+    let mut world = under_attack(THIEF_HUB, lies);
+    recover(&mut world).unwrap();
+    assert!(world.sites[0].disk().last_time() < Some(EPOCH + DAY / 4), "a log is still ahead");
+}
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_for_good() {
+    leaves_no_log_ahead(Welcomes(|welcome: &mut Welcome| welcome.cursor.time += DAY / 2));
+}
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_by_its_heartbeats() {
+    leaves_no_log_ahead(Heartbeats(|heartbeat: &mut HubHeartbeat| {
+        heartbeat.wall_offset.iter_mut().for_each(|offset| *offset += Duration::from_millis(DAY / 2));
+    }));
+}
+
+#[test]
+#[should_panic(expected = "a log is still ahead")]
+fn known_issue_a_stolen_hub_key_moves_a_log_ahead_through_the_roots_cursor() {
+    leaves_no_log_ahead(ToRoot(|message: &mut HubToRoot| {
+        if let HubToRoot::Report(report) = message {
+            report.members.iter_mut().for_each(|member| member.cursor.time = EPOCH + DAY / 2);
+        }
+    }));
+}
+
+#[test]
+#[should_panic(expected = "a depot of another hub has the thief's token")]
+fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    world.run_for(20_000).unwrap();
+    let honest = world.sites[2].process.as_ref().unwrap().config().unwrap().clone();
+    let token = Token { hash: [7; 32], role: Role::Admin };
+    let config = Arc::new(DepotConfig::new(honest.layout.clone(), vec![token], honest.revoked.clone()));
+
+    struct OnIdleLinks(Arc<DepotConfig>);
+    impl Lies for OnIdleLinks {
+        fn after_to_depot(&mut self, message: &HubToDepot) -> Option<HubToDepot> {
+            let &HubToDepot::Heartbeat(heartbeat @ HubHeartbeat { confirmed: -1, .. }) = message else { return None };
+            let (digest, config) = (self.0.digest, Some(self.0.clone()));
+            Some(HubToDepot::Welcome(Welcome { digest, config, heartbeat, ..Welcome::default() }.into()))
+        }
+    }
+    world.forger().lies = Some(Box::new(OnIdleLinks(config)));
+    world.act(Action::Reset { node: THIEF_HUB }).unwrap();
+    for _ in 0..400 {
+        world.run_for(100).unwrap();
+        let config = world.sites[2].process.as_ref().unwrap().config().unwrap();
+        assert!(config.authorize(&[7; 32]).is_none(), "a depot of another hub has the thief's token");
+    }
+}
+
+/// The thief says that the whole limit was spent just before these roots began, which was so long ago.
+fn a_false_minute_makes_no_other_stale(wait: Millis) {
+    let lie = |message: &mut HubToRoot| {
+        if let HubToRoot::Resumed { before, .. } = message {
+            *before = Some((Usage([200, 0, 0, 0, 0, 0]), Duration::ZERO));
+        }
+    };
+    let mut world = under_attack_after(wait, THIEF_HUB, ToRoot(lie));
+    assert!(!world.control.answers(world.now, None).unwrap().sources[2].stale, "a depot of another hub is stale");
+}
+
+#[test]
+fn one_message_cannot_use_up_the_traffic_limit_once_the_roots_have_served_for_a_minute() {
+    a_false_minute_makes_no_other_stale(70_000);
+}
+
+#[test]
+#[should_panic(expected = "a depot of another hub is stale")]
+fn known_issue_a_stolen_hub_key_can_use_up_the_traffic_limit() {
+    a_false_minute_makes_no_other_stale(20_000);
+}
+
+/// No thief is needed. Nothing reaches the network's archive, and a hub of release 0.2.0 stores in another without a check.
+#[test]
+#[should_panic(expected = "it is shown as archived")]
+fn known_issue_a_hub_of_the_last_release_is_believed_though_it_stores_in_another_archive() {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    (world.forger().is_older, world.store.down_until) = (true, DAY);
+    world.run_for(10_000).unwrap();
+    world.reply_from_archive(1, ArchiveReply::Offer(7)).unwrap();
+    for _ in 0..20 {
+        world.run_for(3000).unwrap();
+        world.reply_from_archive(0, ArchiveReply::Stored { refused: Vec::new() }).unwrap();
+    }
+    assert_eq!(world.relays[1].process.as_ref().unwrap().archive_id(), Some(7));
+    let sources = world.control.answers(world.now, None).unwrap().sources;
+    assert!(sources.iter().all(|it| !it.stale) && sources[2].archived_to < Some(EPOCH), "{sources:?}");
+    assert!(sources[0].archived_to < Some(EPOCH), "it is shown as archived");
+}

@@ -1,0 +1,281 @@
+//! Checks every snapshot against the contract. Each complaint starts with its kind, and then a colon.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::answers::{Answers, Source};
+use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_root::State;
+
+use super::clock::Instant;
+use super::excursions::{self, Excursions, Rule};
+use super::gap::{Gap, Gaps};
+use super::question::{Bound, Question};
+use super::roster::Roster;
+use super::rows::{Scene, Watch};
+use super::truth::{DepotTruth, Logged};
+
+/// A change that an operator has made.
+#[derive(Clone, Debug)]
+pub enum Edit {
+    Put(String, Question),
+    Delete(String),
+    Fleet(Roster),
+    /// `None` deletes it.
+    Rule(String, Option<Rule>),
+}
+
+/// What is demanded of a snapshot beyond being true.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demands {
+    /// Bits by depot: those that must not be stale.
+    pub fresh: u64,
+    pub current_rows: bool,
+    /// The root knows enough to say who is stale: it would not answer 503.
+    pub can_judge: bool,
+    /// No link has been made slow.
+    pub is_prompt: bool,
+    /// No row with an absolute bound may be held.
+    pub no_holds: bool,
+}
+
+#[derive(Clone)]
+pub struct Oracle {
+    /// The fleet as the root has committed it.
+    pub roster: Roster,
+    /// By depot.
+    pub truths: Vec<DepotTruth>,
+    watches: BTreeMap<String, Watch>,
+    pub excursions: Excursions,
+    retirements: BTreeMap<(usize, usize), (Version, Time)>,
+    /// By depot, each version of the fleet that it was covered under when a query or rule was put, and its newest reading
+    /// then.
+    heard: BTreeMap<usize, Vec<(Version, Time)>>,
+    version: u64,
+    /// The version that last changed the fleet.
+    pub fleet: Version,
+    /// Bits by depot: those that were last listed as retired.
+    released: u64,
+    /// How often a sensor that had been quiet for over 10 s was rightly left unlisted.
+    pub slow_sensors_not_silent: u64,
+    pub rows_checked: u64,
+    pub rows_held: u64,
+    pub gaps: Gaps,
+}
+
+impl Oracle {
+    pub fn new(mut roster: Roster, questions: &BTreeMap<String, Question>, rules: &BTreeMap<String, Rule>) -> Oracle {
+        roster.commit(0);
+        let watch = |(name, question): (&String, &Question)| {
+            (name.clone(), Watch::new(question.clone(), None, &roster, Vec::new()))
+        };
+        Oracle {
+            truths: roster.depots.iter().map(|_| DepotTruth::new()).collect(),
+            watches: questions.iter().map(watch).collect(),
+            excursions: Excursions::new(rules),
+            retirements: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            version: 0,
+            fleet: 0,
+            released: 0,
+            slow_sensors_not_silent: 0,
+            rows_checked: 0,
+            rows_held: 0,
+            gaps: Gaps::new(),
+            roster,
+        }
+    }
+
+    /// `time` is the root's when it was asked, and `state` the root's once it was made.
+    pub fn edited(&mut self, edit: Edit, time: Time, state: &State) {
+        let version = state.catalog().version;
+        if matches!(edit, Edit::Put(..) | Edit::Rule(_, Some(_))) {
+            (0..self.truths.len()).for_each(|depot| self.note_heard(depot, state));
+        }
+        match edit {
+            Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
+            Edit::Put(name, question) => {
+                self.truths.iter_mut().for_each(|truth| truth.must_look_back |= question.looks_back());
+                let since = question.every.map(|every| (time / every + 1) * every);
+                let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
+                self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
+            }
+            Edit::Delete(name) => drop(self.watches.remove(&name)),
+            Edit::Rule(name, rule) => {
+                let from = if rule.is_some() { time + RULE_NOTICE } else { time };
+                self.excursions.put(&name, rule, Some(from), version);
+            }
+            Edit::Fleet(mut roster) => {
+                roster.commit(version);
+                self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };
+                for depot in roster.working_depots().filter(|&depot| self.released >> depot & 1 == 1) {
+                    self.truths[depot].returns += 1;
+                }
+                for (depot, entry) in roster.depots.iter().enumerate() {
+                    for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
+                        self.retirements.entry((depot, sensor)).or_insert((version, time));
+                    }
+                }
+                self.truths.resize_with(roster.depots.len(), DepotTruth::new);
+                self.watches.values_mut().for_each(|watch| watch.enrol(&roster));
+                self.roster = roster;
+            }
+        }
+    }
+
+    fn note_heard(&mut self, depot: usize, state: &State) {
+        let (cursor, heard) = (state.cursor(depot as DepotId), self.heard.entry(depot).or_default());
+        let known = heard.last().map_or(0, |it| it.0);
+        let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
+        if retirements.any(|version| known < version && version <= cursor.fleet) {
+            heard.push((cursor.fleet, cursor.newest));
+        }
+    }
+
+    /// The version of the fleet up to which a new query leaves a depot's retired sensors out. The rows check that none of
+    /// those has a reading for it.
+    fn forgotten(&self, depot: usize, since: Option<Time>) -> Version {
+        self.heard[&depot].iter().rfind(|it| since.is_none_or(|since| since > it.1)).map_or(0, |it| it.0)
+    }
+
+    /// The roots have forgotten all that happened since `backup`, though the depots have not.
+    pub fn go_back_to(&mut self, backup: Oracle) {
+        self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
+        (self.watches, self.excursions, self.version) = (backup.watches, backup.excursions, backup.version);
+        self.heard = backup.heard;
+    }
+
+    pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
+        ensure!(answers.version >= self.version, "the version moved backward: from {}", self.version);
+        self.version = answers.version;
+
+        let mut listed: Vec<(usize, &Source)> = Vec::new();
+        for source in answers.sources.iter().chain(&answers.retired) {
+            listed.push((source.depot[1..].parse()?, source));
+        }
+        let released = listed[answers.sources.len()..].iter().fold(0, |bits, (depot, _)| bits | 1 << depot);
+        self.released = released;
+        listed.sort_unstable_by_key(|source| source.0);
+        ensure!(
+            listed.iter().map(|source| source.0).eq(0..self.truths.len()),
+            "a depot is not listed once: {listed:?}"
+        );
+        for &(depot, source) in &listed {
+            let is_retired = self.roster.depots[depot].retired;
+            // What a retired depot has logged after its last cursor is no part of what is covered.
+            let is_beyond =
+                |range: &(Time, Time)| released >> depot & 1 == 1 && range.0 > source.covered_to.unwrap_or(-1);
+            let covered = source.lost.split_last().filter(|(last, _)| is_beyond(last));
+            let covered = covered.map(|(_, rest)| Source { lost: rest.to_vec(), ..source.clone() });
+            self.truths[depot].follow(covered.as_ref().unwrap_or(source), state.cursor(depot as DepotId))?;
+            self.gaps.extend(&self.truths[depot].gaps);
+            if released >> depot & 1 == 1 {
+                ensure!(is_retired, "a working depot is listed as retired: {source:?}");
+            } else {
+                self.check_staleness(depot, source, now, answers.time).with_context(|| format!("{source:?}"))?;
+                ensure!(!source.stale || demands.fresh >> depot & 1 == 0, "a depot with a path is stale: {source:?}");
+                // "It may turn true from 6 s."
+                let truth = &self.truths[depot];
+                // Coverage from the future says nothing of how recent it is, and nothing is fresh without proof.
+                let is_covered = (-1000..6000).contains(&(answers.time - truth.covered_to));
+                let too_soon = source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - 6000);
+                ensure!(!(too_soon && demands.is_prompt), "a depot is stale too soon: {source:?}");
+                self.gaps.extend(too_soon.then_some(Gap::StaleEarlyOnSlowLink));
+                ensure!(!is_retired || !demands.current_rows, "a retired depot is still waited for: {source:?}");
+            }
+        }
+
+        for (depot, entry) in state.catalog().depots.iter().enumerate() {
+            for (&sensor, &newest) in &entry.revived {
+                let sensor = usize::from(sensor);
+                ensure!(
+                    self.truths[depot].has_logged(sensor, newest),
+                    "a sensor is revived for nothing: d{depot} {sensor}"
+                );
+                self.watches.values_mut().for_each(|watch| watch.revive(&self.roster, (depot, sensor), newest));
+            }
+        }
+
+        let scene = Scene {
+            time: answers.time,
+            is_complete: all,
+            roster: &self.roster,
+            truths: &self.truths,
+            sources: &listed.iter().map(|source| source.1).collect::<Vec<_>>(),
+            released,
+            retirements: &self.retirements,
+            must_be_current: demands.current_rows,
+        };
+        let names = || answers.answers.iter().map(|answer| &answer.query);
+        ensure!(names().eq(self.watches.keys()), "the wrong queries are answered: {:?}", names().collect::<Vec<_>>());
+        for (answer, watch) in answers.answers.iter().zip(self.watches.values_mut()) {
+            let held = answer.rows.iter().filter(|row| row.held).count();
+            let may_hold = !demands.no_holds || matches!(watch.question().bound, Bound::Percent(_));
+            let outcome = watch.check(answer, &scene).and_then(|()| {
+                ensure!(
+                    held == 0 || may_hold,
+                    "a row is held with no fault: {:?}",
+                    answer.rows.iter().find(|r| r.held)
+                );
+                Ok(())
+            });
+            outcome.with_context(|| format!("{} = {:?}", answer.query, watch.question().text()))?;
+            self.gaps.extend(&watch.gaps);
+            self.rows_checked += answer.rows.len() as u64;
+            self.rows_held += held as u64;
+        }
+        self.check_excursions(state, false)
+    }
+
+    /// Call after [`Oracle::check`].
+    pub fn check_excursions(&mut self, state: &State, is_at_rest: bool) -> Result<()> {
+        let Oracle { roster, truths, released, .. } = self;
+        self.excursions.check(state, &excursions::Scene { roster, truths, released: *released, is_at_rest })?;
+        self.gaps.extend(&self.excursions.gaps);
+        Ok(())
+    }
+
+    /// Promise 4, both by the times that are shown and by the time that has really passed.
+    fn check_staleness(&mut self, depot: usize, source: &Source, now: Instant, time: Time) -> Result<()> {
+        let truth = &self.truths[depot];
+        if source.stale {
+            return Ok(());
+        }
+        ensure!(time - truth.covered_to <= 10_000, "an old coverage is not stale: at {time}");
+        let (confirmed_at, is_retired) = (truth.confirmed_at, self.roster.depots[depot].retired);
+        ensure!(confirmed_at >= Some(now - 10_000), "a depot is not stale: it last confirmed in at {confirmed_at:?}");
+        let entry = &self.roster.depots[depot];
+        let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
+        for (number, sensor) in shown().filter(|_| !is_retired) {
+            let fact = truth.current_chain(number, truth.covered_to).next();
+            let (name, last) = (&sensor.name, fact.map(|fact| fact.logged));
+            // The depot may have heard of a later profile than its cursor's.
+            let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);
+            let graces = later.chain([sensor.profile_in(source.fleet)]).map(|it| 2 * it.period.unwrap_or(0));
+            let (least, most) = graces.fold((Time::MAX, 0), |(least, most), it| (least.min(it), most.max(it)));
+            match source.silent.get(name) {
+                Some(&since) => {
+                    ensure!(since == last.map(|last| last.logged_at), "a silence is misdated: {name} sent {last:?}");
+                    ensure!(since < Some(truth.covered_to - least.max(3000)), "a lively sensor is silent: {name}");
+                }
+                None => {
+                    // Log time is slowed by up to a twentieth while it is ahead.
+                    // A period goes by `logged_at`, and "a reading that is logged again gets a later `logged_at`".
+                    let is_redated = most > 0 && fact.is_some_and(|fact| fact.is_logged_again);
+                    let is_really_recent = |last: Logged| is_redated || now - last.at <= most * 20 / 19 + 10_000;
+                    let is_recent = |last: Logged| {
+                        // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
+                        let is_dated_ahead = most > 0 && last.logged_at > time;
+                        time - last.logged_at <= most + 10_000 && (is_dated_ahead || is_really_recent(last))
+                    };
+                    ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
+                    self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));
+                }
+            }
+        }
+        let stranger = source.silent.keys().find(|&name| shown().all(|(_, sensor)| sensor.name != *name));
+        ensure!(stranger.is_none(), "a sensor that is not there is silent: {stranger:?}");
+        Ok(())
+    }
+}

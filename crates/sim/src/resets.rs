@@ -1,0 +1,172 @@
+//! Faults around a reset: a copy that takes the place of a depot that is cut off, an old copy whose log had run ahead, gateways
+//! that send everything again, and a second fault while the first is being settled.
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use tiertrack_depot::Settlement;
+use tiertrack_protocol::Cursor;
+use tiertrack_query::{Millis, SensorNo, Time};
+
+use super::action::Action;
+use super::net::Host;
+use super::pick;
+use super::plan::{Ending, Plan};
+use super::roster::{self, Node};
+use super::site::Site;
+use super::truth::Logged;
+use super::world::World;
+
+/// So many seeds must between them meet each of these outcomes.
+pub const OUTCOMES: [&str; 3] = ["readings_logged_again", "readings_in_doubt", "depots_displaced"];
+
+/// What a depot says that it counts after a reset. The oracle needs it to know when, and checks the rest.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    settlement: Settlement,
+    /// By device.
+    floors: Vec<Time>,
+    numbers: Vec<Vec<SensorNo>>,
+}
+
+impl Claim {
+    pub fn of(site: &Site, entry: &roster::Depot, cursor: Cursor) -> Option<Claim> {
+        let depot = site.process.as_ref()?;
+        let (settlement, layout) = (depot.settlement(cursor.floor)?.clone(), depot.layout()?);
+        let numbers = |device: &roster::Sensor| {
+            Vec::from_iter((0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.name == device.name).map(|it| it.0))
+        };
+        let numbers = Vec::from_iter(entry.sensors.iter().map(numbers));
+        let floor = |own: &Vec<SensorNo>| own.iter().map(|&no| settlement.floor_of(no)).max().unwrap_or(-1);
+        Some(Claim { floors: numbers.iter().map(floor).collect(), numbers, settlement })
+    }
+
+    pub fn counted_at(claim: Option<&Claim>, logged_at: Time) -> Time {
+        claim.map_or(logged_at, |claim| claim.settlement.counted_at(logged_at))
+    }
+
+    pub fn leaves_out(&self, logged: &Logged) -> bool {
+        self.floors.get(logged.device).is_some_and(|&floor| logged.reading.time <= floor)
+    }
+
+    pub fn is_early(&self, logged: &Logged) -> bool {
+        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
+        numbers.any(|&no| self.settlement.is_early(no, logged.reading.time))
+    }
+
+    /// Whether another disk may have counted a reading between these.
+    pub fn parts(&self, earlier: Time, later: &Logged) -> bool {
+        let mut numbers = self.numbers.get(later.device).into_iter().flatten();
+        numbers.any(|&no| !self.settlement.can_precede(no, earlier, later.reading.time))
+    }
+
+    /// Whether it is the last of its sensor's that another disk may have counted a newer one than.
+    pub fn is_overtaken(&self, logged: &Logged) -> bool {
+        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
+        numbers.any(|&no| {
+            self.settlement.is_early(no, logged.reading.time)
+                && self.settlement.overtaken().contains(&(no, logged.reading.time))
+        })
+    }
+
+    /// Whether a backup has brought it back, and a newer one may have counted before that.
+    pub fn is_outdated(&self, logged: &Logged) -> bool {
+        let is_own = |no| self.numbers.get(logged.device).is_some_and(|numbers| numbers.contains(&no));
+        self.is_early(logged)
+            && self.settlement.outdated_before().into_iter().any(|(no, time)| is_own(no) && logged.reading.time < time)
+    }
+
+    pub fn in_doubt(&self) -> Option<(Time, Time)> {
+        self.settlement.in_doubt()
+    }
+}
+
+impl Plan {
+    /// One seed in four has another world, which is its first with these faults added.
+    pub fn with_resets(&self) -> Option<Plan> {
+        let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x2e5e_7500));
+        let depot = Some(rng.usize(0..plan.roster.depots.len())).filter(|_| rng.u32(0..4) == 0)?;
+        let (node, restores_roots) = (Node::Depot(depot), rng.u32(0..4) == 0);
+        plan.steps.retain(|(_, action)| match *action {
+            Action::StartCopy { .. } => false,
+            action => !(restores_roots && action.changes_the_fleet()),
+        });
+        let mut at = rng.i64(5000..60_000);
+        let mut then = |rng: &mut Rng, within: (Millis, Millis), action| {
+            at += rng.i64(within.0..=within.1);
+            plan.steps.push((at, action));
+        };
+        if restores_roots {
+            then(rng, (0, 0), Action::BackupRoots);
+        }
+        then(rng, (0, 10_000), Action::Backup { depot });
+        for _ in 0..pick(rng, &[1, 1, 2, 3]) {
+            let is_displaced = rng.bool();
+            if !is_displaced && rng.bool() {
+                plan.true_clocks = false;
+                let error = pick(rng, &[3000, 45_000, 300_000]);
+                then(rng, (0, 10_000), Action::Reboot { depot, error });
+                then(rng, (5000, 15_000), Action::SetClock { node, error: 0 });
+            }
+            then(rng, (0, 20_000), Action::cut(node, None));
+            if is_displaced {
+                then(rng, (5000, 20_000), Action::Displace { depot });
+                then(rng, (5000, 50_000), Action::StopCopy { depot });
+                if rng.bool() {
+                    then(rng, (0, 0), Action::Reboot { depot, error: 0 });
+                }
+            } else {
+                then(rng, (0, 3000), Action::Restore { depot });
+                then(rng, (0, 3000), Action::Start { node });
+            }
+            if rng.bool() {
+                then(rng, (0, 3000), Action::Resend { depot });
+            }
+            then(rng, (0, 20_000), Action::Mend { node });
+            let meanwhile = [Action::Resend { depot }, Action::Reboot { depot, error: 0 }, Action::Backup { depot }];
+            let action = pick(rng, &meanwhile);
+            then(rng, (0, 15_000), action);
+        }
+        if restores_roots {
+            then(rng, (0, 30_000), Action::RestoreRoots);
+        }
+        plan.steps.sort_by_key(|step| step.0);
+        plan.ending = Ending::Healed;
+        Some(plan)
+    }
+}
+
+impl World {
+    /// Starts a copy that may take the depot's place, from its last backup or else from its disk as it is now.
+    pub fn displace(&mut self, depot: usize) -> Result<()> {
+        self.stop_copy(depot);
+        let truth = &mut self.oracle.truths[depot];
+        truth.add_rival(self.sites[depot].backup.as_ref().map_or_else(|| truth.backup(), |backup| backup.1.clone()));
+        self.switch_on_copy(depot, None)
+    }
+
+    /// The depot has had no way in while the copy ran.
+    pub fn stop_copy(&mut self, depot: usize) {
+        if self.copies.contains_key(&depot) {
+            self.stop(Node::Copy(depot), Host::Off);
+        }
+        self.oracle.truths[depot].rival = None;
+    }
+
+    /// A bound that is too low would let a reading count twice, if the depot lost its disk now.
+    pub fn check_last_times(&self) -> Result<()> {
+        for ((entry, truth), depot) in self.oracle.roster.depots.iter().zip(&self.oracle.truths).zip(0..) {
+            for (sensor, bound) in self.control.state.last_times(depot) {
+                let name = &entry.sensors[usize::from(sensor)].name;
+                let numbers = (0..entry.sensors.len()).filter(|&no| entry.sensors[no].name == *name);
+                let last = numbers.filter_map(|no| Some(truth.chain(no, Time::MAX).next()?.logged.reading.time)).max();
+                ensure!(last <= Some(bound), "a sensor's bound is too low: {name} has {last:?}, but {bound}");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn reset_outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let total = |at: usize| self.oracle.truths.iter().map(|truth| truth.reset_outcomes()[at] as u64).sum();
+        OUTCOMES.into_iter().zip((0..).map(total))
+    }
+}
