@@ -29,6 +29,7 @@ mod merge;
 mod names;
 mod object;
 mod read;
+mod s3;
 mod store;
 mod verify;
 mod write;
@@ -49,6 +50,13 @@ pub enum Error {
     Location(String),
     #[error("cannot use the archive: {0}")]
     Store(object_store::Error),
+    #[error("cannot reach S3: {0}")]
+    Unreachable(reqwest::Error),
+    #[error(
+        "there are no credentials for S3. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a profile of ~/.aws in \
+         AWS_PROFILE, or give this machine an instance role"
+    )]
+    NoCredentials,
     #[error(
         "this is not the network's archive, which has the object {0}. Check --archive, and that a share is mounted. \
          Only if that archive is lost for good, make an empty object of that name here"

@@ -6,19 +6,19 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use tokio::sync::OnceCell;
 use url::Url;
 
 use crate::names::Name;
 use crate::object::{Object, Section, damaged, index_end, read_index};
+use crate::s3::Bucket;
 use crate::{Error, Result};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
@@ -61,13 +61,15 @@ impl fmt::Display for Location {
 
 #[derive(Clone)]
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
+    store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
+    /// And the prefix in it. The first request finds out how to reach it.
+    bucket: Option<Arc<(Bucket, Path)>>,
     folder: Option<PathBuf>,
     lacks_ranges: Arc<AtomicBool>,
 }
 
 impl Archive {
-    /// Makes no request, so it succeeds while the store is down. S3's settings come from the usual `AWS_` variables.
+    /// Makes no request, so it succeeds while the store is down. S3's settings come from `AWS_` variables and `~/.aws`.
     pub fn open(location: &Location) -> Result<Archive> {
         let text = |(name, value): (OsString, OsString)| name.into_string().ok().zip(value.into_string().ok());
         Archive::open_with(location, std::env::vars_os().filter_map(text))
@@ -76,30 +78,26 @@ impl Archive {
     /// The same, with the variables given.
     pub fn open_with(location: &Location, variables: impl IntoIterator<Item = (String, String)>) -> Result<Archive> {
         let prefix = Path::from_url_path(location.0.path()).map_err(|error| Error::Location(error.to_string()))?;
-        let folder = location.folder();
-        let store: Arc<dyn ObjectStore> = if folder.is_some() {
-            Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
-        } else {
-            #[expect(deprecated, reason = "ring has no post-quantum key exchange; SECURITY.md says why we do without")]
-            rustls::crypto::ring::default_provider().install_default().ok();
-            let own = variables.into_iter().filter(|(name, _)| name.starts_with("AWS_"));
-            let settings = own.filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)));
-            let s3 = settings.fold(AmazonS3Builder::new(), |s3, (key, value)| s3.with_config(key, value));
-            let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-            let is_plain = |key| s3.get_config_value(key).is_some_and(|endpoint| endpoint.starts_with("http://"));
-            let s3 = if endpoints.iter().any(is_plain) { s3.with_allow_http(true) } else { s3 };
-            // A hub tries again by itself, and a person would rather be told.
-            let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
-            let retry = RetryConfig { backoff, max_retries: 4, retry_timeout: Duration::from_secs(30) };
-            let bucket = s3.with_bucket_name(location.0.host_str().unwrap_or_default()).with_retry(retry).build()?;
-            Arc::new(PrefixStore::new(bucket, prefix))
-        };
-        Ok(Archive { store, folder, lacks_ranges: Arc::default() })
+        if let folder @ Some(_) = location.folder() {
+            let files = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+            return Ok(Archive { folder, ..Archive::in_store(Arc::new(files)) });
+        }
+        let bucket = Bucket::new(location.0.host_str().unwrap_or_default(), variables)?;
+        let (store, lacks_ranges) = Default::default();
+        Ok(Archive { store, bucket: Some(Arc::new((bucket, prefix))), folder: None, lacks_ranges })
     }
 
     /// An archive in any store.
     pub fn in_store(store: Arc<dyn ObjectStore>) -> Archive {
-        Archive { store, folder: None, lacks_ranges: Arc::default() }
+        Archive { store: Arc::new(store.into()), bucket: None, folder: None, lacks_ranges: Arc::default() }
+    }
+
+    async fn client(&self) -> Result<&Arc<dyn ObjectStore>> {
+        let connect = async || {
+            let (bucket, prefix) = self.bucket.as_deref().expect("any other store is there from the start");
+            Ok(Arc::new(PrefixStore::new(bucket.connect().await?, prefix.clone())) as Arc<dyn ObjectStore>)
+        };
+        self.store.get_or_try_init(connect).await
     }
 
     /// A folder that is not there, perhaps because it is not mounted, must not pass for an empty archive.
@@ -112,26 +110,26 @@ impl Archive {
 
     /// Durable when it returns.
     pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        Ok(self.store.put(path, bytes.into()).await.map(drop)?)
+        Ok(self.client().await?.put(path, bytes.into()).await.map(drop)?)
     }
 
     pub(crate) async fn has(&self, path: &Path) -> Result<bool> {
-        Ok(unless_gone(self.store.head(path).await.map_err(Error::from))?.is_some())
+        Ok(unless_gone(self.client().await?.head(path).await.map_err(Error::from))?.is_some())
     }
 
     pub(crate) async fn delete(&self, path: &Path) -> Result<()> {
-        unless_gone(self.store.delete(path).await.map_err(Error::from)).map(drop)
+        unless_gone(self.client().await?.delete(path).await.map_err(Error::from)).map(drop)
     }
 
     /// Everything under a folder, in order of name.
     pub(crate) async fn list(&self, folder: impl Into<Path>) -> Result<Vec<ObjectMeta>> {
-        let mut found: Vec<_> = self.store.list(Some(&folder.into())).try_collect().await?;
+        let mut found: Vec<_> = self.client().await?.list(Some(&folder.into())).try_collect().await?;
         found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         Ok(found)
     }
 
     pub(crate) async fn get_bytes(&self, path: &Path) -> Result<Bytes> {
-        Ok(self.store.get(path).await?.bytes().await?)
+        Ok(self.client().await?.get(path).await?.bytes().await?)
     }
 
     /// The objects of readings under a folder. Whatever else is there is not ours.
@@ -142,24 +140,24 @@ impl Archive {
 
     /// The folders that are directly in one.
     pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<Path>> {
-        Ok(self.store.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
+        Ok(self.client().await?.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
     }
 
     pub(crate) async fn get(&self, path: &Path) -> Result<Object> {
-        Object::parse(path.clone(), self.store.get(path).await?.bytes().await?)
+        Object::parse(path.clone(), self.client().await?.get(path).await?.bytes().await?)
     }
 
     /// Some servers, rclone among them, answer a request for a range with the wrong status. They are asked for the whole.
     pub(crate) async fn get_range(&self, path: &Path, range: std::ops::Range<u64>) -> Result<Bytes> {
         if !range.is_empty() && !self.lacks_ranges.load(Relaxed) {
-            match self.store.get_range(path, range.clone()).await {
+            match self.client().await?.get_range(path, range.clone()).await {
                 Err(error) if error.to_string().contains("non-partial response") => {
                     self.lacks_ranges.store(true, Relaxed)
                 }
                 outcome => return Ok(outcome?),
             }
         }
-        let whole = self.store.get(path).await?.bytes().await?;
+        let whole = self.client().await?.get(path).await?.bytes().await?;
         let part = whole.get(range.start as usize..range.end as usize);
         part.map(Bytes::copy_from_slice).ok_or_else(|| damaged(path, "it is cut short"))
     }

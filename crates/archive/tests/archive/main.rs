@@ -5,6 +5,7 @@ mod doubts;
 mod format;
 mod identity;
 mod merging;
+mod s3;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
