@@ -147,6 +147,36 @@ fn a_report_on_a_depot_lists_no_excursion_that_was_at_another() {
     assert_eq!([["--sensor", "t1"], ["--depot", "d1"]].map(is_listed), [true, false]);
 }
 
+/// The root lists an excursion from 15:00 to 16:00.
+fn report_with_root(folder: &Path, url: &str, options: &[&str]) -> String {
+    let (root, token) = (root_with_excursions(), folder.join("token"));
+    fs::write(&token, "token").unwrap();
+    let sources = ["--archive", url, "--url", &root, "--token-file", token.to_str().unwrap()];
+    succeeded(tiertrack([&["report", "--sensor", "t1", "--max", "8"][..], &sources, options].concat()))
+}
+
+#[test]
+fn an_excursion_that_only_touches_a_period_is_not_in_it() {
+    let scratch = tempfile::tempdir().unwrap();
+    let url = filled(scratch.path());
+    let is_listed = |period: [&str; 2]| {
+        let [from, to] = period.map(|time| format!("2026-12-01T{time}:00Z"));
+        report_with_root(scratch.path(), &url, &["--from", &from, "--to", &to]).contains("left open")
+    };
+    let periods = [["14:00", "15:00"], ["14:00", "15:01"], ["15:59", "17:00"], ["16:00", "17:00"]];
+    assert_eq!(periods.map(is_listed), [false, true, true, false]);
+}
+
+/// Every wait is then a gap, as if the sensor had gone missing after each warm reading.
+#[test]
+fn a_report_says_why_an_excursion_is_longer_than_the_time_out_of_range() {
+    let scratch = tempfile::tempdir().unwrap();
+    let page = report_with_root(scratch.path(), &filled(scratch.path()), &[&DAY[..], &["--gap", "1m"]].concat());
+    for expected in [">0 s<", "and up to 1 h 0 min more, in gaps after them", "1 h 0 min<br>1 h 0 min of it in gaps"] {
+        assert!(page.contains(expected), "{expected} is not in {page}");
+    }
+}
+
 #[test]
 fn a_report_reads_the_period_and_the_kind_however_their_columns_are_spelt() {
     let scratch = tempfile::tempdir().unwrap();

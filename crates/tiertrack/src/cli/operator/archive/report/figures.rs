@@ -30,6 +30,8 @@ pub struct Limits {
 pub struct Outside {
     pub readings: u64,
     pub time: Millis,
+    /// In gaps that follow one of them. An excursion lasts through those.
+    pub then_unknown: Millis,
 }
 
 /// The readings in one column of the chart.
@@ -114,6 +116,7 @@ impl Figures {
         // However short the period is, one with no readings at all must not look complete.
         if self.readings == 0 {
             self.gaps.push(self.period.start..self.period.end - 1);
+            self.note_gap_after_last(self.time_in_gaps());
         } else {
             self.reach(self.period.end - 1, false);
         }
@@ -136,7 +139,13 @@ impl Figures {
     }
 
     pub fn time_in_gaps(&self) -> Millis {
-        self.gaps.iter().map(|gap| gap.end - gap.start).sum()
+        self.time_in_gaps_within(&self.period)
+    }
+
+    pub fn time_in_gaps_within(&self, times: &Range<Time>) -> Millis {
+        let gaps = self.gaps[self.gaps.partition_point(|gap| gap.end <= times.start)..].iter();
+        let overlapping = gaps.take_while(|gap| gap.start < times.end);
+        overlapping.map(|gap| gap.end.min(times.end) - gap.start.max(times.start)).sum()
     }
 
     pub fn mean(&self) -> Option<f64> {
@@ -170,8 +179,15 @@ impl Figures {
             let is_beside_others = self.is_beside_others(until, time);
             let earlier = self.gaps.pop_if(|gap| gap.end == until && is_beside_others);
             self.gaps.push(earlier.map_or(until, |gap| gap.start)..time);
+            self.note_gap_after_last(time - until);
         }
         until < time
+    }
+
+    fn note_gap_after_last(&mut self, length: Millis) {
+        if let Some(outside) = self.last.and_then(|last| self.outside(last.value)) {
+            outside.then_unknown += length;
+        }
     }
 
     /// For how much of the wait from `last` to `next` it is known that there was no other reading.
@@ -228,7 +244,7 @@ mod tests {
         // Three hours at 5 °C in one reading, and one hour at 25 °C in sixty.
         let hot = (0..60).map(|minute| (3 * HOUR + minute * 60_000, 25));
         let found = figures(0..4 * HOUR + 1, 3 * HOUR, &[(0, 5)].into_iter().chain(hot).collect::<Vec<_>>());
-        assert_eq!((found.mean(), found.above), (Some(10.0), Outside { readings: 60, time: HOUR }));
+        assert_eq!((found.mean(), found.above), (Some(10.0), Outside { readings: 60, time: HOUR, then_unknown: 0 }));
         // 10,000 / -ln(0.75 exp(-10,000 / 278.15) + 0.25 exp(-10,000 / 298.15)) - 273.15
         assert!(
             (found.mean_kinetic_temperature().unwrap() - 15.132).abs() < 0.001,
@@ -243,7 +259,10 @@ mod tests {
         let found = figures(0..101, 10, &[(20, 8), (30, 1), (41, 2), (51, 9)]);
         assert_eq!(found.gaps, [0..20, 30..41, 51..100]);
         assert_eq!((found.watched, found.time_in_gaps(), found.mean()), (20, 80, Some(5.0)));
-        assert_eq!([found.below, found.above], [Outside { readings: 1, time: 0 }; 2]);
+        assert_eq!(
+            [found.below, found.above],
+            [11, 49].map(|then_unknown| Outside { readings: 1, time: 0, then_unknown })
+        );
     }
 
     #[test]

@@ -110,7 +110,7 @@ fn section(section: &Section) -> Markup {
             }
             @match excursions {
                 Some(found) if found.is_empty() && figures.readings == 0 => h3 { "Excursions: unknown" },
-                Some(found) => (excursion_list(found)),
+                Some(found) => (excursion_list(found, figures)),
                 None => h3 { "Excursions: not looked up, since no control room was given" },
             }
         }
@@ -132,6 +132,9 @@ fn facts(section: &Section) -> Markup {
                 @if limit.is_some() {
                     dd.flag[outside != Outside::default()] { (span(outside.time)) }
                     dd.note { (grouped(outside.readings)) " readings" }
+                    @if outside.then_unknown > 0 {
+                        dd.flag { "and up to " (span(outside.then_unknown)) " more, in gaps after them" }
+                    }
                 } @else {
                     dd { "no limit given" }
                 }
@@ -157,17 +160,20 @@ fn facts(section: &Section) -> Markup {
     }
 }
 
-fn excursion_list(excursions: &[Excursion]) -> Markup {
+fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
     html! {
         h3 { "Excursions: " (excursions.len()) }
         @if !excursions.is_empty() {
             table {
-                thead { tr { th { "Rule" } th { "From" } th { "To" } th { "Values" } th { "Acknowledged" } } }
+                thead { tr { th { "Rule" } th { "From" } th { "To" } th { "In this period" } th { "Values" } th { "Acknowledged" } } }
                 @for Excursion { rule, start, end, cut, min, max, acknowledged } in excursions {
                     tr {
                         td { (rule) }
                         td.time { (when(*start)) }
                         td.time { (end.map_or("still open".into(), when)) @if *cut { br; "cut short" } }
+                        @let part = (*start).max(figures.period.start)..end.unwrap_or(Time::MAX).min(figures.period.end - 1);
+                        @let unknown = figures.time_in_gaps_within(&part);
+                        td.time { (span(part.end - part.start)) @if unknown > 0 { br; (span(unknown)) " of it in gaps" } }
                         td.time { (min) " to " (max) }
                         @match acknowledged {
                             Some(it) => td { (it.by) ", " (when(it.at)) br; q { (it.note) } },
@@ -190,6 +196,7 @@ fn method() -> Markup {
                 "a limit is in range. The chart spans each moment's least and greatest value. Mean kinetic temperature "
                 "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Labels are as the fleet has "
                 "them now. Excursions are those of the control room's rules, whose limits may differ from the chart's. "
+                "An excursion lasts until a reading ends it, across any gap, so it may be longer than the time out of range. "
                 "It keeps them for 400 days, so older ones are not listed."
             }
             p.signature { span { "Reviewed by" } span { "Date" } span { "Signature" } }
@@ -202,10 +209,13 @@ fn kinetic(section: &Section) -> Option<f64> {
 }
 
 fn out_of_range(figures: &Figures) -> String {
+    let (known, unknown) =
+        (figures.below.time + figures.above.time, figures.below.then_unknown + figures.above.then_unknown);
     match figures.limits.low.or(figures.limits.high) {
         None => "no limits".into(),
         Some(_) if figures.watched == 0 => "unknown".into(),
-        Some(_) => span(figures.below.time + figures.above.time),
+        Some(_) if unknown > 0 => format!("{} to {}", span(known), span(known + unknown)),
+        Some(_) => span(known),
     }
 }
 

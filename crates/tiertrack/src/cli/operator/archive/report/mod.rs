@@ -179,6 +179,9 @@ fn excursions(
             next => format!("&after={}", escape(&next.as_str().map_or_else(|| next.to_string(), String::from))),
         };
     }
+    // One that only touches an end of the period belongs to the next report, or to the last.
+    let (first, last) = (period.start, period.end - 1);
+    found.retain(|it| first == last || (it.start < last && it.end.is_none_or(|end| end > first || it.start == first)));
     found.reverse();
     Ok(found)
 }
