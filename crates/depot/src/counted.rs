@@ -9,7 +9,8 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_query::{
-    Evaluator, Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone, is_gone,
+    Batch, BatchVisitor, Evaluator, Gap, Layout, Log, Logged, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone,
+    is_gone,
 };
 
 use super::counting_history::CountingHistory;
@@ -200,6 +201,11 @@ impl Log for Counted<'_> {
         outcome
     }
 
+    /// As they are on disk, whether or not they count.
+    fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
+        self.log.log.batches(after, to, visit)
+    }
+
     fn outdated_before(&self) -> Vec<(SensorNo, Time)> {
         self.log.settlement.map(Settlement::outdated_before).unwrap_or_default()
     }
@@ -251,7 +257,7 @@ impl Log for Counted<'_> {
         self.log.log.note()
     }
 
-    fn append(&mut self, _: Time, _: u64, _: &[Reading]) -> io::Result<()> {
+    fn append_batch(&mut self, _: Batch) -> io::Result<()> {
         Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 

@@ -447,6 +447,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
+            HubToDepot::WantRecords(_) => {}
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -640,8 +641,7 @@ impl<L: Log> Depot<L> {
     ) -> io::Result<Option<(Session, DepotToHub)>> {
         let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
         let is_at_loss = self.history.forgotten_reset(cursor).is_some_and(|time| time <= cursor.time);
-        // A welcome without labels is from release 0.2.0, and would bring no settlement.
-        let must_settle_again = welcome.labels != 0 && (self.must_settle_again(cursor) || self.can_revive(cursor));
+        let must_settle_again = self.must_settle_again(cursor) || self.can_revive(cursor);
         let needs_reset = is_at_loss || self.has_read_under_floor(welcome) || must_settle_again;
         if !self.has_place(cursor)? || self.dead_end == Some(cursor) || needs_reset {
             return Ok(None);
@@ -705,8 +705,7 @@ impl<L: Log> Depot<L> {
             }
         }
         self.put_off_fleet();
-        let must_settle_again =
-            self.session.as_ref().is_some_and(|it| it.can_settle && self.must_settle_again(it.cursor));
+        let must_settle_again = self.session.as_ref().is_some_and(|it| self.must_settle_again(it.cursor));
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from) = (session.conn, session.cursor);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);

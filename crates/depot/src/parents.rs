@@ -182,12 +182,11 @@ impl Parents {
                 true
             }
             DepotToHub::Alive
-            | DepotToHub::Entries(_)
             | DepotToHub::Piece { .. }
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Offer { .. } => true,
-            DepotToHub::LoggedTo(_) => false,
+            DepotToHub::LoggedTo(_) | DepotToHub::Records(_) => false,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {
                 false
             }

@@ -82,7 +82,7 @@ impl<L: Log> Depot<L> {
 
     /// The same for sensors that the root takes for over, and that have readings still to be reported. Later queries lack those.
     pub(super) fn offers_revived_sensors(&mut self, now: Now, conn: Conn, welcome: &Welcome) -> bool {
-        // Nodes of release 0.2.0 send no labels, and take no offers.
+        // Labels that are too large to be sent cannot be offered either.
         let Some(layout) = self.config().map(|it| it.layout.clone()).filter(|_| welcome.labels != 0) else {
             return false;
         };

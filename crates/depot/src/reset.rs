@@ -40,8 +40,7 @@ impl<L: Log> Depot<L> {
     /// without a word. Only an image from before that floor logs one. Another reset then counts it, or lists it as lost.
     pub(super) fn has_read_under_floor(&self, welcome: &Welcome) -> bool {
         let (cursor, floor) = (welcome.cursor, welcome.cursor.floor);
-        // A welcome without labels is from that release, and would bring no settlement.
-        if floor.time < 0 || cursor.mark.is_none() || welcome.labels == 0 || self.settlement(floor).is_some() {
+        if floor.time < 0 || cursor.mark.is_none() || self.settlement(floor).is_some() {
             return false;
         }
         // A sensor's times rise, so only its first reading since the cursor is looked for.

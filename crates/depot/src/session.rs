@@ -74,8 +74,6 @@ pub(super) struct Session {
     has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
-    /// Its hub is not of release 0.2.0, so a reset there would bring a settlement.
-    pub can_settle: bool,
     pub drill_down: DrillDown,
 }
 
@@ -120,7 +118,6 @@ impl Session {
             trickle: Trickle::default(),
             has_reported: false,
             is_held_up: welcome.is_staging,
-            can_settle: welcome.labels != 0,
             drill_down: DrillDown::default(),
             numbering,
             evaluator,
@@ -393,6 +390,7 @@ impl Session {
             exact,
             sum,
             boot_ends,
+            records: None,
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)

@@ -4,7 +4,7 @@
 //! checkpoints stand in for an index.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Logged, Mark, Reading, Replayed, SensorNo, Time, Tip};
+use tiertrack_query::{Logged, Reading, Replayed, SensorNo, Time, Tip};
 
 use crate::{Batch, Fault};
 
@@ -19,26 +19,13 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Takes in a batch, showing each reading to `each`. After an error the checkpoint is of no use.
-    pub fn apply(&mut self, batch: &Batch, mut each: impl FnMut(Replayed)) -> Result<(), Fault> {
+    pub fn apply(&mut self, batch: &Batch, each: impl FnMut(Replayed)) -> Result<(), Fault> {
         if Some(batch.logged_at) < self.last_time {
             return Err(Fault::Order);
         }
         self.last_time = Some(batch.logged_at);
-        for &reading in &batch.readings {
-            let Reading { sensor, time, value } = reading;
-            let sensor = usize::from(sensor);
-            if self.tip.last.len() <= sensor {
-                self.tip.last.resize(sensor + 1, None);
-            }
-            let previous = self.tip.last[sensor].replace(Logged { logged_at: batch.logged_at, time, value });
-            if previous.is_some_and(|previous| previous.time >= time) {
-                return Err(Fault::Order);
-            }
-            self.newest = self.newest.max(Some(time));
-            self.tip.mark = Mark { count: self.tip.mark.count.saturating_add(1), boot: batch.boot };
-            each(Replayed { reading, previous });
-        }
-        Ok(())
+        self.newest = self.newest.max(batch.readings.iter().map(|reading| reading.time).max());
+        self.tip.apply(batch, each).then_some(()).ok_or(Fault::Order)
     }
 
     pub fn last_of(&self, sensor: SensorNo) -> Option<Logged> {

@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 
 use crate::checkpoint::Checkpoint;
-use crate::{Disk, Fault, frame};
+use crate::{Disk, Fault, frame, segment};
 
 const SEGMENT: &str = ".log";
 const TOMBSTONE: &str = ".trimmed";
@@ -204,9 +204,13 @@ pub fn write_note(disk: &dyn Disk, name: &str, note: &[u8]) -> io::Result<()> {
 /// The totals, with the checkpoint at their time. They can be done without, so any failure only means that there are none.
 pub fn read_totals(disk: &dyn Disk) -> Option<(Checkpoint, Vec<u8>)> {
     let file = read_note(disk, TOTALS).inspect_err(|error| tracing::warn!(%error, "ignoring the saved totals"));
-    postcard::from_bytes(&file.ok()??).ok()
+    let file = file.ok()??;
+    let ((mut checkpoint, totals), rest): ((Checkpoint, _), _) = postcard::take_from_bytes(&file).ok()?;
+    checkpoint.tip.facts = segment::trailer(rest).ok()?.0.unwrap_or_default();
+    Some((checkpoint, totals))
 }
 
 pub fn write_totals(disk: &dyn Disk, checkpoint: &Checkpoint, totals: &[u8]) -> io::Result<()> {
-    write_note(disk, TOTALS, &postcard::to_stdvec(&(checkpoint, totals)).expect("integers always serialise"))
+    let facts = Some(&checkpoint.tip.facts).filter(|facts| facts.count > 0);
+    write_note(disk, TOTALS, &segment::with_trailer(&(checkpoint, totals), facts))
 }

@@ -11,7 +11,9 @@ use crate::Fault;
 
 pub const MAGIC: &[u8; 4] = b"TTLG";
 /// The next must differ from every earlier one in two bits or more, or it would be repaired as a flipped bit.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 4;
+/// Its files have no records but readings, and are otherwise the same. They are read as they are.
+const FIRST_READ: u8 = 2;
 /// The magic and the version.
 pub const PREAMBLE: usize = 5;
 pub const HEADER: usize = 12;
@@ -55,10 +57,15 @@ pub fn begin_file(payload: &[u8]) -> Vec<u8> {
 /// The payload of a file's first frame, and the offset after it.
 pub fn first<'a>(name: &str, file: &'a [u8]) -> io::Result<(&'a [u8], usize)> {
     match file.strip_prefix(MAGIC) {
-        Some([VERSION, ..]) => decode(0, file, PREAMBLE).map_err(|fault| fault.at(name, PREAMBLE)),
+        Some([VERSION | FIRST_READ, ..]) => decode(0, file, PREAMBLE).map_err(|fault| fault.at(name, PREAMBLE)),
         Some([other, ..]) => Err(Fault::Version(*other).at(name, MAGIC.len())),
         _ => Err(Fault::Foreign.at(name, 0)),
     }
+}
+
+/// Whether a version that is not read is one bit from one that is.
+pub fn is_flipped_version(version: u8) -> bool {
+    [VERSION, FIRST_READ].iter().any(|known| (version ^ known).is_power_of_two())
 }
 
 /// Where a file's first frame ends, judging by the start of the file.

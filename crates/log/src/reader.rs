@@ -1,6 +1,6 @@
 //! Reads the log as it was at one moment, without holding up its writer.
 //!
-//! A reader knows how many readings the log had, and stops there: it never looks at a frame that may still be in
+//! A reader knows how many records the log had, and stops there: it never looks at a frame that may still be in
 //! flight, and does not mind its segments being compressed meanwhile. It holds no file open. Each time it crosses into
 //! another segment it checks that what it has read adds up to that segment's checkpoint, so nothing is skipped unseen.
 
@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tiertrack_query::{Gap, Replayed, Time, Tip, gone};
+use tiertrack_query::{Gap, Mark, Replayed, Time, Tip, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::segment::{Head, Segment};
@@ -109,7 +109,7 @@ impl Reader {
         let segment = self.segments.contains(&number).then(|| Segment::read(&*self.disk, number)).transpose()?;
         let at = segment.as_ref().map(|segment| segment.head.checkpoint.clone()).unwrap_or_default();
         let segment_end = segment.as_ref().map_or(Ok(Time::MAX), |segment| self.end_of(&segment.head))?;
-        Ok(Scan { reader: self.clone(), segment, segment_end, at, after, to })
+        Ok(Scan { reader: self.clone(), segment, segment_end, parent: at.tip.mark, at, after, to })
     }
 
     /// The last log time that a segment answers for. Release 0.2.0 could leave batches in one with a gap that it had also
@@ -134,6 +134,8 @@ pub struct Scan {
     /// Batches of that segment that are later than this are passed over.
     segment_end: Time,
     at: Checkpoint,
+    /// The mark before the last batch.
+    pub(crate) parent: Mark,
     after: Time,
     to: Time,
 }
@@ -153,7 +155,8 @@ impl Scan {
             if batch.logged_at > self.to {
                 break;
             }
-            let wanted = batch.logged_at > self.after && !batch.readings.is_empty();
+            let wanted = batch.logged_at > self.after && !batch.is_empty();
+            self.parent = self.at.tip.mark;
             let show = |replayed| {
                 if wanted {
                     each(replayed);

@@ -4,22 +4,15 @@
 
 use std::collections::VecDeque;
 
-use tiertrack_query::{Mark, Replayed, Time, Tip};
+use tiertrack_query::{KeptBatch, Time, Tip};
 
 /// 50 s of a 40-sensor depot in 115 KB. Anything older is read from the last segment.
 const MAX_READINGS: usize = 2048;
 
-pub struct Kept {
-    pub logged_at: Time,
-    /// The log's mark before this batch.
-    pub before: Mark,
-    pub readings: Vec<Replayed>,
-}
-
 pub struct Recent {
     /// Every batch logged after this time is here. `None` if every batch is.
     after: Option<Time>,
-    batches: VecDeque<Kept>,
+    batches: VecDeque<KeptBatch>,
     readings: usize,
 }
 
@@ -33,26 +26,26 @@ impl Recent {
         readings <= MAX_READINGS
     }
 
-    pub fn push(&mut self, batch: Kept) {
-        self.readings += batch.readings.len();
+    pub fn push(&mut self, batch: KeptBatch) {
+        self.readings += batch.readings.len() + batch.others.len();
         self.batches.push_back(batch);
         while self.readings > MAX_READINGS
             && let Some(oldest) = self.batches.pop_front()
         {
-            self.readings -= oldest.readings.len();
+            self.readings -= oldest.readings.len() + oldest.others.len();
             self.after = Some(oldest.logged_at);
         }
     }
 
     /// The batches logged after `time`, if they are all here.
-    pub fn since(&self, time: Time) -> Option<impl DoubleEndedIterator<Item = &Kept>> {
+    pub fn since(&self, time: Time) -> Option<impl DoubleEndedIterator<Item = &KeptBatch>> {
         let start = self.batches.partition_point(|batch| batch.logged_at <= time);
         (self.after <= Some(time)).then(|| self.batches.range(start..))
     }
 
     /// The log time of the whole log's first batch with a reading at or after `reading_time`, if that is recent.
     pub fn first_with(&self, present: &Tip, reading_time: Time) -> Option<Time> {
-        let reaches = |batch: &&Kept| batch.readings.iter().any(|it| it.reading.time >= reading_time);
+        let reaches = |batch: &&KeptBatch| batch.readings.iter().any(|it| it.reading.time >= reading_time);
         let first = self.batches.iter().find(reaches)?.logged_at;
         // Each sensor's times rise, so the tip speaks for all that came before.
         let earlier = self.tip_at(present, first - 1)?;
@@ -63,13 +56,7 @@ impl Recent {
     pub fn tip_at(&self, present: &Tip, time: Time) -> Option<Tip> {
         let later = self.since(time)?;
         let mut tip = present.clone();
-        for batch in later.rev() {
-            tip.mark = batch.before;
-            for undone in batch.readings.iter().rev() {
-                tip.last[usize::from(undone.reading.sensor)] = undone.previous;
-            }
-        }
-        tip.last.truncate(tip.last.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        later.rev().for_each(|batch| batch.undo(&mut tip));
         Some(tip)
     }
 }

@@ -167,7 +167,7 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>
     let after = last_time(&head, &batches);
     let to = to.max(after);
     later.retain(|batch| batch.logged_at > to);
-    batches.extend([Batch { logged_at: to, boot, readings: Vec::new() }].into_iter().chain(later));
+    batches.extend([Batch::of_readings(to, boot, Vec::new())].into_iter().chain(later));
     // A depot takes no reading that is more than a minute ahead of it.
     let newest = head.checkpoint.newest.unwrap_or(-1).max(to.saturating_add(60_000));
     rewrite(disk, &file, head, &batches, Gap { after, to, newest }).map(|()| true)
@@ -207,7 +207,7 @@ pub fn recover_note(disk: &dyn Disk) -> io::Result<()> {
 fn refuse_other_formats(name: &str, file: &[u8]) -> io::Result<()> {
     match frame::first(name, file) {
         Err(error) => match Damage::of(&error).map(|damage| damage.fault) {
-            Some(Fault::Version(other)) if !(other ^ frame::VERSION).is_power_of_two() => Err(error),
+            Some(Fault::Version(other)) if !frame::is_flipped_version(other) => Err(error),
             _ => Ok(()),
         },
         Ok(_) => Ok(()),
@@ -280,7 +280,7 @@ fn good_start(number: u64, file: &[u8]) -> Vec<Batch> {
 fn good_end(file: &[u8], before_damage: usize) -> Vec<Batch> {
     let (mut run, mut end) = (Vec::new(), Checkpoint::default());
     for (follows, payload) in frame::survivors(file).into_iter().skip(before_damage) {
-        let batch = Batch::from_plain(payload).ok();
+        let batch = segment::from_plain(payload).ok();
         if !follows || batch.is_none() {
             (run, end) = Default::default();
         }
@@ -304,7 +304,7 @@ fn rewrite(disk: &dyn Disk, old: &[u8], head: Head, batches: &[Batch], new: Gap)
     let join =
         |old: Gap| Gap { after: old.after.min(new.after), to: old.to.max(new.to), newest: old.newest.max(new.newest) };
     let gap = head.gap.map_or(new, join);
-    let kept = batches.iter().filter(|batch| !gap.holds(batch.logged_at) || batch.readings.is_empty());
+    let kept = batches.iter().filter(|batch| !gap.holds(batch.logged_at) || batch.is_empty());
     let file = encode(&Head { gap: Some(gap), ..head.clone() }, &Vec::from_iter(kept.cloned()));
     replace(disk, head.number, old, &file, Some(gap))
 }
@@ -312,7 +312,7 @@ fn rewrite(disk: &dyn Disk, old: &[u8], head: Head, batches: &[Batch], new: Gap)
 fn encode(head: &Head, batches: &[Batch]) -> Vec<u8> {
     let mut file = Head { packed: false, ..head.clone() }.encode();
     for batch in batches {
-        file.extend(frame::encode(head.salt, file.len(), &batch.to_plain()));
+        file.extend(frame::encode(head.salt, file.len(), &segment::to_plain(batch)));
     }
     file
 }
@@ -364,7 +364,7 @@ mod tests {
 
     #[test]
     fn readings_that_an_earlier_recovery_left_in_two_segments_are_read_once() {
-        let batch = |time| Batch { logged_at: time, boot: 7, readings: vec![Reading { sensor: 0, time, value: time }] };
+        let batch = |time| Batch::of_readings(time, 7, vec![Reading { sensor: 0, time, value: time }]);
         let (batches, mut saved) = (Vec::from_iter((1..=9).map(batch)), Checkpoint::default());
         batches[..3].iter().for_each(|batch| saved.apply(batch, |_| ()).unwrap());
         // The gap ended before it began, unless it was joined to an earlier one.

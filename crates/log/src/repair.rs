@@ -18,7 +18,7 @@ pub fn first(file: &mut [u8]) -> Option<usize> {
     let (magic, version) = file.get_mut(..PREAMBLE)?.split_at_mut(MAGIC.len());
     magic.copy_from_slice(MAGIC);
     // Versions are chosen to differ in two bits or more.
-    if (version[0] ^ VERSION).is_power_of_two() {
+    if frame::is_flipped_version(version[0]) {
         version[0] = VERSION;
     }
     frame(0, file, PREAMBLE, false)

@@ -2,42 +2,51 @@
 
 use std::io;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Gap, Reading, SensorNo, Time};
+use tiertrack_query::{Batch, Gap, Reading, SensorNo, Time};
+use tiertrack_records::{Packer, Unpacker};
 
 use crate::checkpoint::Checkpoint;
-use crate::pack::{Packer, Unpacker};
 use crate::{Disk, Fault, folder, frame};
 
-/// The most readings in one batch.
-pub const MAX_BATCH: usize = 250_000;
 /// No segment is longer: a head, what fills a segment, and the batch that overfills it.
 pub const MAX_FILE: usize = 4 * frame::MAX_PAYLOAD;
-
-/// Readings that were logged together. One with none is a seal.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch {
-    pub logged_at: Time,
-    pub boot: u64,
-    pub readings: Vec<Reading>,
-}
 
 /// A plain frame's payload: log time, boot, and each reading's sensor, age and value. Ages are shorter than times.
 type Plain = (Time, u64, Vec<(SensorNo, Time, i64)>);
 
-impl Batch {
-    pub(crate) fn to_plain(&self) -> Vec<u8> {
-        let readings = self.readings.iter().map(|r| (r.sensor, self.logged_at.wrapping_sub(r.time), r.value));
-        let plain: Plain = (self.logged_at, self.boot, readings.collect());
-        postcard::to_stdvec(&plain).expect("integers always serialise")
-    }
-
-    pub(crate) fn from_plain(payload: &[u8]) -> Result<Batch, Fault> {
-        let (logged_at, boot, readings): Plain = postcard::from_bytes(payload).map_err(|_| Fault::Malformed)?;
-        let reading = |(sensor, age, value)| Reading { sensor, time: logged_at.wrapping_sub(age), value };
-        Ok(Batch { logged_at, boot, readings: readings.into_iter().map(reading).collect() })
-    }
+/// Any other records follow the readings.
+pub(crate) fn to_plain(batch: &Batch) -> Vec<u8> {
+    let readings = batch.readings.iter().map(|r| (r.sensor, batch.logged_at.wrapping_sub(r.time), r.value));
+    let plain: Plain = (batch.logged_at, batch.boot, readings.collect());
+    with_trailer(&plain, Some(&batch.others).filter(|others| !others.is_empty()))
 }
+
+pub(crate) fn from_plain(payload: &[u8]) -> Result<Batch, Fault> {
+    let ((logged_at, boot, readings), rest): (Plain, _) =
+        postcard::take_from_bytes(payload).map_err(|_| Fault::Malformed)?;
+    let reading = |(sensor, age, value)| Reading { sensor, time: logged_at.wrapping_sub(age), value };
+    let others = trailer(rest)?.0.unwrap_or_default();
+    Ok(Batch { logged_at, boot, readings: readings.into_iter().map(reading).collect(), others })
+}
+
+/// Writes `trailer` after `body` only if there is one. That is how a payload gains a field, and older ones stay valid.
+pub(crate) fn with_trailer(body: &impl Serialize, trailer: Option<impl Serialize>) -> Vec<u8> {
+    let payload = trailer.map_or_else(|| postcard::to_stdvec(body), |trailer| postcard::to_stdvec(&(body, trailer)));
+    payload.expect("integers always serialise")
+}
+
+/// Reads one from the `rest` of a payload, and returns what follows it.
+pub(crate) fn trailer<T: DeserializeOwned>(rest: &[u8]) -> Result<(Option<T>, &[u8]), Fault> {
+    if rest.is_empty() {
+        return Ok((None, rest));
+    }
+    postcard::take_from_bytes(rest).map(|(trailer, rest)| (Some(trailer), rest)).map_err(|_| Fault::Malformed)
+}
+
+/// Stands in a head that has facts, and no gap to put before them.
+const NO_GAP: Gap = Gap { after: 0, to: -1, newest: -1 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
@@ -53,8 +62,10 @@ pub struct Head {
 
 impl Head {
     pub fn encode(&self) -> Vec<u8> {
-        let payload = self.gap.map_or_else(|| postcard::to_stdvec(self), |gap| postcard::to_stdvec(&(self, gap)));
-        frame::begin_file(&payload.expect("integers always serialise"))
+        frame::begin_file(&match &self.checkpoint.tip.facts {
+            facts if facts.count == 0 => with_trailer(self, self.gap),
+            facts => with_trailer(self, Some((self.gap.unwrap_or(NO_GAP), facts))),
+        })
     }
 
     /// Reads no more of the segment than its head, or one page.
@@ -71,7 +82,9 @@ impl Head {
         let (payload, end) = frame::first(&name, file)?;
         let malformed = |_| Fault::Malformed.at(&name, 0);
         let (mut head, rest): (Head, _) = postcard::take_from_bytes(payload).map_err(malformed)?;
-        head.gap = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(malformed)?;
+        let (gap, rest) = trailer(rest).map_err(|fault| fault.at(&name, 0))?;
+        head.gap = gap.filter(|&gap| gap != NO_GAP);
+        head.checkpoint.tip.facts = trailer(rest).map_err(|fault| fault.at(&name, 0))?.0.unwrap_or_default();
         if head.number == number { Ok((head, end)) } else { Err(Fault::Discontinuous.at(&name, 0)) }
     }
 }
@@ -111,7 +124,7 @@ impl Segment {
     /// The next batch or seal. Packed segments have no seals.
     pub fn next(&mut self) -> io::Result<Option<Batch>> {
         if let Some(unpacker) = &mut self.unpacker {
-            return unpacker.next().map_err(|fault| self.damage(fault));
+            return unpacker.next_batch().map_err(|_| self.damage(Fault::Malformed));
         }
         self.offset = self.next;
         if self.offset == self.file.len() {
@@ -119,7 +132,7 @@ impl Segment {
         }
         let (payload, end) = frame::decode(self.head.salt, &self.file, self.offset).map_err(|f| self.damage(f))?;
         self.next = end;
-        Batch::from_plain(payload).map(Some).map_err(|fault| self.damage(fault))
+        from_plain(payload).map(Some).map_err(|fault| self.damage(fault))
     }
 
     /// Reads the last segment of a log to its end, or to a torn frame. Returns the checkpoint and the offset there.
@@ -149,8 +162,8 @@ impl Segment {
     pub fn pack(mut self) -> io::Result<Vec<u8>> {
         let start = self.next;
         let mut packer = Packer::default();
-        while let Some(batch) = self.next_readings()? {
-            packer.push(&batch).map_err(|fault| self.damage(fault))?;
+        while let Some(batch) = self.next_records()? {
+            packer.push(&batch).map_err(|_| self.damage(Fault::Malformed))?;
         }
         let mut file = Head { packed: true, ..self.head.clone() }.encode();
         file.extend(frame::encode(self.head.salt, file.len(), &packer.finish()));
@@ -158,7 +171,7 @@ impl Segment {
         let mut packed = Segment::decode(self.head.number, file)?;
         self.next = start;
         loop {
-            let batch = self.next_readings()?;
+            let batch = self.next_records()?;
             if packed.next()? != batch {
                 return Err(self.damage(Fault::Malformed));
             }
@@ -168,10 +181,10 @@ impl Segment {
         }
     }
 
-    fn next_readings(&mut self) -> io::Result<Option<Batch>> {
+    fn next_records(&mut self) -> io::Result<Option<Batch>> {
         loop {
             match self.next()? {
-                Some(seal) if seal.readings.is_empty() => {}
+                Some(seal) if seal.is_empty() => {}
                 other => return Ok(other),
             }
         }

@@ -11,7 +11,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tiertrack_query::{Gap, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone};
+use tiertrack_query::{BatchVisitor, Gap, KeptBatch, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone};
 
 use crate::checkpoint::Checkpoint;
 use crate::cut::Cuts;
@@ -19,12 +19,12 @@ use crate::disk::is_out_of_room;
 use crate::length::{self, Length};
 use crate::lookup::{self, Index, Lookup};
 use crate::mirror::{self, Mirror};
-use crate::recent::{Kept, Recent};
+use crate::recent::Recent;
 use crate::reserve::{Reserve, with_room};
-use crate::segment::{Head, Segment};
+use crate::segment::{self, Head, Segment};
 use crate::{
-    Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, copies, folder, frame, recovery, remnants,
-    sealed,
+    Batch, Damage, Directory, Disk, DiskFile, Fault, MAX_BATCH, Reader, Scan, copies, folder, frame, recovery,
+    remnants, sealed,
 };
 
 /// A segment is full at this size, which is about 35 minutes of a 40-sensor depot. It bounds what opening the log
@@ -149,7 +149,7 @@ impl DiskLog {
         let Reader { disk, segments, .. } = &self.synced;
         if let Some(active) = self.active.as_mut().filter(|active| active.mirror.is_none()) {
             let number = segments.end - 1;
-            let contents = crate::segment::read_file(&**disk, number, active.end);
+            let contents = segment::read_file(&**disk, number, active.end);
             active.mirror = contents.and_then(|contents| Mirror::start(&**disk, number, &contents)).ok();
             active.may_be_vouched_for = true;
         }
@@ -329,6 +329,13 @@ impl DiskLog {
         recovery::recover_sealed(&*self.synced.disk, self.synced.segments.clone(), number)
     }
 
+    fn scan(&self, after: Time, to: Time) -> io::Result<Scan> {
+        if !self.knows_its_gaps {
+            return Err(io::Error::other("setting aside a damaged segment has not been finished"));
+        }
+        self.synced.scan(after, to)
+    }
+
     /// The log as it is now, for reading on another thread.
     pub fn reader(&self) -> Reader {
         self.synced.clone()
@@ -442,38 +449,38 @@ fn resume(disk: &dyn Disk, number: u64) -> io::Result<(Option<Active>, Checkpoin
 }
 
 impl Log for DiskLog {
-    fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
-        if readings.len() > MAX_BATCH {
+    fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
+        let (logged_at, boot, payload) = (batch.logged_at, batch.boot, segment::to_plain(&batch));
+        if batch.len() > MAX_BATCH || payload.len() > frame::MAX_PAYLOAD {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the batch is too large"));
         }
         (*self.index.get_mut(), self.primed) = (None, None);
-        let batch = Batch { logged_at, boot, readings: readings.to_vec() };
-        let mut kept = Kept { logged_at, before: self.tip().mark, readings: Vec::new() };
-        let keep = Recent::fits(readings.len());
+        let (keep, mut readings) = (Recent::fits(batch.len()), Vec::new());
         let mut end = self.synced.end.clone();
-        end.apply(&batch, |replayed| kept.readings.extend(keep.then_some(replayed)))
+        end.apply(&batch, |replayed| readings.extend(keep.then_some(replayed)))
             .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
+        let before = (self.tip().mark, self.tip().facts.clone());
 
         let disk = self.synced.disk.clone();
         let written = self.making_room(|log| {
             // Or readings would fill the rest of each block that a seal had begun with the reserve's room.
-            if !readings.is_empty() {
+            if !batch.readings.is_empty() {
                 log.fill_reserve()?;
             }
-            log.active(logged_at, boot)?.append(&*disk, &batch.to_plain())
+            log.active(logged_at, boot)?.append(&*disk, &payload)
         });
         drop(self.fill_reserve());
         written?;
 
         self.synced.end = end;
         self.note_length();
-        self.length.iter_mut().filter(|_| !readings.is_empty()).for_each(|length| length.sync_if_due(logged_at));
+        self.length.iter_mut().filter(|_| !batch.is_empty()).for_each(|length| length.sync_if_due(logged_at));
         self.sealed.take_if(|_| sealed::remove(&*disk).is_ok());
         self.cuts.end(&*disk, logged_at - 1);
         if !keep {
             self.recent = Recent::starting_after(Some(logged_at));
-        } else if !readings.is_empty() {
-            self.recent.push(kept);
+        } else if !batch.is_empty() {
+            self.recent.push(KeptBatch { logged_at, boot, readings: readings.into(), others: batch.others, before });
         }
         Ok(())
     }
@@ -495,20 +502,32 @@ impl Log for DiskLog {
 
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
         if let Some(batches) = self.recent.since(after) {
-            let mut batches = batches.take_while(|batch| batch.logged_at <= to);
+            let mut batches = batches.take_while(|batch| batch.logged_at <= to).filter(|it| !it.readings.is_empty());
             let _ = batches.try_for_each(|batch| visit(batch.logged_at, &batch.readings));
             return Ok(());
         }
-        if !self.knows_its_gaps {
-            return Err(io::Error::other("setting aside a damaged segment has not been finished"));
-        }
-        let mut scan = self.synced.scan(after, to)?;
+        let mut scan = self.scan(after, to)?;
         let mut readings = Vec::new();
         while let Some(batch) = scan.advance(|replayed| readings.push(replayed))? {
-            if visit(batch.logged_at, &readings).is_break() {
+            if !readings.is_empty() && visit(batch.logged_at, &readings).is_break() {
                 break;
             }
             readings.clear();
+        }
+        Ok(())
+    }
+
+    fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
+        if let Some(batches) = self.recent.since(after) {
+            let mut batches = batches.take_while(|batch| batch.logged_at <= to);
+            let _ = batches.try_for_each(|batch| visit(batch.before.0, &batch.as_written()));
+            return Ok(());
+        }
+        let mut scan = self.scan(after, to)?;
+        while let Some(batch) = scan.advance(|_| ())? {
+            if visit(scan.parent, &batch).is_break() {
+                break;
+            }
         }
         Ok(())
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Layout, MeasureNo, QueryId, SensorNo, Spans, Starts,
-    Time, Version,
+    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Extract, Layout, MeasureNo, QueryId, SensorNo, Spans,
+    Starts, Time, Version,
 };
 pub use tiertrack_series::{Arrival, Moves};
 
@@ -59,8 +59,6 @@ pub enum DepotToHub {
     Lost {
         session: u32,
     },
-    /// What release 0.2.0 sends in place of a [`DepotToHub::Piece`]. Answered with a heartbeat.
-    Entries(Spans<MeasureNo>),
     Report(DepotReport),
     Tell {
         id: u64,
@@ -91,6 +89,17 @@ pub enum DepotToHub {
     Echo(Mono),
     /// Answers [`HubToDepot::Retired`], with the log time of its last reading.
     LoggedTo(Time),
+    /// Answers [`HubToDepot::WantRecords`], with as much of the start of that as its link carries in about half a second.
+    Records(Extract),
+}
+
+/// The records with `after < logged_at <= to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub after: Time,
+    pub to: Time,
+    /// Those whose marks count no more than this are left out. It carries on from an extract that ended within a log time.
+    pub skip: u64,
 }
 
 /// What a depot's log shows of its sensors, and restored roots have forgotten.
@@ -213,6 +222,8 @@ pub struct DepotReport {
     /// The last mark of each boot that has ended since the last cursor, in order.
     #[serde(with = "tiertrack_query::format::added")]
     pub boot_ends: Vec<tiertrack_query::Mark>,
+    /// All since the last cursor. `None` if they would have held the report up, and the hub must then ask for them.
+    pub records: Option<Extract>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -265,6 +276,8 @@ pub enum HubToDepot {
     RefusedUnder(u64, bool),
     /// The readings that were named in the report that ends at this log time are not passed on, so those after it would be of no use.
     TallyCut(Time),
+    /// Answered with one [`DepotToHub::Records`], on any link. It replaces any that has yet to be, and a welcome cancels it.
+    WantRecords(Wanted),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SensorNo, Time};
+use crate::{Batch, Facts, Record, SensorNo, Time};
 
 /// The largest magnitude of a reading, in thousandths.
 pub const MAX_VALUE: i64 = 1_000_000_000_000;
@@ -46,7 +47,7 @@ pub struct Remnant {
 /// the same boot are the same prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// Readings ever logged, trimmed ones included.
+    /// Records ever logged, trimmed ones included.
     pub count: u64,
     /// The random id of the boot that logged the last of them, or zero if there are none.
     pub boot: u64,
@@ -58,6 +59,41 @@ pub struct Tip {
     pub mark: Mark,
     /// Each sensor's last reading, by sensor number. Sensors past the end have none.
     pub last: Vec<Option<Logged>>,
+    /// A file has these after its other fields, and only if there are any.
+    #[serde(skip)]
+    pub facts: Arc<Facts>,
+}
+
+impl Tip {
+    /// How many of its records are readings in order.
+    pub fn readings(&self) -> u64 {
+        self.mark.count.saturating_sub(self.facts.count)
+    }
+
+    /// The log time of its last record.
+    pub fn last_logged_at(&self) -> Option<Time> {
+        self.last.iter().flatten().map(|last| last.logged_at).max().max(self.facts.last_at)
+    }
+
+    /// Takes in a batch, showing each reading in order to `each`. Returns whether each was its sensor's newest, as it must be.
+    #[must_use]
+    pub fn apply(&mut self, batch: &Batch, mut each: impl FnMut(Replayed)) -> bool {
+        for &reading in &batch.readings {
+            let Reading { sensor, time, value } = reading;
+            let sensor = usize::from(sensor);
+            if self.last.len() <= sensor {
+                self.last.resize(sensor + 1, None);
+            }
+            let previous = self.last[sensor].replace(Logged { logged_at: batch.logged_at, time, value });
+            if previous.is_some_and(|previous| previous.time >= time) {
+                return false;
+            }
+            each(Replayed { reading, previous });
+        }
+        batch.others.iter().for_each(|record| Arc::make_mut(&mut self.facts).apply(batch.logged_at, record));
+        self.mark = self.mark.after(batch);
+        true
+    }
 }
 
 /// Where counting started afresh after a lost disk: a reading counts only if it is past both times.
@@ -107,11 +143,19 @@ pub fn is_gone(error: &io::Error) -> bool {
 /// Called with each batch and its log time.
 pub type Visitor<'a> = dyn FnMut(Time, &[Replayed]) -> ControlFlow<()> + 'a;
 
+/// Called with each batch and the mark before it.
+pub type BatchVisitor<'a> = dyn FnMut(Mark, &Batch) -> ControlFlow<()> + 'a;
+
 /// A depot's log. Every write is durable when it returns, and a write that fails leaves no trace in what is read.
 pub trait Log {
     /// Appends one atomic batch. `logged_at` never falls, and each sensor's times rise.
-    /// A batch with no readings is a seal: it only moves [`Log::last_time`].
-    fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()>;
+    /// A batch with no records is a seal: it only moves [`Log::last_time`].
+    fn append_batch(&mut self, batch: Batch) -> io::Result<()>;
+
+    /// The same, for one that has only readings.
+    fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
+        self.append_batch(Batch::of_readings(logged_at, boot, readings.to_vec()))
+    }
 
     /// The log time of the last batch or seal. `None` for a log that was never written to.
     fn last_time(&self) -> Option<Time>;
@@ -122,8 +166,11 @@ pub trait Log {
     /// The tip over the batches logged at or before `time`. Cheap for recent times. It is [`gone`] inside a gap.
     fn tip_at(&self, time: Time) -> io::Result<Tip>;
 
-    /// Visits, in order, each kept batch with `after < logged_at <= to`, but no seals. Cheap for recent times.
+    /// Visits, in order, the readings of each kept batch with `after < logged_at <= to` that has any. Cheap for recent times.
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()>;
+
+    /// The same for the batches as they were written, with all their records.
+    fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()>;
 
     /// A log time, as late as can be cheaply found, such that no kept reading logged by then has a time of
     /// `reading_time` or later.
@@ -219,5 +266,45 @@ pub trait Log {
 
     fn totals(&self) -> Option<Vec<u8>> {
         None
+    }
+}
+
+/// A batch that is kept in memory, with what it takes to undo it.
+#[derive(Clone, Debug)]
+pub struct KeptBatch {
+    pub logged_at: Time,
+    pub boot: u64,
+    pub readings: Arc<[Replayed]>,
+    pub others: Vec<Record>,
+    /// Of the log before it.
+    pub before: (Mark, Arc<Facts>),
+}
+
+impl KeptBatch {
+    /// Takes `batch` into `tip`. `None` if some reading is not its sensor's newest, and the tip is then of no use.
+    pub fn apply(batch: &Batch, tip: &mut Tip) -> Option<KeptBatch> {
+        let (before, mut readings) = ((tip.mark, tip.facts.clone()), Vec::with_capacity(batch.readings.len()));
+        let (logged_at, boot, others) = (batch.logged_at, batch.boot, batch.others.clone());
+        tip.apply(batch, |it| readings.push(it)).then(|| KeptBatch {
+            logged_at,
+            boot,
+            readings: readings.into(),
+            others,
+            before,
+        })
+    }
+
+    /// Takes `tip` back to before this batch, which was its last.
+    pub fn undo(&self, tip: &mut Tip) {
+        (tip.mark, tip.facts) = self.before.clone();
+        for undone in self.readings.iter().rev() {
+            tip.last[usize::from(undone.reading.sensor)] = undone.previous;
+        }
+        while tip.last.pop_if(|last| last.is_none()).is_some() {}
+    }
+
+    pub fn as_written(&self) -> Batch {
+        let readings = self.readings.iter().map(|it| it.reading).collect();
+        Batch { logged_at: self.logged_at, boot: self.boot, readings, others: self.others.clone() }
     }
 }

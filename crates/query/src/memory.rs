@@ -4,14 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
-use crate::{Gap, Log, Logged, Mark, Reading, Remnant, Replayed, SensorNo, Time, Tip, Visitor, gone};
+use crate::{Batch, BatchVisitor, Gap, KeptBatch, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone};
 
 /// A clone stands for a copy of the disk.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryLog {
-    batches: Vec<Batch>,
+    batches: Vec<Entry>,
     tip: Tip,
     last_time: Option<Time>,
     trimmed: Option<Gap>,
@@ -23,12 +22,10 @@ pub struct MemoryLog {
 }
 
 #[derive(Clone, Debug)]
-struct Batch {
-    logged_at: Time,
-    mark_before: Mark,
+struct Entry {
+    kept: KeptBatch,
     /// The newest reading time in this batch or any before it.
     newest: Time,
-    readings: Arc<[Replayed]>,
 }
 
 impl MemoryLog {
@@ -39,8 +36,8 @@ impl MemoryLog {
     /// Loses the kept batches with `after < logged_at <= to`, as if their file had been set aside. Returns the gap, which
     /// ends at the last of them, unless there are none.
     pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
-        let last = self.after(after).iter().rfind(|batch| batch.logged_at <= to && self.is_sound(batch))?;
-        let gap = Gap { after, to: last.logged_at, newest: last.newest };
+        let last = self.after(after).iter().rfind(|batch| batch.kept.logged_at <= to && self.is_sound(batch))?;
+        let gap = Gap { after, to: last.kept.logged_at, newest: last.newest };
         self.damaged.push(gap);
         Some(gap)
     }
@@ -53,47 +50,44 @@ impl MemoryLog {
         }
         let gap = self.damage(after, to)?;
         let later = self.batches.split_off(self.batches.len() - self.after(after).len());
-        let boots = Vec::from_iter(later.iter().skip(1).map(|it| it.mark_before.boot).chain([self.tip.mark.boot]));
         (self.tip, self.last_time) = (tip, None);
-        for (batch, boot) in later.iter().zip(boots).filter(|(batch, _)| batch.logged_at > gap.to) {
-            let readings = Vec::from_iter(batch.readings.iter().map(|it| it.reading));
-            self.append(batch.logged_at, boot, &readings).ok()?;
+        for batch in later.iter().filter(|batch| batch.kept.logged_at > gap.to) {
+            self.append_batch(batch.kept.as_written()).ok()?;
         }
         self.last_time = last_time;
         Some(gap)
     }
 
-    fn is_sound(&self, batch: &Batch) -> bool {
-        !self.damaged.iter().any(|gap| gap.holds(batch.logged_at))
+    fn is_sound(&self, batch: &Entry) -> bool {
+        !self.damaged.iter().any(|gap| gap.holds(batch.kept.logged_at))
     }
 
-    fn after(&self, time: Time) -> &[Batch] {
-        &self.batches[self.batches.partition_point(|batch| batch.logged_at <= time)..]
+    fn after(&self, time: Time) -> &[Entry] {
+        &self.batches[self.batches.partition_point(|batch| batch.kept.logged_at <= time)..]
+    }
+
+    fn between(&self, after: Time, to: Time) -> impl Iterator<Item = &KeptBatch> {
+        let batches = self.after(after).iter().take_while(move |batch| batch.kept.logged_at <= to);
+        batches.filter(|batch| self.is_sound(batch)).map(|batch| &batch.kept)
     }
 
     /// The kept batches that may hold a reading of `reading_time` or later.
-    fn reaching(&self, reading_time: Time) -> &[Batch] {
+    fn reaching(&self, reading_time: Time) -> &[Entry] {
         &self.batches[self.batches.partition_point(|batch| batch.newest < reading_time)..]
     }
 }
 
 impl Log for MemoryLog {
-    fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
+    fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
+        let logged_at = batch.logged_at;
         assert!(self.last_time <= Some(logged_at), "log time fell from {:?} to {logged_at}", self.last_time);
         self.last_time = Some(logged_at);
-        let times = readings.iter().map(|reading| reading.time);
-        let Some(newest) = times.max() else { return Ok(()) };
-        let newest = self.batches.last().map_or(newest, |batch| batch.newest.max(newest));
-        let last = &mut self.tip.last;
-        let replayed = readings.iter().map(|&reading| {
-            let sensor = usize::from(reading.sensor);
-            last.resize(last.len().max(sensor + 1), None);
-            let previous = last[sensor].replace(Logged { logged_at, time: reading.time, value: reading.value });
-            assert!(previous.is_none_or(|previous| previous.time < reading.time), "sensor {sensor}'s times must rise");
-            Replayed { reading, previous }
-        });
-        self.batches.push(Batch { logged_at, mark_before: self.tip.mark, newest, readings: replayed.collect() });
-        self.tip.mark = Mark { count: self.tip.mark.count + readings.len() as u64, boot };
+        if !batch.is_empty() {
+            let earlier = self.batches.last().map_or(-1, |batch| batch.newest);
+            let newest = batch.readings.iter().map(|reading| reading.time).fold(earlier, Time::max);
+            let kept = KeptBatch::apply(&batch, &mut self.tip).expect("each sensor's times must rise");
+            self.batches.push(Entry { kept, newest });
+        }
         Ok(())
     }
 
@@ -111,38 +105,36 @@ impl Log for MemoryLog {
             return Err(gone(time));
         }
         let mut tip = self.tip.clone();
-        for batch in self.after(time).iter().rev() {
-            tip.mark = batch.mark_before;
-            for replayed in batch.readings.iter().rev() {
-                tip.last[usize::from(replayed.reading.sensor)] = replayed.previous;
-            }
-        }
-        while tip.last.pop_if(|last| last.is_none()).is_some() {}
+        self.after(time).iter().rev().for_each(|batch| batch.kept.undo(&mut tip));
         Ok(tip)
     }
 
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        let batches = self.after(after).iter().take_while(|batch| batch.logged_at <= to);
-        let _ =
-            batches.filter(|batch| self.is_sound(batch)).try_for_each(|batch| visit(batch.logged_at, &batch.readings));
+        let mut batches = self.between(after, to).filter(|batch| !batch.readings.is_empty());
+        let _ = batches.try_for_each(|batch| visit(batch.logged_at, &batch.readings));
+        Ok(())
+    }
+
+    fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
+        let _ = self.between(after, to).try_for_each(|batch| visit(batch.before.0, &batch.as_written()));
         Ok(())
     }
 
     fn before(&self, reading_time: Time) -> Time {
-        self.reaching(reading_time).first().map(|batch| batch.logged_at).or(self.last_time).unwrap_or(0) - 1
+        self.reaching(reading_time).first().map(|batch| batch.kept.logged_at).or(self.last_time).unwrap_or(0) - 1
     }
 
     fn contains(&self, reading: Reading) -> io::Result<bool> {
         let batches = self.reaching(reading.time).iter().filter(|batch| self.is_sound(batch));
-        let mut readings = batches.flat_map(|batch| batch.readings.iter());
+        let mut readings = batches.flat_map(|batch| batch.kept.readings.iter());
         let first = readings.find(|kept| kept.reading.sensor == reading.sensor && kept.reading.time >= reading.time);
         Ok(first.is_some_and(|kept| kept.reading == reading))
     }
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
-        let old = self.batches.partition_point(|batch| batch.logged_at < time);
+        let old = self.batches.partition_point(|batch| batch.kept.logged_at < time);
         if let Some(last) = self.batches.drain(..old).next_back() {
-            self.trimmed = Some(Gap { after: -1, to: last.logged_at, newest: last.newest });
+            self.trimmed = Some(Gap { after: -1, to: last.kept.logged_at, newest: last.newest });
         }
         Ok(())
     }

@@ -3,7 +3,9 @@
 //! Encoding and decoding are one operation, [`Odds::code`]: it takes the bit if that is known, and returns it either
 //! way. A model written once against it therefore cannot disagree with itself.
 
-pub type Coder = crate::RangeCoder<'static>;
+use crate::RangeCoder;
+
+pub type Coder = RangeCoder<'static>;
 
 /// The chance that a bit is one, in 65,536ths. It learns fast at first, and then settles.
 #[derive(Clone, Copy)]
@@ -21,7 +23,7 @@ impl Default for Odds {
 impl Odds {
     /// A decoder ignores `bit`.
     #[inline]
-    pub fn code(&mut self, coder: &mut Coder, bit: bool) -> bool {
+    pub fn code(&mut self, coder: &mut RangeCoder, bit: bool) -> bool {
         let bit = coder.bit(self.one, bit);
         let shift = (u32::from(self.seen) + 2).ilog2();
         self.seen = (self.seen + 1).min(126);
@@ -50,7 +52,7 @@ impl Default for Integers {
 }
 
 impl Integers {
-    pub fn code(&mut self, coder: &mut Coder, value: i64) -> i64 {
+    pub fn code(&mut self, coder: &mut RangeCoder, value: i64) -> i64 {
         if self.zero.code(coder, value == 0) {
             return 0;
         }

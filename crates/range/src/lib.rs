@@ -74,6 +74,11 @@ impl<'a> RangeCoder<'a> {
         bit
     }
 
+    /// How many bytes have been written, but for the last few.
+    pub fn written(&self) -> usize {
+        if let End::Writing { bytes, .. } = &self.end { bytes.len() } else { 0 }
+    }
+
     /// Whether reading has run past the end, which a frame from [`RangeCoder::finish_in_full`] never makes it do.
     pub fn overran(&self) -> bool {
         matches!(&self.end, End::Reading { input, .. } if input.read > input.frame.len())

@@ -1,8 +1,8 @@
-//! Recorded conversations, which hold every later release to the wire format of an earlier one.
+//! Recorded conversations, which show any change of the wire format, and hold a released version to its bytes.
 //!
-//! `crates/sim/conversations` has two files for each frozen wire version. `N.bin` holds streams of all four kinds, as that
-//! version encoded them. `N.txt` has what the first message of each kind in each stream means. A recording must never be
-//! changed. If only a name in the code has, run the test with `UPDATE_MEANINGS=1` and read the difference.
+//! `crates/sim/conversations` has two files for the wire version. `N.bin` holds streams of all four kinds, as that
+//! version encoded them. `N.txt` has what the first message of each kind in each stream means. Until that version is released, `packaging/record-conversations`
+//! makes them again. If only a name in the code has, run the test with `UPDATE_MEANINGS=1` and read the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Write};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::enrolment::{Issued, Join, NodeFacts, Reply, Request};
 use tiertrack_protocol::inquiry::{Question, Responses, Sample};
 use tiertrack_protocol::message::{Arrival, DepotToHub, Home, HubToDepot, HubToRoot, Moves, RootToHub, Sync};
-use tiertrack_protocol::wire::{Decoder, Encoder, Message, OLDER_VERSION, VERSION};
+use tiertrack_protocol::wire::{Decoder, Encoder, Message, VERSION};
 use tiertrack_protocol::{Conn, Route};
 
 use super::plan::Plan;
@@ -160,7 +160,6 @@ fn replay<M: Message + Debug>(stream: &Stream, note: impl Fn(&mut Encoder<M>, &m
                 let [(message, _)] = &decoder.decode(bytes).unwrap()[..] else {
                     panic!("{bytes:?} is not one message")
                 };
-                encoder.speak_older(decoder.is_older());
                 assert!(encoder.encode(message) == *bytes, "this release would send other bytes for {message:?}");
                 if seen.insert(kind(message)) {
                     writeln!(text, "  {:.LONGEST_MEANING$}", format!("{message:?}")).unwrap();
@@ -186,33 +185,22 @@ fn meanings(recording: &Path) -> String {
 }
 
 #[test]
-fn every_frozen_wire_version_is_still_spoken() {
-    let recordings = fs::read_dir(folder()).unwrap().map(|entry| entry.unwrap().path());
-    let recordings: Vec<_> = recordings.filter(|path| path.extension().is_some_and(|it| it == "bin")).collect();
-    for version in [OLDER_VERSION, VERSION] {
-        assert!(
-            recordings.contains(&folder().join(format!("{version}.bin"))),
-            "run packaging/freeze for wire {version}"
-        );
+fn the_wire_is_spoken_as_it_was_recorded() {
+    let recording = folder().join(format!("{VERSION}.bin"));
+    assert!(recording.exists(), "run packaging/record-conversations");
+    let (meant, file) = (meanings(&recording), recording.with_extension("txt"));
+    if std::env::var_os("UPDATE_MEANINGS").is_some() {
+        fs::write(&file, &meant).unwrap();
     }
-    for recording in recordings {
-        let (meant, file) = (meanings(&recording), recording.with_extension("txt"));
-        if std::env::var_os("UPDATE_MEANINGS").is_some() {
-            fs::write(&file, &meant).unwrap();
-        }
-        let recorded = fs::read_to_string(&file).unwrap();
-        meant.lines().zip(recorded.lines()).for_each(|(meant, recorded)| assert_eq!(meant, recorded));
-        assert_eq!(meant.len(), recorded.len());
-    }
+    let recorded = fs::read_to_string(&file).unwrap();
+    meant.lines().zip(recorded.lines()).for_each(|(meant, recorded)| assert_eq!(meant, recorded));
+    assert_eq!(meant.len(), recorded.len());
 }
 
 #[test]
-#[ignore = "it writes into the repository; run it with packaging/freeze"]
+#[ignore = "it writes into the repository; run it with packaging/record-conversations"]
 fn record_conversations() {
     let file = folder().join(format!("{VERSION}.bin"));
-    if file.exists() {
-        return;
-    }
     let mut recordings = Vec::new();
     for seed in 1..=SEEDS {
         let mut world = World::new(Plan::random(seed), true).unwrap();

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tiertrack_query::{Gap, Log, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
+use tiertrack_query::{Batch, BatchVisitor, Gap, Log, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
@@ -73,14 +73,15 @@ impl Disk {
 }
 
 impl Log for Disk {
-    fn append(&mut self, logged_at: Time, boot: u64, readings: &[Reading]) -> io::Result<()> {
+    fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
+        let (logged_at, readings) = (batch.logged_at, &batch.readings);
         if self.refuses_seals && readings.is_empty() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.write(|disk| {
             disk.unacknowledged = (disk.failed && !readings.is_empty()).then(|| (logged_at, readings.to_vec()));
             disk.cut_ended_at = std::mem::take(&mut disk.has_open_cut).then_some(logged_at).or(disk.cut_ended_at);
-            disk.log.append(logged_at, boot, readings)
+            disk.log.append_batch(batch.clone())
         })
     }
 
@@ -146,6 +147,10 @@ impl Log for Disk {
             self.log.replay(after, to, visit)?;
         }
         self.log.replay(after, to, visit)
+    }
+
+    fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
+        self.log.batches(after, to, visit)
     }
 
     fn before(&self, reading_time: Time) -> Time {

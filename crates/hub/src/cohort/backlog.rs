@@ -92,23 +92,23 @@ pub(super) fn rows_of<'a>(
 }
 
 impl Hub {
-    /// Takes a piece that comes `after` so many items. A depot of release 0.2.0 does not say, and never carries on.
+    /// Takes a piece that comes `after` so many items.
     pub(crate) fn take_piece(
         &mut self,
         depot: DepotId,
-        after: Option<usize>,
+        after: usize,
         entries: Spans<MeasureNo>,
         events: Vec<ExcursionEvent>,
     ) -> Result<(), Fault> {
         let clock = self.clock;
         let arriving = self.arriving.entry(depot).or_insert_with(|| Arriving::new(clock));
-        if after.map_or(!arriving.is_claimed, |after| after == 0) {
+        if after == 0 {
             *arriving = Arriving::new(clock);
         }
         let Arriving { items, digest, is_claimed, heard_at } = arriving;
         let (before, last) = (items.len(), items.entries.last().map(|entry| &entry.0));
         let is_in_order = entries.keys().next().is_none_or(|first| Some(first) > last && items.events.is_empty());
-        if !is_in_order || after.is_some_and(|after| after != before) {
+        if !is_in_order || after != before {
             return Err("its pieces are out of order");
         }
         if items.entries.len() + entries.len() > MOST_STAGED || items.events.len() + events.len() > MOST_STAGED {

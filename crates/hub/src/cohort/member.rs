@@ -76,8 +76,6 @@ pub(crate) struct Member {
     boot_ends: Vec<(Time, Mark)>,
     /// It has not reported since its opening, so its next changes to `lasts` are from none.
     is_opening: bool,
-    /// Its last report was one of release 0.2.0, which has no `lasts`. The root is then sent none either.
-    is_older: bool,
     pub lists: Lists,
     /// From the root's last place for it.
     pub past: Option<Arc<Past>>,
@@ -132,7 +130,6 @@ impl Member {
             exact: Vec::new(),
             boot_ends: Vec::new(),
             is_opening: true,
-            is_older: false,
             lists: Lists::default(),
             past: place.past,
             withheld: place.withheld,
@@ -283,7 +280,6 @@ impl Member {
     ) -> Result<(), Fault> {
         let layout = self.config.layout.clone();
         let items = match pieces {
-            // Release 0.2.0 leaves the events in the report.
             Some(mut items) => {
                 items.events.append(&mut report.excursions);
                 items
@@ -346,7 +342,6 @@ impl Member {
         self.batches.append(&mut ahead.batches);
         self.lists.append(ahead.lists);
         self.note_boot_ends(ahead.boot_ends);
-        self.is_older = ahead.is_older;
         (self.lasts, self.exact, self.is_opening) = (ahead.lasts, ahead.exact, ahead.is_opening);
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
@@ -445,7 +440,7 @@ impl Member {
             self.lasts = Lasts::default();
         }
         self.lasts.apply(report.lasts.as_ref());
-        (self.exact, self.is_older) = (report.exact, report.lasts.is_none());
+        self.exact = report.exact;
         self.note_boot_ends(report.boot_ends.into_iter().map(|end| (report.cursor.time, end)));
         self.lists.push(report.cursor, report.times);
         self.loan.confirm(report.loan);
@@ -691,7 +686,7 @@ impl Member {
             per_depot,
             excursions,
             silent,
-            lasts: (!self.is_older || self.told.cursor == self.cursor).then_some(lasts),
+            lasts: Some(lasts),
             times: self.lists.between(self.told.cursor, self.cursor),
             boot_ends: self.boot_ends.iter().filter(is_untold).map(|end| end.1).collect(),
         })

@@ -100,7 +100,8 @@ mod tests {
         hub.hand_out_heavy_frames();
         let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, was_cut_off: false };
         let entries = (0..50_000).map(|id| (Key { id, window: Some(0) }, Span::ZERO));
-        let (mut encoder, heavy) = (Encoder::default(), DepotToHub::Entries(entries.collect()));
+        let (mut encoder, heavy) =
+            (Encoder::default(), DepotToHub::Piece { after: 0, entries: entries.collect(), excursions: Vec::new() });
         let frames =
             [&hello, &heavy, &DepotToHub::Ping { session: 0, need: Need::Standby }].map(|it| encoder.encode(it));
         let send = |hub: &mut Hub, conn, name: &str, bytes: &[u8]| {

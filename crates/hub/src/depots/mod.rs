@@ -242,8 +242,9 @@ impl Hub {
     }
 
     fn hear_decoded(&mut self, conn: Conn, decoded: Result<Vec<(DepotToHub, usize)>, WireError>) {
-        let Some(link) = self.links.get_mut(&conn) else { return };
-        link.encoder.speak_older(link.decoder.is_older());
+        if !self.links.contains_key(&conn) {
+            return;
+        }
         let heard = decoded.map_err(|error| error.to_string()).and_then(|messages| {
             messages.into_iter().try_for_each(|(message, size)| {
                 let (total, earns) = match message {
@@ -379,15 +380,10 @@ impl Hub {
             (DepotToHub::Offer { session, offer }, Stage::Welcomed) if session == link.session => {
                 self.hear_offer(conn, offer)?;
             }
-            (DepotToHub::Entries(entries), Stage::Opened | Stage::Flowing) => {
-                let depot = link.depot.ok_or("it is not a member")?;
-                member.ok_or("it is not a member")?.hear(clock);
-                self.take_piece(depot, None, entries, Vec::new())?;
-            }
             (DepotToHub::Piece { after, entries, excursions }, Stage::Opened | Stage::Flowing) => {
                 let depot = link.depot.ok_or("it is not a member")?;
                 member.ok_or("it is not a member")?.hear(clock);
-                self.take_piece(depot, Some(after as usize), entries, excursions)?;
+                self.take_piece(depot, after as usize, entries, excursions)?;
                 self.post(conn, &HubToDepot::NextPiece, true);
             }
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,

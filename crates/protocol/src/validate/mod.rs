@@ -6,6 +6,7 @@
 //! that are set here.
 
 mod downward;
+mod records;
 mod upward;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
 
 pub use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
+pub use self::records::check_extract;
 pub use self::upward::from_hub_to_root;
 use crate::Cursor;
 use crate::cursor::END_OF_TIME;

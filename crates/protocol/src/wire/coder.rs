@@ -11,7 +11,9 @@ use std::mem::discriminant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tiertrack_query::Batch;
 use tiertrack_range::{Chance, RangeCoder};
+use tiertrack_records::BatchCoder;
 
 use super::mixer::{Context, Mixer, context};
 
@@ -21,6 +23,8 @@ const WORK_PER_BYTE: usize = 1024;
 const WORK_PER_ITEM: usize = 64;
 /// Plain data counts as one item for this many bytes, which is about the least that an item can take.
 const PLAIN_BYTES_PER_ITEM: usize = 4;
+/// A record takes little more memory than this, and about as much work. So a byte makes at most 64.
+const WORK_PER_RECORD: usize = 16;
 /// Of the leading bits of an integer, this many are guessed. The rest are as good as random.
 const GUESSED_BITS: u32 = 10;
 /// Plain data shorter than this is not worth deflating.
@@ -54,6 +58,7 @@ pub(super) enum Field {
     Layout,
     Ceiling,
     Excursion,
+    Records,
 }
 
 /// The parts of an integer, which differ in how well they can be guessed.
@@ -72,27 +77,17 @@ pub struct Coder<'a> {
     most_work: usize,
     items_left: usize,
     failed: bool,
-    is_older: bool,
 }
 
 impl<'a> Coder<'a> {
     pub(super) fn writer(mixer: &'a mut Mixer) -> Self {
         let range = RangeCoder::writer();
-        Coder { range, mixer, work: 0, most_work: usize::MAX, items_left: usize::MAX, failed: false, is_older: false }
+        Coder { range, mixer, work: 0, most_work: usize::MAX, items_left: usize::MAX, failed: false }
     }
 
     pub(super) fn reader(mixer: &'a mut Mixer, frame: &'a [u8], most_items: usize) -> Self {
         let (range, most_work) = (RangeCoder::reader(frame), (frame.len() + 1).saturating_mul(WORK_PER_BYTE));
-        Coder { range, mixer, work: 0, most_work, items_left: most_items, failed: false, is_older: false }
-    }
-
-    pub(super) fn of_version(self, is_older: bool) -> Self {
-        Coder { is_older, ..self }
-    }
-
-    /// Whether the fields that were added after [`super::OLDER_VERSION`] are coded.
-    pub fn is_current(&self) -> bool {
-        !self.is_older
+        Coder { range, mixer, work: 0, most_work, items_left: most_items, failed: false }
     }
 
     pub(super) fn is_reading(&self) -> bool {
@@ -254,6 +249,18 @@ impl<'a> Coder<'a> {
             items.resize_with(items.len().max(index + 1), T::default);
             each(self, &mut items[index]);
         }
+    }
+
+    /// A batch of a depot's records, which have a model of their own.
+    pub(super) fn batch(&mut self, model: &mut BatchCoder, batch: &mut Batch) {
+        let allowed = self.items_left.min(self.most_work.saturating_sub(self.work) / WORK_PER_RECORD);
+        let mut left = allowed;
+        match model.code(&mut self.range, batch, &mut left) {
+            Ok(read) => *batch = read,
+            Err(_) => self.fail(),
+        }
+        self.items_left -= allowed - left;
+        self.work = self.work.saturating_add((allowed - left) * WORK_PER_RECORD);
     }
 
     /// Anything that is too rare to be worth a model: postcard, deflated if that helps.

@@ -71,14 +71,12 @@ pub(super) fn code(
     });
     edited(coder, 4, &old.layout.monitors, &mut monitors, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
-    if coder.is_current() {
-        coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
-        coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
-        coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
-        coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
-        coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
-        coder.usually(context!(Field::Layout, 22), &old.layout.read_elsewhere, &mut read_elsewhere);
-    }
+    coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
+    coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
+    coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
+    coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
+    coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
+    coder.usually(context!(Field::Layout, 22), &old.layout.read_elsewhere, &mut read_elsewhere);
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
     let mut speller = Measures { recipes, ..Measures::default() };

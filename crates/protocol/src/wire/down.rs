@@ -38,14 +38,6 @@ impl Format for HubToDepot {
         HubToDepot::Heartbeat(HubHeartbeat::default())
     }
 
-    fn is_new(&self) -> bool {
-        matches!(
-            self,
-            HubToDepot::Drain { .. } | HubToDepot::NextPiece | HubToDepot::Taken(_) | HubToDepot::Declined(_)
-        ) || matches!(self, HubToDepot::Challenge(_) | HubToDepot::Reported(_) | HubToDepot::RefusedUnder(..))
-            || matches!(self, HubToDepot::TallyCut(_))
-    }
-
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
         let blanks =
             [Self::blank(), HubToDepot::Lend { number: 0, slices: vec![] }, HubToDepot::Welcome(Box::default())];
@@ -116,12 +108,6 @@ impl Format for RootToHub {
         RootToHub::Heartbeat(RootHeartbeat::default())
     }
 
-    fn is_new(&self) -> bool {
-        matches!(self, RootToHub::Archive(_) | RootToHub::Drain(_) | RootToHub::Answered(_))
-            || matches!(self, RootToHub::Stranded(_) | RootToHub::Readdressed(..) | RootToHub::Signposts(_))
-            || matches!(self, RootToHub::Moves(..))
-    }
-
     fn code(&mut self, coder: &mut Coder, model: &mut ToHub) {
         let grants = RootToHub::Grants { number: 0, grants: Vec::new(), urgent: false };
         let (places, revise) = (RootToHub::Places(Vec::new()), RootToHub::Revise(Revision::default()));
@@ -156,13 +142,11 @@ impl Format for RootToHub {
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 coder.int(Field::Clock, &[2], model.today.into(), today);
                 model.today = *today;
-                if coder.is_current() {
-                    *is_borrowing = coder.is(Field::Flag, &[4], *is_borrowing);
-                    if coder.is(Field::Flag, &[5], budget_clock.is_some()) {
-                        let (read, clock) = (budget_clock.get_or_insert_default(), i128::from(clock.as_millis()));
-                        coder.int(Field::Clock, &[3], clock + model.budget_offset, read.millis_mut());
-                        model.budget_offset = i128::from(read.as_millis()) - clock;
-                    }
+                *is_borrowing = coder.is(Field::Flag, &[4], *is_borrowing);
+                if coder.is(Field::Flag, &[5], budget_clock.is_some()) {
+                    let (read, clock) = (budget_clock.get_or_insert_default(), i128::from(clock.as_millis()));
+                    coder.int(Field::Clock, &[3], clock + model.budget_offset, read.millis_mut());
+                    model.budget_offset = i128::from(read.as_millis()) - clock;
                 }
                 (model.granted, model.leaders) = (*granted, *leaders);
                 (model.wall_offset, model.generation) =

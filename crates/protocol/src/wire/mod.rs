@@ -10,6 +10,7 @@ mod coder;
 mod depot_config;
 mod down;
 mod excursions;
+mod extract;
 mod mixer;
 mod name;
 mod slot;
@@ -18,17 +19,13 @@ mod table;
 mod trend;
 mod up;
 
-use tiertrack_query::format;
-
 use self::coder::Coder;
 use self::mixer::Mixer;
 use self::sealed::Format;
 use crate::message::{HubToRoot, Sync};
 
-/// Links agree on it in their TLS handshake, and each direction starts with it.
-pub const VERSION: u8 = 18;
-/// That of release 0.2.0. Parents are upgraded first, so only a child speaks it, and it is answered in the same.
-pub const OLDER_VERSION: u8 = 17;
+/// Links agree on it in their TLS handshake, and each direction starts with it. No other is spoken.
+pub const VERSION: u8 = 19;
 
 /// A byte that says nothing. It may follow any frame.
 pub const FILLER: u8 = 0;
@@ -65,9 +62,6 @@ mod sealed {
         /// Any message, to be read into.
         fn blank() -> Self;
 
-        /// Whether [`super::OLDER_VERSION`] has no such message.
-        fn is_new(&self) -> bool;
-
         fn code(&mut self, coder: &mut super::Coder, model: &mut Self::Model);
     }
 }
@@ -86,38 +80,25 @@ impl<M: Format> Default for Memory<M> {
 
 pub struct Encoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
-    is_older: bool,
 }
 
 impl<M: Message> Default for Encoder<M> {
     fn default() -> Self {
-        Encoder { memory: None, is_older: false }
+        Encoder { memory: None }
     }
 }
 
 impl<M: Message> Encoder<M> {
-    /// Chooses [`OLDER_VERSION`], or not. It has no effect once anything has been encoded.
-    pub fn speak_older(&mut self, is_older: bool) {
-        if self.memory.is_none() {
-            self.is_older = is_older;
-        }
-    }
-
-    /// The bytes must be sent, in order, or the connection closed. There are none for a message that the peer does not know.
+    /// The bytes must be sent, in order, or the connection closed.
     pub fn encode(&mut self, message: &M) -> Vec<u8> {
-        if self.is_older && message.is_new() {
-            return Vec::new();
-        }
-        let version = if self.is_older { OLDER_VERSION } else { VERSION };
-        let mut bytes = if self.memory.is_some() { vec![] } else { vec![version] };
+        let mut bytes = if self.memory.is_some() { vec![] } else { vec![VERSION] };
         put_frame(&mut bytes, &self.body(message));
         bytes
     }
 
     /// For a message of a few bytes, which may be sent ahead of frames that were encoded before it.
     pub fn aside(&self, message: &M) -> Vec<u8> {
-        let body = format::older_if(self.is_older, || postcard::to_stdvec(message));
-        let (body, mut bytes) = (body.expect("messages can be serialised"), vec![ASIDE]);
+        let (body, mut bytes) = (postcard::to_stdvec(message).expect("messages can be serialised"), vec![ASIDE]);
         assert!(body.len() <= MOST_ASIDE_BYTES && self.memory.is_some(), "an aside is short, and never first");
         put_frame(&mut bytes, &body);
         bytes
@@ -125,8 +106,8 @@ impl<M: Message> Encoder<M> {
 
     fn body(&mut self, message: &M) -> Vec<u8> {
         let Memory { mixer, model } = &mut **self.memory.get_or_insert_default();
-        let mut coder = Coder::writer(mixer).of_version(self.is_older);
-        format::older_if(self.is_older, || message.clone().code(&mut coder, model));
+        let mut coder = Coder::writer(mixer);
+        message.clone().code(&mut coder, model);
         coder.finish()
     }
 }
@@ -154,7 +135,6 @@ pub struct Decoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
     /// The start of a frame.
     buffer: Vec<u8>,
-    is_older: bool,
     /// The size of the whole frame at the start of `buffer`, if that was left undecoded.
     left_over: Option<usize>,
     /// Its memory is with another decoder: see [`Decoder::lend`].
@@ -163,7 +143,7 @@ pub struct Decoder<M: Message> {
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new(), is_older: false, left_over: None, is_lent: false }
+        Decoder { memory: None, buffer: Vec::new(), left_over: None, is_lent: false }
     }
 }
 
@@ -171,11 +151,6 @@ impl<M: Message> Decoder<M> {
     /// How many bytes of an unfinished frame have come.
     pub fn buffered(&self) -> usize {
         self.buffer.len()
-    }
-
-    /// Whether the peer has begun to speak [`OLDER_VERSION`].
-    pub fn is_older(&self) -> bool {
-        self.is_older
     }
 
     /// The messages that `bytes` completes, each with its size. After an error the connection must be closed.
@@ -193,7 +168,7 @@ impl<M: Message> Decoder<M> {
         let rest = self.buffer.split_off(self.left_over.take()?);
         let (memory, buffer) = (self.memory.take(), std::mem::replace(&mut self.buffer, rest));
         self.is_lent = true;
-        Some(Decoder { memory, buffer, is_older: self.is_older, ..Decoder::default() })
+        Some(Decoder { memory, buffer, ..Decoder::default() })
     }
 
     pub fn take_back(&mut self, lent: Decoder<M>) {
@@ -212,7 +187,6 @@ impl<M: Message> Decoder<M> {
         if self.memory.is_none() {
             match bytes.split_first() {
                 Some((&VERSION, rest)) => bytes = rest,
-                Some((&OLDER_VERSION, rest)) => (bytes, self.is_older) = (rest, true),
                 Some((&version, _)) => return Err(WireError::Version(version)),
                 None => return Ok(Vec::new()),
             }
@@ -241,12 +215,10 @@ impl<M: Message> Decoder<M> {
             }
             (rest, *allowance) = (tail, *allowance - size);
             if is_aside {
-                let message = format::older_if(self.is_older, || postcard::from_bytes(body));
-                messages.push((message.map_err(|_| WireError::Malformed)?, size));
+                messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size));
             } else {
-                let (mut message, mut coder) =
-                    (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS).of_version(self.is_older));
-                format::older_if(self.is_older, || message.code(&mut coder, model));
+                let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS));
+                message.code(&mut coder, model);
                 if coder.has_failed() {
                     return Err(WireError::Malformed);
                 }

@@ -91,13 +91,11 @@ impl LastSync {
             coder.afford(old.silent.0.len());
             reported.silent = old.silent;
             reported.silent.apply(&changes);
-            if coder.is_current() {
-                let mut changes = (!coder.is_reading()).then(|| old.lasts.changes_to(&reported.lasts));
-                last_changes(coder, reported.cursor.time, &mut changes);
-                coder.afford(old.lasts.0.len());
-                reported.lasts = old.lasts;
-                reported.lasts.apply(changes.as_ref());
-            }
+            let mut changes = (!coder.is_reading()).then(|| old.lasts.changes_to(&reported.lasts));
+            last_changes(coder, reported.cursor.time, &mut changes);
+            coder.afford(old.lasts.0.len());
+            reported.lasts = old.lasts;
+            reported.lasts.apply(changes.as_ref());
             if old.per_depot.is_empty() {
                 strangers.push((*depot, take(&mut reported.per_depot)));
             } else {

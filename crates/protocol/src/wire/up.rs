@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Cell, DepotId, Mark, MeasureNo, SensorNo, Time};
+use tiertrack_query::{Cell, DepotId, Extract, Mark, MeasureNo, SensorNo, Time};
 
 use super::coder::{Coder, Field};
+use super::extract::Extracts;
 use super::mixer::context;
 use super::slot::Purpose;
 use super::table::{Sort, Table};
@@ -42,6 +43,9 @@ pub struct FromDepot {
     values: Table<MeasureNo>,
     /// The last report's.
     exact: ExactLasts,
+    /// What reports carry, and what the hub asks for. Those are from different parts of the log, so each has its own model.
+    reported: Option<Box<Extracts>>,
+    wanted: Option<Box<Extracts>>,
 }
 
 impl Default for FromDepot {
@@ -55,6 +59,8 @@ impl Default for FromDepot {
             wanted_heartbeat: false,
             values: Table::new(Sort::Main, 0),
             exact,
+            reported: None,
+            wanted: None,
         }
     }
 }
@@ -71,15 +77,10 @@ impl Format for DepotToHub {
         DepotToHub::Report(DepotReport::default())
     }
 
-    fn is_new(&self) -> bool {
-        matches!(self, DepotToHub::Piece { .. } | DepotToHub::Offer { .. } | DepotToHub::Echo(_))
-            || matches!(self, DepotToHub::LoggedTo(_))
-    }
-
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
         let piece = DepotToHub::Piece { after: 0, entries: BTreeMap::new(), excursions: Vec::new() };
-        if !coder.variant([Self::blank(), opening, DepotToHub::Entries(BTreeMap::new()), piece], self) {
+        if !coder.variant([Self::blank(), opening, piece, DepotToHub::Records(Extract::default())], self) {
             if matches!(self, DepotToHub::Hello { rank: 1.., .. }) {
                 coder.shrink(GUEST_COUNTERS);
             }
@@ -87,7 +88,7 @@ impl Format for DepotToHub {
         }
         match self {
             DepotToHub::Report(report) => model.report(coder, report),
-            DepotToHub::Entries(entries) => model.values.spans(coder, Purpose::Entry, entries),
+            DepotToHub::Records(extract) => model.wanted.get_or_insert_default().code(coder, None, extract),
             DepotToHub::Piece { after, entries, excursions: events } => {
                 coder.int(Field::Serial, &[5], 0, after);
                 model.values.spans(coder, Purpose::Entry, entries);
@@ -124,6 +125,7 @@ impl FromDepot {
             exact,
             sum,
             boot_ends: ends,
+            records,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
         self.confirmed.code(coder, Field::Clock, 0, confirmed.millis_mut());
@@ -142,11 +144,12 @@ impl FromDepot {
         last_changes(coder, cursor.time, lasts);
         tallied(coder, *cursor, times);
         boot_ends(coder, ends);
-        if coder.is_current() {
-            self.exact(coder, cursor.newest, exact);
-            if coder.is(Field::Flag, &[context!(Field::Cursor, Field::Age)], sum.is_some()) {
-                *sum = Some(coder.raw(32, sum.unwrap_or(0).into()) as u32);
-            }
+        self.exact(coder, cursor.newest, exact);
+        if coder.is(Field::Flag, &[context!(Field::Cursor, Field::Age)], sum.is_some()) {
+            *sum = Some(coder.raw(32, sum.unwrap_or(0).into()) as u32);
+        }
+        if coder.is(Field::Flag, &[context!(Field::Records)], records.is_some()) {
+            self.reported.get_or_insert_default().code(coder, Some(cursor.time), records.get_or_insert_default());
         }
     }
 
@@ -231,12 +234,6 @@ impl Format for HubToRoot {
         HubToRoot::Report(HubReport::default())
     }
 
-    fn is_new(&self) -> bool {
-        matches!(self, HubToRoot::OfferArchive(_) | HubToRoot::Drained { .. } | HubToRoot::LoggedTo(..))
-            || matches!(self, HubToRoot::Elapsed(..) | HubToRoot::Afresh | HubToRoot::MovesStored { .. })
-            || matches!(self, HubToRoot::Hears(_) | HubToRoot::BothRunning(_) | HubToRoot::Offers(_))
-    }
-
     fn code(&mut self, coder: &mut Coder, model: &mut FromHub) {
         if !coder.variant([Self::blank(), HubToRoot::Adopt(Vec::new()), HubToRoot::Presence(Vec::new())], self) {
             return;
@@ -302,13 +299,11 @@ impl FromHub {
                         (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
                     *is_alone = is(coder, 5, last.applicant.is_alone, *is_alone);
-                    if coder.is_current() {
-                        *was_cut_off = is(coder, 9, last.applicant.was_cut_off, *was_cut_off);
-                    }
+                    *was_cut_off = is(coder, 9, last.applicant.was_cut_off, *was_cut_off);
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
-                    *is_new = coder.is_current() && lost_at.is_some() && is(coder, 8, true, *is_new);
-                    *is_first = coder.is_current() && is(coder, 10, true, *is_first);
+                    *is_new = lost_at.is_some() && is(coder, 8, true, *is_new);
+                    *is_first = is(coder, 10, true, *is_first);
                 }
             }
             previous = *link;
@@ -349,7 +344,7 @@ impl FromHub {
         coder.list(context!(Field::Depot), members, |coder, member| self.member(coder, *beats, &mut previous, member));
         self.cells.advance(*beats, HUB_SLOTS);
         coder.usually(context!(Field::Serial, 7), &Staging::None, staging);
-        if coder.is_current() && matches!(staging, Staging::Keep(..)) {
+        if matches!(staging, Staging::Keep(..)) {
             excursions::code_history(coder, events);
         }
         self.cells.spans(coder, Purpose::Entry, entries);
@@ -358,7 +353,7 @@ impl FromHub {
             coder.int(Field::Depot, &[0], 0, depot);
             Table::new(Sort::Parked, 0).spans(coder, Purpose::Change, spans);
         });
-        if coder.is_current() && coder.is(Field::Flag, &[context!(Sort::Parked, 11)], remains.is_some()) {
+        if coder.is(Field::Flag, &[context!(Sort::Parked, 11)], remains.is_some()) {
             Table::new(Sort::Adopted, 0).spans(coder, Purpose::Change, remains.get_or_insert_default());
         }
 
@@ -414,9 +409,7 @@ fn adoption(coder: &mut Coder, Adoption { from, depots, values, withholds }: &mu
     if coder.is(Field::Flag, &[context!(Sort::Adopted)], values.is_some()) {
         Table::new(Sort::Adopted, 0).spans(coder, Purpose::Opening, values.get_or_insert_default());
     }
-    if coder.is_current() {
-        *withholds = coder.is(Field::Flag, &[context!(Sort::Adopted, 11)], *withholds);
-    }
+    *withholds = coder.is(Field::Flag, &[context!(Sort::Adopted, 11)], *withholds);
 }
 
 /// Sensors tend to fall silent together, a few seconds before the cursor's `time`.
@@ -437,18 +430,16 @@ pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorN
 }
 
 fn boot_ends(coder: &mut Coder, ends: &mut Vec<Mark>) {
-    if coder.is_current() {
-        coder.list(context!(Field::Present, Field::Serial), ends, |coder, Mark { count, boot }| {
-            coder.int(Field::Cursor, &[context!(Field::Present, Field::Serial)], 0, count);
-            *boot = coder.raw(64, (*boot).into()) as u64;
-        });
-    }
+    coder.list(context!(Field::Present, Field::Serial), ends, |coder, Mark { count, boot }| {
+        coder.int(Field::Cursor, &[context!(Field::Present, Field::Serial)], 0, count);
+        *boot = coder.raw(64, (*boot).into()) as u64;
+    });
 }
 
 /// Sensors tend to have as many readings in a report as each other.
 fn tallied(coder: &mut Coder, cursor: crate::Cursor, times: &mut crate::Times) {
     let on = |part: u8| context!(Field::Present, Field::Clock, part);
-    if !coder.is_current() || !coder.is(Field::Flag, &[on(0)], !times.is_empty()) {
+    if !coder.is(Field::Flag, &[on(0)], !times.is_empty()) {
         return;
     }
     let (mut guesser, mut last_sensor, mut lengths) = (crate::tally::TimeGuesser::new(cursor), 0, (0_u32, 0));
@@ -467,7 +458,7 @@ fn tallied(coder: &mut Coder, cursor: crate::Cursor, times: &mut crate::Times) {
 /// Sensors that are out of step tend to be so together, and by as much.
 pub(super) fn last_changes(coder: &mut Coder, time: Time, changes: &mut Option<LastChanges>) {
     let on = |part: u8| context!(Field::Present, Field::Cursor, part);
-    if !coder.is_current() || !coder.is(Field::Flag, &[on(0)], changes.is_some()) {
+    if !coder.is(Field::Flag, &[on(0)], changes.is_some()) {
         return;
     }
     let (mut last_sensor, mut last_time, mut previous) = (0, time, None);

@@ -15,8 +15,8 @@ use tiertrack_protocol::{
     Silent, Token,
 };
 use tiertrack_query::{
-    Cell, ExcursionEvent, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Recipe, Rule, Scale, Sensor, Span,
-    Spans, Stage,
+    Batch, Cell, ExcursionEvent, Extract, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Reading, Recipe,
+    Record, Rule, Scale, Sensor, Span, Spans, Stage, Stretch,
 };
 
 macro_rules! number {
@@ -141,11 +141,36 @@ fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     .boxed()
 }
 
+fn extract() -> impl Strategy<Value = Extract> {
+    let reading =
+        || (0..300_u16, number!(i64), number!(i64)).prop_map(|(sensor, time, value)| Reading { sensor, time, value });
+    let other = prop_oneof![
+        (reading(), of(reading()), reading()).prop_map(|(reading, before, after)| Record::Late {
+            reading,
+            before,
+            after
+        }),
+        (number!(i64), number!(i64)).prop_map(|(from, to)| Record::Lost { from, to }),
+    ];
+    let batch = (number!(i64), number!(u64), vec(reading(), 0..5), vec(other, 0..3))
+        .prop_map(|(logged_at, boot, readings, others)| Batch { logged_at, boot, readings, others });
+    let stretch = (number!(u64), number!(u64), number!(i64), vec(batch, 0..3))
+        .prop_map(|(count, boot, after, batches)| Stretch { parent: Mark { count, boot }, after, batches });
+    (number!(i64), number!(i64), vec(stretch, 0..3)).prop_map(|(after, to, stretches)| Extract { after, to, stretches })
+}
+
 pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
     let measure = || number!(u32);
-    let numbers = (number!(i64), number!(u32), number!(u32), any::<[bool; 2]>());
+    let numbers = (number!(i64), number!(u32), number!(u32), any::<[bool; 2]>(), of(extract()));
     let report = (cursor(), numbers, changes(measure()), spans(measure()), silences(), events()).prop_map(
-        |(cursor, (confirmed, beats, loan, [behind, wants_heartbeat]), changes, entries, silent, excursions)| {
+        |(
+            cursor,
+            (confirmed, beats, loan, [behind, wants_heartbeat], records),
+            changes,
+            entries,
+            silent,
+            excursions,
+        )| {
             DepotToHub::Report(DepotReport {
                 cursor,
                 confirmed: Mono::from_millis(confirmed),
@@ -162,6 +187,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 loan,
                 behind,
                 wants_heartbeat,
+                records,
             })
         },
     );
@@ -172,7 +198,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
         entries,
         excursions,
     });
-    prop_oneof![6 => report, 1 => opening, 1 => piece, 1 => spans(measure()).prop_map(DepotToHub::Entries), 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
+    prop_oneof![6 => report, 1 => opening, 1 => piece, 1 => extract().prop_map(DepotToHub::Records), 1 => number!(u32).prop_map(|session| DepotToHub::Lost { session })]
 }
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {

@@ -81,11 +81,6 @@ impl EncodeQueue {
         self.links.insert(conn, LinkEncoder { encoder: Some(Encoder::default()), ..LinkEncoder::default() });
     }
 
-    /// For a hub of release 0.2.0, which says so before anything is sent to it.
-    pub fn speak_older(&mut self, conn: Conn) {
-        self.links.get_mut(&conn).into_iter().flat_map(|link| &mut link.encoder).for_each(|it| it.speak_older(true));
-    }
-
     /// Whether anything but heartbeats has yet to go.
     pub fn is_busy(&self, conn: Conn) -> bool {
         self.links.get(&conn).is_some_and(|link| link.encoder.is_none() || !link.unsent.is_empty())

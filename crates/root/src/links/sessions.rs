@@ -191,9 +191,6 @@ impl Sessions {
             _ => work.collect::<Vec<_>>().into_par_iter().map(decode).collect(),
         };
         for (conn, decoded) in decoded {
-            if self.links.get(&conn).is_some_and(|link| link.decoder.is_older()) {
-                self.encoder.speak_older(conn);
-            }
             if let Err(why) = self.take_in(now, conn, decoded) {
                 tracing::error!(hub = self.links[&conn].peer.name, why, "closing the link");
                 self.hang_up(now, conn);

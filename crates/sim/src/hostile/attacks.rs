@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tiertrack_hub::ArchiveReply;
 use tiertrack_protocol::message::{
     DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Presence, Usage, Welcome,
 };
@@ -338,22 +337,4 @@ fn one_message_cannot_use_up_the_traffic_limit_once_the_roots_have_served_for_a_
 #[should_panic(expected = "a depot of another hub is stale")]
 fn known_issue_a_stolen_hub_key_can_use_up_the_traffic_limit() {
     a_false_minute_makes_no_other_stale(20_000);
-}
-
-/// No thief is needed. Nothing reaches the network's archive, and a hub of release 0.2.0 stores in another without a check.
-#[test]
-#[should_panic(expected = "it is shown as archived")]
-fn known_issue_a_hub_of_the_last_release_is_believed_though_it_stores_in_another_archive() {
-    let mut world = network(THIEF_HUB, 1, false).unwrap();
-    (world.forger().is_older, world.store.down_until) = (true, DAY);
-    world.run_for(10_000).unwrap();
-    world.reply_from_archive(1, ArchiveReply::Offer(7)).unwrap();
-    for _ in 0..20 {
-        world.run_for(3000).unwrap();
-        world.reply_from_archive(0, ArchiveReply::Stored { refused: Vec::new() }).unwrap();
-    }
-    assert_eq!(world.relays[1].process.as_ref().unwrap().archive_id(), Some(7));
-    let sources = world.control.answers(world.now, None).unwrap().sources;
-    assert!(sources.iter().all(|it| !it.stale) && sources[2].archived_to < Some(EPOCH), "{sources:?}");
-    assert!(sources[0].archived_to < Some(EPOCH), "it is shown as archived");
 }

@@ -39,8 +39,6 @@ pub struct Forger {
     pub lies: Option<Box<dyn Lies>>,
     /// How many messages it has changed.
     pub forged: u64,
-    /// It speaks to the roots as a hub of release 0.2.0 does.
-    pub is_older: bool,
     reader: Tracer,
     encoders: BTreeMap<Conn, Encoders>,
 }
@@ -48,7 +46,7 @@ pub struct Forger {
 impl Forger {
     /// It must be in place before the node opens any link.
     pub fn new(node: Node) -> Forger {
-        Forger { node, lies: None, forged: 0, is_older: false, reader: Tracer::default(), encoders: BTreeMap::new() }
+        Forger { node, lies: None, forged: 0, reader: Tracer::default(), encoders: BTreeMap::new() }
     }
 
     pub fn hear(&mut self, arrival: &Arrival) {
@@ -65,7 +63,6 @@ impl Forger {
             }
         };
         let mut encoders = self.encoders.remove(&conn).unwrap_or_default();
-        encoders.2.speak_older(self.is_older);
         let bytes = match sent {
             Sent::Depot(messages) => {
                 self.forge(messages, &mut encoders.0, |lies, it| lies.to_hub(it), |lies, it| lies.after_to_hub(it))

@@ -1,13 +1,13 @@
 //! How the two ends of a link agree on what to speak.
 //!
 //! The dialler lists every version that it can speak in its TLS hello (ALPN), and the listener picks the newest that it
-//! can speak too. That takes no extra round trip. A release that changes a wire format must go on answering children in
-//! the one before, so that a network can be upgraded node by node, from the top down.
+//! can speak too. That takes no extra round trip. A node speaks one wire version, so a depot that has yet to be upgraded is
+//! refused, and logs on until it has been.
 
 use std::io;
 
 use rustls::AlertDescription;
-use tiertrack_protocol::wire::{OLDER_VERSION, VERSION};
+use tiertrack_protocol::wire::VERSION;
 
 use crate::pki::Role;
 
@@ -22,8 +22,7 @@ const RELEASE_MARK: &str = "v";
 pub(crate) fn spoken(own: Role, other: Role) -> Vec<Vec<u8>> {
     match (own, other) {
         (Role::Root, Role::Root) => vec![format!("group{}", tiertrack_group::WIRE_VERSION).into()],
-        (Role::Depot, _) | (Role::Hub, Role::Root) => vec![format!("tt{VERSION}").into()],
-        _ => vec![format!("tt{VERSION}").into(), format!("tt{OLDER_VERSION}").into()],
+        _ => vec![format!("tt{VERSION}").into()],
     }
 }
 

@@ -239,6 +239,7 @@ fn absurd_values_crash_nothing() {
         };
         let (time, mark) = (now(), cursor.mark.or(Some(Mark::default())));
         let report = DepotReport {
+            records: None,
             lasts: None,
             times: Vec::new(),
             exact: Vec::new(),

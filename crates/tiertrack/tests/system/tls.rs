@@ -212,6 +212,9 @@ async fn a_later_release_that_also_speaks_this_version_is_answered_in_it() {
     };
     assert_eq!(dial(&["tt200", &ours]).await.unwrap(), Some(ours.clone().into()));
     assert!(dial(&["tt200"]).await.unwrap_err().to_string().contains("upgrade the older node"));
+    for earlier in ["tt17", "tt18"] {
+        assert!(dial(&[earlier]).await.unwrap_err().to_string().contains("upgrade the older node"));
+    }
 }
 
 #[tokio::test]

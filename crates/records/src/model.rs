@@ -4,29 +4,32 @@
 //! reading alone. So there are several guesses for each field, and each sensor uses the one that has lately served it
 //! best. All arithmetic wraps: a poor guess costs bits, and never correctness.
 
-use std::array;
-
 use tiertrack_query::{Reading, SensorNo, Time};
-use tiertrack_range::adaptive::{Coder, Integers, Odds};
+use tiertrack_range::RangeCoder;
+use tiertrack_range::adaptive::{Integers, Odds};
 
 /// Misses are coded apart by how large they have lately been: 0 bits, 1 bit, and so on up to this.
 const CLASSES: usize = 16;
 
+/// Each is made when it is first needed. A depot uses few, and a hub keeps a model for every link.
+type Misses = [Option<Box<Integers>>; CLASSES];
+
 /// How well each of `N` guesses has done: a running mean of its misses' lengths, in 256ths of a bit.
 #[derive(Clone, Copy)]
-struct Record<const N: usize>([u16; N]);
+struct Scores<const N: usize>([u16; N]);
 
-impl<const N: usize> Default for Record<N> {
+impl<const N: usize> Default for Scores<N> {
     fn default() -> Self {
-        Record([0; N])
+        Scores([0; N])
     }
 }
 
-impl<const N: usize> Record<N> {
-    fn code(&mut self, coder: &mut Coder, misses: &mut [Integers; CLASSES], guesses: [i64; N], value: i64) -> i64 {
+impl<const N: usize> Scores<N> {
+    fn code(&mut self, coder: &mut RangeCoder, misses: &mut Misses, guesses: [i64; N], value: i64) -> i64 {
         let best = (0..N).min_by_key(|&guess| self.0[guess]).unwrap_or(0);
         let class = usize::from(self.0[best].div_ceil(256)).min(CLASSES - 1);
-        let value = guesses[best].wrapping_add(misses[class].code(coder, value.wrapping_sub(guesses[best])));
+        let miss = misses[class].get_or_insert_default().code(coder, value.wrapping_sub(guesses[best]));
+        let value = guesses[best].wrapping_add(miss);
         for (mean, guess) in self.0.iter_mut().zip(guesses) {
             let length = 64 - value.abs_diff(guess).leading_zeros() as u16;
             *mean = *mean - mean.div_ceil(32) + length * 8;
@@ -43,12 +46,12 @@ struct Sensor {
     period: Time,
     /// Its time less the anchor, last time.
     offset: Time,
-    times: Record<3>,
+    times: Scores<3>,
     /// The greatest common divisor of its values, which finds the probe's resolution.
     step: i64,
     value: i64,
     smoothed: i64,
-    values: Record<2>,
+    values: Scores<2>,
 }
 
 pub struct Model {
@@ -56,9 +59,9 @@ pub struct Model {
     last_sensor: SensorNo,
     follows: Odds,
     sensor_jumps: Integers,
-    time_misses: [Integers; CLASSES],
+    time_misses: Misses,
     on_step: Odds,
-    value_misses: [Integers; CLASSES],
+    value_misses: Misses,
     off_step: Integers,
 }
 
@@ -69,9 +72,9 @@ impl Default for Model {
             last_sensor: 0,
             follows: Odds::default(),
             sensor_jumps: Integers::default(),
-            time_misses: array::from_fn(|_| Integers::default()),
+            time_misses: Misses::default(),
             on_step: Odds::default(),
-            value_misses: array::from_fn(|_| Integers::default()),
+            value_misses: Misses::default(),
             off_step: Integers::default(),
         }
     }
@@ -79,13 +82,13 @@ impl Default for Model {
 
 impl Model {
     /// `anchor` is the time of the reading before this one in its batch, or for the first the log time.
-    pub fn code(&mut self, coder: &mut Coder, anchor: Time, reading: Reading) -> Reading {
+    pub fn code(&mut self, coder: &mut RangeCoder, anchor: Time, reading: Reading) -> Reading {
         let sensor = self.sensor(coder, reading.sensor);
         let time = self.time(coder, usize::from(sensor), anchor, reading.time);
         Reading { sensor, time, value: self.value(coder, usize::from(sensor), reading.value) }
     }
 
-    fn sensor(&mut self, coder: &mut Coder, sensor: SensorNo) -> SensorNo {
+    fn sensor(&mut self, coder: &mut RangeCoder, sensor: SensorNo) -> SensorNo {
         let follower = &mut self.sensors[usize::from(self.last_sensor)].follower;
         if !self.follows.code(coder, sensor == *follower) {
             *follower = self.sensor_jumps.code(coder, sensor.into()) as SensorNo;
@@ -96,7 +99,7 @@ impl Model {
         self.last_sensor
     }
 
-    fn time(&mut self, coder: &mut Coder, sensor: usize, anchor: Time, time: Time) -> Time {
+    fn time(&mut self, coder: &mut RangeCoder, sensor: usize, anchor: Time, time: Time) -> Time {
         let sensor = &mut self.sensors[sensor];
         let guesses = [anchor, anchor.wrapping_add(sensor.offset), sensor.time.wrapping_add(sensor.period)];
         let time = sensor.times.code(coder, &mut self.time_misses, guesses, time);
@@ -112,7 +115,7 @@ impl Model {
         time
     }
 
-    fn value(&mut self, coder: &mut Coder, sensor: usize, value: i64) -> i64 {
+    fn value(&mut self, coder: &mut RangeCoder, sensor: usize, value: i64) -> i64 {
         let sensor = &mut self.sensors[sensor];
         let step = sensor.step.max(1);
         let on_step = value == 0 || (sensor.step > 0 && value % step == 0);

@@ -1,0 +1,78 @@
+//! What the records other than readings amount to, over a prefix of a log.
+//!
+//! Values can depend on such a record however old it is. So these are part of every checkpoint, and outlast trimming and damage.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Heard, Record, SensorNo, SensorRun, Time, Version};
+
+/// Forgetting the oldest only brings the next into force early. They take about 10 bytes each, in every segment's head.
+const MOST_HEARD: usize = 256;
+/// In runs of sensors, at about 11 bytes each. A rule looks back a day, so only the last few matter.
+const MOST_PERIOD_CHANGES: usize = 16_384;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts {
+    /// How many records were not readings in order, and the log time of the last.
+    pub count: u64,
+    pub last_at: Option<Time>,
+    /// Each with the log time from which it was in force, oldest first.
+    pub heard: Vec<(Time, Heard)>,
+    /// The sensors that have a period now, in order.
+    pub periods: Vec<SensorRun>,
+    /// Each log time from which some sensors had gained or lost one, oldest first.
+    pub period_changes: Vec<(Time, SensorRun)>,
+}
+
+impl Facts {
+    pub fn apply(&mut self, logged_at: Time, record: &Record) {
+        match record {
+            Record::Heard(heard) => self.heard.push((logged_at, *heard)),
+            Record::Periods(runs) => {
+                // The first say only how things stood when the log began.
+                if !self.heard.is_empty() {
+                    self.period_changes.extend(runs.iter().map(|&run| (logged_at, run)));
+                }
+                self.periods = runs_of(sensors_in(&self.periods).symmetric_difference(&sensors_in(runs)).copied());
+            }
+            Record::Inherited(facts) => *self = Facts { count: self.count, ..Facts::clone(facts) },
+            _ => {}
+        }
+        self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));
+        self.period_changes.drain(..self.period_changes.len().saturating_sub(MOST_PERIOD_CHANGES));
+        (self.count, self.last_at) = (self.count.saturating_add(1), Some(logged_at));
+    }
+
+    pub fn last_heard(&self) -> Option<Heard> {
+        self.heard.last().map(|it| it.1)
+    }
+
+    /// The version of the fleet that was in force at a log time. `None` if the log has heard of none.
+    pub fn fleet_at(&self, time: Time) -> Option<Version> {
+        let later = self.heard.partition_point(|it| it.0 <= time);
+        self.heard.get(later.saturating_sub(1)).map(|it| it.1.fleet)
+    }
+
+    /// The log time from which the depot has known of this version of the catalog. `None` if it has yet to hear of it.
+    pub fn heard_at(&self, version: Version) -> Option<Time> {
+        self.heard.iter().rev().take_while(|it| it.1.version >= version).last().map(|it| it.0)
+    }
+}
+
+/// `sensors` must be in order.
+pub fn runs_of(sensors: impl IntoIterator<Item = SensorNo>) -> Vec<SensorRun> {
+    let mut runs = Vec::<SensorRun>::new();
+    for sensor in sensors {
+        match runs.last_mut().filter(|run| run.1.checked_add(1) == Some(sensor)) {
+            Some(run) => run.1 = sensor,
+            None => runs.push((sensor, sensor)),
+        }
+    }
+    runs
+}
+
+pub fn sensors_in(runs: &[SensorRun]) -> BTreeSet<SensorNo> {
+    runs.iter().flat_map(|&(first, last)| first..=last).collect()
+}
