@@ -100,6 +100,13 @@ pub struct Answer {
     pub rows: Vec<Row>,
 }
 
+impl Answer {
+    /// Where a sliding row really begins, while its query is too new for it to cover all of its `over`.
+    pub fn partial_since(&self, row: &Row) -> Option<i64> {
+        self.since.filter(|&since| self.over.is_some() && row.window.is_some_and(|window| window < since))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Row {
     #[schema(value_type = BTreeMap<String, String>)]

@@ -5,7 +5,8 @@ use std::io::{self, Read};
 use std::time::Duration;
 
 use reqwest::Method;
-use reqwest::blocking::Response;
+use reqwest::blocking::{RequestBuilder, Response};
+use reqwest::header::IF_MATCH;
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
 
@@ -35,6 +36,8 @@ pub enum Error {
     Unreachable(String, #[source] reqwest::Error),
     #[error("{message} (HTTP {status})")]
     Refused { status: u16, message: String },
+    #[error("the token has a character that no token has, such as a curly quote; copy it again")]
+    Token,
     #[error("the reply is not JSON")]
     Reply(#[from] serde_json::Error),
 }
@@ -74,36 +77,45 @@ impl Client {
     }
 
     pub fn get(&self, path: &str) -> Result<Value, Error> {
-        self.call(Method::GET, path, None)
+        self.call(self.request(Method::GET, path))
     }
 
     pub fn post(&self, path: &str, body: &Value) -> Result<Value, Error> {
-        self.call(Method::POST, path, Some(body))
+        self.call(self.request(Method::POST, path).json(body))
     }
 
     pub fn put(&self, path: &str, body: &Value) -> Result<Value, Error> {
-        self.call(Method::PUT, path, Some(body))
+        self.put_if(path, body, None)
+    }
+
+    /// Given a revision, it is refused with 412 if what is there has another.
+    pub fn put_if(&self, path: &str, body: &Value, revision: Option<&str>) -> Result<Value, Error> {
+        let request = self.request(Method::PUT, path).json(body);
+        self.call(revision.into_iter().fold(request, |request, it| request.header(IF_MATCH, format!("\"{it}\""))))
     }
 
     pub fn delete(&self, path: &str) -> Result<Value, Error> {
-        self.call(Method::DELETE, path, None)
+        self.call(self.request(Method::DELETE, path))
     }
 
     /// The body of a GET as it arrives, for event streams, CSV and other replies that are not JSON.
     pub fn stream(&self, path: &str) -> Result<impl Read + Send + use<>, Error> {
-        self.send(Method::GET, path, None).map(Patient)
+        self.send(self.request(Method::GET, path)).map(Patient)
     }
 
-    fn call(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Value, Error> {
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    fn call(&self, request: RequestBuilder) -> Result<Value, Error> {
         let mut reply = Vec::new();
-        self.send(method, path, body)?.copy_to(&mut reply).map_err(|error| self.unreachable(error))?;
+        self.send(request)?.copy_to(&mut reply).map_err(|error| self.unreachable(error))?;
         Ok(if reply.is_empty() { Value::Null } else { serde_json::from_slice(&reply)? })
     }
 
-    fn send(&self, method: Method, path: &str, body: Option<&Value>) -> Result<Response, Error> {
-        let mut request = self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token);
-        if let Some(body) = body {
-            request = request.json(body);
+    fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
+        if !self.token.bytes().all(|byte| (b' '..=b'~').contains(&byte)) {
+            return Err(Error::Token);
         }
         let response = request.send().map_err(|error| self.unreachable(error))?;
         let status = response.status();

@@ -5,6 +5,7 @@
 //! It has three parts. [`daemon`] is what runs on a node, [`cli`] is what an operator runs, and [`workload`] makes up
 //! fleets and readings for demonstrations and benchmarks. The other modules are shared by them, and use none of them.
 
+pub mod broken_pipe;
 pub mod capped_listener;
 pub mod cli;
 pub mod client;

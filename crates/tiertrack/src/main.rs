@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tiertrack::{config_file, node};
+use tiertrack::{broken_pipe, config_file, node};
 
 /// Keeps standing queries over remote sensors current while sending very little data.
 #[derive(Parser)]
@@ -89,16 +89,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     node::init_logging();
     node::raise_file_limit();
-    let words = config_file::expand(Cli::command(), std::env::args_os().collect());
-    match words.and_then(|words| run(Cli::parse_from(words).command)) {
-        Ok(()) => ExitCode::SUCCESS,
-        // Whoever was reading, such as `head`, has had enough.
-        Err(error) if error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe) => {
-            ExitCode::FAILURE
-        }
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    broken_pipe::run(|| {
+        run(Cli::parse_from(config_file::expand(Cli::command(), std::env::args_os().collect())?).command)
+    })
 }

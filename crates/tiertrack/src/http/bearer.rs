@@ -1,6 +1,7 @@
 //! The token that a request carries.
 
 use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use ring::digest::{SHA256, digest};
@@ -32,11 +33,14 @@ impl<S: Sync> FromRequestParts<S> for Bearer {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let header = parts.headers.get(AUTHORIZATION).map(|value| String::from_utf8_lossy(value.as_bytes()));
         let (_, token) = header
+            .as_deref()
             .and_then(|value| value.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(ApiError::unauthorized)?;
+            .ok_or_else(|| {
+                ApiError::new(StatusCode::UNAUTHORIZED, "send a token as `Authorization: Bearer <token>`")
+            })?;
         if let Some(TokenSeen(seen)) = parts.extensions.get() {
             seen.set();
         }

@@ -11,6 +11,8 @@ use serde_json::json;
 
 /// Longer plain-text refusals are replaced by the name of their status.
 const MAX_MESSAGE: usize = 4096;
+const NO_SUCH_PATH: &str =
+    "this node has no such path; readings are at their depot's address, and everything else is at a root's";
 
 /// A refusal, for a handler to return.
 #[derive(Debug)]
@@ -28,9 +30,12 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
-    /// The token is missing, unknown or revoked.
+    /// The token is unknown or revoked.
     pub fn unauthorized() -> Self {
-        Self::new(StatusCode::UNAUTHORIZED, "send a valid token as `Authorization: Bearer <token>`")
+        Self::new(
+            StatusCode::UNAUTHORIZED,
+            "that token is not known here; it may be mistyped, revoked, or for another network",
+        )
     }
 
     /// The token is valid, but not for this.
@@ -74,7 +79,11 @@ pub(super) async fn as_json(response: Response) -> Response {
     }
     let (mut head, body) = response.into_parts();
     let text = to_bytes(body, MAX_MESSAGE).await.unwrap_or_default();
-    let message = if text.is_empty() { status.to_string().into() } else { String::from_utf8_lossy(&text) };
+    let message = match status {
+        _ if !text.is_empty() => String::from_utf8_lossy(&text),
+        StatusCode::NOT_FOUND => NO_SUCH_PATH.into(),
+        _ => status.to_string().into(),
+    };
     head.headers.remove(CONTENT_TYPE);
     head.headers.remove(CONTENT_LENGTH);
     (head.headers, ApiError::new(status, message)).into_response()

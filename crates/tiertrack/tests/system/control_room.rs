@@ -104,6 +104,7 @@ fn every_route_demands_its_role() {
         "trend",
         "rejections",
         "latest",
+        "whoami",
         "rules",
         "excursions",
     ];

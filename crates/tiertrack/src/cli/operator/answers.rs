@@ -48,7 +48,9 @@ fn follow(client: Client, path: String, output: &Output) -> anyhow::Result<()> {
     let screen = Some(Term::stdout()).filter(|screen| screen.is_term() && !output.json);
     loop {
         let reply = match replies.recv_timeout(LOST) {
-            Ok(Err(error @ client::Error::Refused { status: 400..500, .. })) => return Err(error.into()),
+            Ok(Err(error @ (client::Error::Refused { status: 400..500, .. } | client::Error::Token))) => {
+                return Err(error.into());
+            }
             Ok(reply) => reply.map_err(|error| error.to_string()),
             Err(_) => Err("the root is not answering".into()),
         };
@@ -75,14 +77,17 @@ fn draw(mut screen: &Term, text: &str) -> io::Result<()> {
 
 fn describe(Answers { time, sources, answers, .. }: Answers) -> String {
     let line = |(answer, row): (&Answer, &Row)| {
+        let since = answer.partial_since(row);
+        // Until its first window starts, a sliding row covers no time at all.
+        let shown = |value: Option<f64>| value.filter(|_| since.is_none_or(|since| since <= time));
         [
             answer.query.clone(),
-            [group(&row.group), row.window.map(start).unwrap_or_default()].join(" ").trim().into(),
+            [group(&row.group), since.or(row.window).map(start).unwrap_or_default()].join(" ").trim().into(),
             // Before the value, so that a narrow screen never cuts it off and leaves the value.
-            state(answer, row),
-            number(row.value, f64::round),
-            number(row.low, f64::floor),
-            number(row.high, f64::ceil),
+            state(answer, row, time),
+            number(shown(row.value), f64::round),
+            number(shown(row.low), f64::floor),
+            number(shown(row.high), f64::ceil),
             behind(time, row.covered_to),
         ]
     };
@@ -96,12 +101,15 @@ fn start(window: i64) -> String {
     rfc3339(window).replace(".000", "")
 }
 
-fn state(answer: &Answer, row: &Row) -> String {
+fn state(answer: &Answer, row: &Row, time: i64) -> String {
     let unsettled = if answer.over.is_some() { "sliding" } else { "unsettled" };
+    let partial = |since| format!("{} {}", if since > time { "NOTHING UNTIL" } else { "ONLY SINCE" }, start(since));
     let words = [
+        (row.covered_to.is_none() && row.stale_sources == 0 && !row.settled).then(|| "NO SENSORS".into()),
         (row.held && !row.settled).then(|| "HELD".into()),
         (row.stale_sources > 0 && !row.settled).then(|| format!("{} STALE", row.stale_sources)),
         row.window.map(|_| if row.settled { "settled" } else { unsettled }.into()),
+        answer.partial_since(row).map(partial),
         row.no_readings.then(|| "NO READINGS".into()),
         row.certain.map(|certain| if certain { "certain" } else { "possible" }.into()),
         (!row.lacks.is_empty()).then(|| format!("LACKS {}", row.lacks.join(" "))),

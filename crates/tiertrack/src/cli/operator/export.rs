@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::from_value;
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
@@ -144,7 +144,7 @@ type Depot = (String, Option<Client>);
 
 /// The sensor's present depot, and then the network's others, since a root knows only where it is now.
 fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Depot>)> {
-    let Some(network) = args.network()? else { return Ok((args.connect()?, Vec::new())) };
+    let Some(network) = args.network()? else { return Ok((check_is_no_root(args.connect()?, sensor)?, Vec::new())) };
     let (root, _waiting) = (args.connect()?, spinner("Finding the sensor's depot"));
     let History { depot, .. } = from_value(root.get(&format!("/api/v1/history?sensor={}&points=1", escape(sensor)))?)?;
     // Only `nodes.json` knows their addresses.
@@ -157,6 +157,19 @@ fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Dep
     let Answers { sources, retired, .. } = from_value(root.get("/api/v1/answers?to=0")?)?;
     let others = sources.into_iter().chain(retired).filter(|source| source.depot != depot);
     Ok((present, others.map(|source| (source.depot.to_string(), client(&source.depot))).collect()))
+}
+
+/// A root has no readings, and does not know where a depot's API is. It can say which depot to ask.
+fn check_is_no_root(client: Client, sensor: &str) -> anyhow::Result<Client> {
+    let Ok(found) = client.get(&format!("/api/v1/sensors?sensor={}", escape(sensor))) else { return Ok(client) };
+    let place = match found["sensors"][0]["depot"].as_str() {
+        Some(depot) => format!("{sensor} is at {depot}, so give that depot's --url"),
+        None => format!("Its fleet has no sensor named {sensor}. If that was retired, give its last depot's --url"),
+    };
+    bail!(
+        "{} is a root, which keeps no readings. {place}, or read the archive with `tiertrack record {sensor} --archive URL`",
+        client.url()
+    )
 }
 
 fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<()> {

@@ -104,3 +104,8 @@ impl Output {
 fn escape(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
+
+/// Reads the name of a query or a rule.
+fn addressable(name: &str) -> Result<String, String> {
+    crate::daemon::root::api::check_addressable(name).map(|()| name.into())
+}

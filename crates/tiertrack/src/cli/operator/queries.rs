@@ -9,7 +9,7 @@ use tiertrack_protocol::answers::CostEstimate;
 use tiertrack_query::{AlarmText, QueryText, Within};
 
 use super::text::{confirmed, table};
-use super::{Output, escape};
+use super::{Output, addressable, escape};
 use crate::utc::rfc3339;
 
 #[derive(clap::Args)]
@@ -24,6 +24,7 @@ pub struct Args {
 enum Change {
     /// Add or replace a query, after showing what it will cost. Changing anything but its alarm starts a new answer.
     Put {
+        #[arg(value_parser = addressable)]
         name: String,
         /// One aggregate over `latest` or `readings`.
         #[arg(long)]
@@ -46,6 +47,9 @@ enum Change {
         /// Raise an alarm for each row that is below this.
         #[arg(long, value_name = "LIMIT", allow_negative_numbers = true)]
         below: Option<f64>,
+        /// Refuse if someone has changed it since it had this revision, which `--json` lists.
+        #[arg(long, value_name = "REVISION")]
+        if_revision: Option<String>,
         // Gives the cost without incurring it: four estimates in five were within a factor of two. Off because the
         // command is there to add the query. Turn it on to compare bounds. See journal/cost-of-a-query.md.
         /// Only show what it would cost.
@@ -91,7 +95,7 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             }
             output.print(list, describe)
         }
-        Some(Change::Put { name, sql, within, every, over, held_for, above, below, dry_run, yes }) => {
+        Some(Change::Put { name, sql, within, every, over, held_for, above, below, if_revision, dry_run, yes }) => {
             let within = within.parse().map_or(Within::Text(within), Within::Absolute);
             let alarm = above.or(below).map(|_| AlarmText { above, below });
             let text = to_value(QueryText { sql, within, every, over, held_for, alarm })?;
@@ -104,7 +108,7 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             if estimate.near_limit && !yes && io::stdin().is_terminal() {
                 ensure!(confirmed("Save it?")?, "nothing was saved; to save it, answer `y` or give --yes");
             }
-            let saved = client.put(&path(&name), &text)?;
+            let saved = client.put_if(&path(&name), &text, if_revision.as_deref())?;
             output.print(saved, |saved: Value| match saved["since"].as_i64() {
                 Some(since) => format!("Saved {name}. Its first window starts at {}.\n", rfc3339(since)),
                 None => format!("Saved {name}.\n"),

@@ -4,7 +4,7 @@ use serde_json::{Value, json, to_value};
 use tiertrack_query::RuleText;
 
 use super::text::table;
-use super::{Output, escape};
+use super::{Output, addressable, escape};
 use crate::daemon::root::api::rules::{RuleList, StandingRule};
 
 #[derive(clap::Args)]
@@ -19,6 +19,7 @@ pub struct Args {
 enum Change {
     /// Add or replace a rule. Changing anything but its unit cuts its open excursions.
     Put {
+        #[arg(value_parser = addressable)]
         name: String,
         /// A condition, written like a query's WHERE.
         #[arg(long, value_name = "CONDITION")]
@@ -29,6 +30,9 @@ enum Change {
         /// The unit of measure to show beside values.
         #[arg(long)]
         unit: Option<String>,
+        /// Refuse if someone has changed it since it had this revision, which `--json` lists.
+        #[arg(long, value_name = "REVISION")]
+        if_revision: Option<String>,
     },
     /// Delete a rule. Its excursions stay listed.
     Delete { name: String },
@@ -43,8 +47,9 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             rules.iter().for_each(warn);
             table(["rule", ">for", "when"], rules.into_iter().map(|it| [it.name, it.text.held_for, it.text.when]))
         }),
-        Some(Change::Put { name, when, held_for, unit }) => {
-            output.print(client.put(&path(&name), &to_value(RuleText { when, held_for, unit })?)?, |saved| {
+        Some(Change::Put { name, when, held_for, unit, if_revision }) => {
+            let text = to_value(RuleText { when, held_for, unit })?;
+            output.print(client.put_if(&path(&name), &text, if_revision.as_deref())?, |saved| {
                 warn(&saved);
                 format!("Saved {name}.\n")
             })

@@ -7,13 +7,17 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tiertrack_protocol::answers::{Answers, Row, Source, Status};
+use tiertrack_protocol::answers::{Answer, Answers, Row, Source, Status};
 
 use super::Root;
 use super::api::nodes::ListedNode;
 use super::leader::SharedStatus;
+use crate::utc::rfc3339;
 
 type Labels = Vec<(String, String)>;
+
+/// Labels that a query's columns must not replace.
+const OUR_LABELS: [&str; 2] = ["windows_ago", "partial_since"];
 
 /// Adds the figures that anyone may see.
 pub(super) fn register(registry: &mut Registry, root: Root, shared_status: Arc<SharedStatus>) {
@@ -78,10 +82,21 @@ fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
     for answer in &answers.answers {
         // A window's start would make a new series for ever, so windows are counted back from the current one.
         for (ago, window) in answer.rows.chunk_by(|a, b| a.window == b.window).rev().enumerate() {
-            rows.extend(window.iter().map(|row| {
-                let group = row.group.iter().map(|(name, value)| label(&label_name(name, &["windows_ago"]), value));
+            // Until its first window starts, a sliding row covers no time at all.
+            let begun = window.iter().filter(|row| answer.partial_since(row).is_none_or(|since| since <= answers.time));
+            rows.extend(begun.map(|row| {
+                let group = row.group.iter().map(|(name, value)| label(&label_name(name, &OUR_LABELS), value));
+                let since = answer.partial_since(row).map(|since| label("partial_since", &rfc3339(since)));
                 let ago = row.window.map(|_| label("windows_ago", &ago.to_string()));
-                ([label("query", &answer.query)].into_iter().chain(group).chain(ago).collect::<Labels>(), row)
+                (
+                    [label("query", &answer.query)]
+                        .into_iter()
+                        .chain(group)
+                        .chain(ago)
+                        .chain(since)
+                        .collect::<Labels>(),
+                    row,
+                )
             }));
         }
     }
@@ -92,8 +107,12 @@ fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
     each("answer_low", "The least that the truth can be", &|row| row.low)?;
     each("answer_high", "The most that the truth can be", &|row| row.high)?;
     each("answer_settled", "Whether the window is final and exact", &|row| row.window.map(|_| row.settled.into()))?;
+    each("answer_no_readings", "It is zero because no sensor read", &|row| row.no_readings.then_some(1.0))?;
     each("answer_stale_sources", "Contributing depots that are not current", &|row| Some(row.stale_sources.into()))?;
-    each("answer_age_seconds", "How far behind the row's coverage is", &|row| age(answers, row.covered_to))
+    each("answer_age_seconds", "How far behind the row's coverage is", &|row| age(answers, row.covered_to))?;
+    let since = |it: &Answer| Some((vec![label("query", &it.query)], it.since? as f64 / 1000.0));
+    let help = "The start of the first window of a query that was added later, in Unix seconds";
+    gauge(out, "answer_since_seconds", help, answers.answers.iter().filter_map(since))
 }
 
 fn sources(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::acknowledging::Allowances;
+use super::api::preconditions::Precondition;
 use super::scans::Scans;
 use super::{Root, effort};
 use crate::http::ApiError;
@@ -54,6 +55,16 @@ pub(super) struct Turns {
 impl Root {
     /// Has the leader commit a change in `who`'s name. After a 503 it may or may not have been made.
     pub async fn change(&self, who: &Author, change: Change) -> Result<Outcome, ApiError> {
+        self.change_if(who, change, Precondition::default()).await
+    }
+
+    /// The same, unless a query or rule is not as the request expects.
+    pub(super) async fn change_if(
+        &self,
+        who: &Author,
+        change: Change,
+        only_if: Precondition,
+    ) -> Result<Outcome, ApiError> {
         match change {
             Change::RevokeToken { .. }
             | Change::RevokeCertificate { .. }
@@ -81,8 +92,10 @@ impl Root {
                 return Err(ApiError::unauthorized());
             }
             let trial = self.dated(who, change.clone()).await?;
-            let tried = self.try_within(limit, |state| (state.catalog().version, state.rehearse(trial)));
-            let (version, verdict) = tried.await?;
+            let tried = self.try_within(limit, |state| (state.shared_catalog(), state.rehearse(trial)));
+            let (catalog, verdict) = tried.await?;
+            let version = catalog.version;
+            only_if.check(&catalog, &change)?;
             verdict.map_err(ApiError::bad_request)?;
             match self.commit(who.asks(self.dated(who, change.clone()).await?, Some(version))).await? {
                 Outcome::Overtaken => {}

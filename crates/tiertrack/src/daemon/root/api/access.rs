@@ -10,7 +10,7 @@ use tiertrack_protocol::{Role, Token};
 use tiertrack_root::{Change, TokenEntry};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Admin, Refusal, parse};
+use super::{Admin, Refusal, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::vetting::Author;
 use crate::http::{ApiError, hash_token, new_token};
@@ -44,6 +44,18 @@ pub struct ListedToken {
     pub created_at: i64,
 }
 
+#[derive(Serialize, ToSchema)]
+pub(super) struct Caller {
+    name: String,
+    role: Role,
+}
+
+/// The name and role of the token that asks.
+#[utoipa::path(get, path = "/api/v1/whoami", responses((status = 200, body = Caller), (status = "default", body = Refusal)))]
+pub(super) async fn whoami(viewer: Viewer) -> Json<Caller> {
+    Json(Caller { name: viewer.who, role: viewer.role })
+}
+
 /// Every token's name and role.
 #[utoipa::path(get, path = "/api/v1/tokens", responses((status = 200, body = TokenList), (status = "default", body = Refusal)))]
 pub(super) async fn list_tokens(State(root): State<Root>, _: Admin) -> Json<TokenList> {
@@ -68,6 +80,7 @@ pub(super) async fn create_token(
     if !(1..=LONGEST_NAME).contains(&name.len()) || !name.chars().all(is_plain) {
         return Err(ApiError::bad_request(format!("name the token with 1 to {LONGEST_NAME} letters, digits or -_.@")));
     }
+    check_addressable(&name).map_err(ApiError::bad_request)?;
     let token = new_token();
     root.change(&who, Change::CreateToken { name, token: Token { hash: hash_token(&token), role } }).await?;
     Ok((StatusCode::CREATED, Json(Secret { token })))

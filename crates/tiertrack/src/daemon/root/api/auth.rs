@@ -17,7 +17,7 @@ pub struct Viewer {
     pub sure: Sure,
     /// When it asked. What any root had served by then, this root now holds.
     pub(super) since: Instant,
-    role: Role,
+    pub(super) role: Role,
     hash: TokenHash,
 }
 

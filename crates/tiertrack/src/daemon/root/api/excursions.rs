@@ -32,6 +32,8 @@ pub(super) struct Filter {
     open: Option<bool>,
     /// Only those that have been acknowledged, or with `false`, the others.
     acknowledged: Option<bool>,
+    /// Only the one with this id.
+    id: Option<String>,
     sensor: Option<String>,
     depot: Option<String>,
     rule: Option<String>,
@@ -125,7 +127,10 @@ fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Resul
     let after = record.ids_of(catalog, filter.after.as_slice()).map_err(ApiError::bad_request)?;
     let to = filter.to.map(|to| ExcursionId { start: to.saturating_add(1), depot: 0, sensor: 0, rule: 0 });
     let before = after.into_iter().chain(to).min();
-    let candidates: Box<dyn Iterator<Item = _>> = if filter.open == Some(true) {
+    let candidates: Box<dyn Iterator<Item = _>> = if filter.id.is_some() {
+        let ids = record.ids_of(catalog, filter.id.as_slice()).unwrap_or_default().into_iter();
+        Box::new(ids.filter(|&id| before.is_none_or(|before| id < before)).filter_map(|id| Some((id, record.get(id)?))))
+    } else if filter.open == Some(true) {
         let mut open: Vec<_> = record.open().filter(|&id| before.is_none_or(|before| id < before)).collect();
         open.sort_unstable_by_key(|&id| Reverse(id));
         Box::new(open.into_iter().filter_map(|id| Some((id, record.get(id)?))))

@@ -41,7 +41,7 @@ pub(super) struct Site {
     depot: String,
 }
 
-/// A row's last 24 hours, every ten minutes, as far as this root has been running.
+/// A row's last 24 hours, in steps of ten minutes, as far as this root has been running.
 #[utoipa::path(get, path = "/api/v1/trend", operation_id = "get_trend", params(Row),
     responses((status = 200, body = Vec<TrendPoint>), (status = "default", body = Refusal)))]
 pub(super) async fn trend(

@@ -10,6 +10,7 @@ mod fleet;
 mod inquiries;
 pub(crate) mod nodes;
 mod operations;
+pub(super) mod preconditions;
 mod queries;
 pub(crate) mod rules;
 mod sensors;
@@ -73,6 +74,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(inquiries::history))
         .routes(routes!(inquiries::rejections))
         .merge(fleet::routes())
+        .routes(routes!(access::whoami))
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::list_revocations, access::revoke_certificate))
@@ -111,4 +113,12 @@ fn leased(bytes: Lease<Vec<u8>>) -> Result<Response, ApiError> {
 /// Reads a JSON body, whatever type it claims to have.
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     serde_json::from_slice(body).map_err(ApiError::bad_request)
+}
+
+/// Clients resolve `.` and `..` in a path however they are escaped, so what had such a name could never be deleted.
+pub(crate) fn check_addressable(name: &str) -> Result<(), String> {
+    match name {
+        "." | ".." => Err(format!("`{name}` cannot be a name, since it cannot be part of a URL; choose another")),
+        _ => Ok(()),
+    }
 }

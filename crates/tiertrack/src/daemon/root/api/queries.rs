@@ -10,7 +10,8 @@ use tiertrack_query::{Query, QueryId, QueryText};
 use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
-use super::{Admin, Refusal, Viewer, parse};
+use super::preconditions::{ETag, Precondition, etag, revision};
+use super::{Admin, Refusal, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
@@ -20,6 +21,8 @@ pub(super) struct StandingQuery {
     name: String,
     /// Changes when the query does.
     id: u32,
+    /// Changes with any of its words, or its alarm. It is also the `ETag`.
+    revision: String,
     /// The first window that it covers, if it was added later.
     since: Option<i64>,
     #[serde(flatten)]
@@ -40,7 +43,8 @@ pub(super) struct QueryList {
 }
 
 fn describe((id, query): (QueryId, &Query)) -> StandingQuery {
-    StandingQuery { name: query.name.clone(), id, since: query.since, text: query.text() }
+    let text = query.text();
+    StandingQuery { name: query.name.clone(), id, revision: revision(&text), since: query.since, text }
 }
 
 /// Every query, by name.
@@ -60,34 +64,39 @@ pub(super) async fn get(
     State(root): State<Root>,
     viewer: Viewer,
     Path(name): Path<String>,
-) -> Result<Json<SavedQuery>, ApiError> {
+) -> Result<(ETag, Json<SavedQuery>), ApiError> {
     let missing = ApiError::not_found(format!("there is no query named {name}"));
     let catalog = root.glance(|state| state.shared_catalog()).await;
     let found = viewer.scan(&root, move || {
         let query = describe(catalog.query(&name)?);
         Some(SavedQuery { warnings: catalog.warnings(&query.text), query })
     });
-    found.await?.map(Json).ok_or(missing)
+    found.await?.map(|it| (etag(&it.query.revision), Json(it))).ok_or(missing)
 }
 
 /// Add or replace a query.
 ///
 /// A new or changed query is a new answer, whose coverage starts from null.
+///
+/// With `If-Match: "REVISION"` it is refused with 412 if someone has changed it since. With `If-None-Match: *` it is only added.
 #[utoipa::path(put, path = "/api/v1/queries/{name}", operation_id = "put_query", params(("name" = String, Path)),
     request_body = QueryText, responses((status = 200, body = SavedQuery), (status = "default", body = Refusal)))]
 pub(super) async fn put(
     State(root): State<Root>,
     Admin(who): Admin,
     Path(name): Path<String>,
+    only_if: Precondition,
     body: Bytes,
-) -> Result<Json<SavedQuery>, ApiError> {
+) -> Result<(ETag, Json<SavedQuery>), ApiError> {
+    check_addressable(&name).map_err(ApiError::bad_request)?;
     let text: QueryText = parse(&body)?;
     let catalog = root.glance(|state| state.shared_catalog()).await;
     // The reply comes from the outcome. Looking the query up again could fail, or give 404, after the change was made.
-    match root.change(&who, Change::PutQuery { name: name.clone(), text: text.clone() }).await? {
+    match root.change_if(&who, Change::PutQuery { name: name.clone(), text: text.clone() }, only_if).await? {
         Outcome::Query { id, since } => {
             let (warnings, text) = blocking(move || (catalog.warnings(&text), text)).await;
-            Ok(Json(SavedQuery { query: StandingQuery { name, id, since, text }, warnings }))
+            let query = StandingQuery { name, id, revision: revision(&text), since, text };
+            Ok((etag(&query.revision), Json(SavedQuery { query, warnings })))
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
@@ -110,13 +119,14 @@ pub(super) async fn estimate(
     estimate.map(Json).map_err(ApiError::bad_request)
 }
 
-/// Delete a query, and its windows.
+/// Delete a query, and its windows. It heeds `If-Match`.
 #[utoipa::path(delete, path = "/api/v1/queries/{name}", operation_id = "delete_query", params(("name" = String, Path)),
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn delete(
     State(root): State<Root>,
     Admin(who): Admin,
     Path(name): Path<String>,
+    only_if: Precondition,
 ) -> Result<StatusCode, ApiError> {
-    root.change(&who, Change::DeleteQuery { name }).await.map(|_| StatusCode::NO_CONTENT)
+    root.change_if(&who, Change::DeleteQuery { name }, only_if).await.map(|_| StatusCode::NO_CONTENT)
 }

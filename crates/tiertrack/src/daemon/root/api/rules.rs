@@ -12,7 +12,8 @@ use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
 use tiertrack_root::{Change, ExcursionRecord, Outcome};
 use utoipa::ToSchema;
 
-use super::{Admin, Refusal, Viewer, parse};
+use super::preconditions::{ETag, Precondition, etag, revision};
+use super::{Admin, Refusal, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
@@ -25,6 +26,8 @@ pub(crate) struct StandingRule {
     pub name: String,
     /// Changes when its `when` or its `for` does.
     pub id: u32,
+    /// Changes with any of its words. It is also the `ETag`.
+    pub revision: String,
     /// If it was added later: it covers every run that has a reading logged after this.
     pub since: Option<i64>,
     #[serde(flatten)]
@@ -40,7 +43,8 @@ pub(crate) struct RuleList {
 
 fn describe(catalog: &Catalog, record: &ExcursionRecord, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
     let (text, warnings) = (rule.text.clone(), catalog.rule_warnings(&rule.text));
-    StandingRule { name: rule.name.clone(), id, since: record.later_since(id).or(rule.terms.since), text, warnings }
+    let since = record.later_since(id).or(rule.terms.since);
+    StandingRule { name: rule.name.clone(), id, revision: revision(&text), since, text, warnings }
 }
 
 /// Every rule, by name.
@@ -62,30 +66,34 @@ pub(super) async fn get(
     State(root): State<Root>,
     viewer: Viewer,
     Path(name): Path<String>,
-) -> Result<Json<StandingRule>, ApiError> {
+) -> Result<(ETag, Json<StandingRule>), ApiError> {
     let missing = ApiError::not_found(format!("there is no rule named {name}"));
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
     viewer
         .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, &record, it)))
         .await?
-        .map(Json)
+        .map(|it| (etag(&it.revision), Json(it)))
         .ok_or(missing)
 }
 
 /// Add or replace a rule.
 ///
 /// Changing its `when` or its `for` cuts its open excursions, and those that still hold are listed anew.
+///
+/// With `If-Match: "REVISION"` it is refused with 412 if someone has changed it since. With `If-None-Match: *` it is only added.
 #[utoipa::path(put, path = "/api/v1/rules/{name}", operation_id = "put_rule", params(("name" = String, Path)),
     request_body = RuleText, responses((status = 200, body = StandingRule), (status = "default", body = Refusal)))]
 pub(super) async fn put(
     State(root): State<Root>,
     Admin(who): Admin,
     Path(name): Path<String>,
+    only_if: Precondition,
     body: Bytes,
-) -> Result<Json<StandingRule>, ApiError> {
+) -> Result<(ETag, Json<StandingRule>), ApiError> {
+    check_addressable(&name).map_err(ApiError::bad_request)?;
     let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
     let asked = Instant::now();
-    match root.change(&who, Change::PutRule { name: name.clone(), text: text.clone() }).await? {
+    match root.change_if(&who, Change::PutRule { name: name.clone(), text: text.clone() }, only_if).await? {
         Outcome::Rule { id, since } => {
             let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
             // So the rule covers whatever is logged after the reply.
@@ -99,19 +107,21 @@ pub(super) async fn put(
                 root.be_sure().await?;
             }
             let since = root.glance(move |state| state.excursions().later_since(id)).await.or(since);
-            Ok(Json(StandingRule { name, id, since, text, warnings }))
+            let rule = StandingRule { name, id, revision: revision(&text), since, text, warnings };
+            Ok((etag(&rule.revision), Json(rule)))
         }
         other => Err(ApiError::internal(format!("the leader answered {other:?}"))),
     }
 }
 
-/// Delete a rule. Its open excursions are cut, and all of them stay listed.
+/// Delete a rule. Its open excursions are cut, and all of them stay listed. It heeds `If-Match`.
 #[utoipa::path(delete, path = "/api/v1/rules/{name}", operation_id = "delete_rule", params(("name" = String, Path)),
     responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn delete(
     State(root): State<Root>,
     Admin(who): Admin,
     Path(name): Path<String>,
+    only_if: Precondition,
 ) -> Result<StatusCode, ApiError> {
-    root.change(&who, Change::DeleteRule { name }).await.map(|_| StatusCode::NO_CONTENT)
+    root.change_if(&who, Change::DeleteRule { name }, only_if).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -20,7 +20,8 @@ const MOST_WORDS: usize = 16;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Search {
-    /// Up to 16 words that must each occur in a sensor's name, its depot's, or one of its labels. Case is ignored.
+    /// Up to 16 words that must each occur in a sensor's name, its depot's, or one of its labels. `column=value` asks for
+    /// that value in that column. Case is ignored.
     search: Option<String>,
     /// Only the sensors of this depot.
     depot: Option<String>,
@@ -65,17 +66,49 @@ fn rules_of(catalog: &Catalog, depot: DepotId, sensor: SensorNo) -> Vec<AppliedR
     applied.collect()
 }
 
+/// One word of a search, in lower case. `search.js` reads the page's other searches in the same way.
+struct Word {
+    whole: String,
+    /// Its two sides, if it has an `=`.
+    sides: Option<(String, String)>,
+}
+
+fn words(search: &str) -> Vec<Word> {
+    let tight = Vec::from_iter(search.split('=').map(str::trim)).join("=").to_lowercase();
+    let unquoted = |text: &str| text.trim_matches(['\'', '"', '‘', '’', '“', '”']).to_owned();
+    let word = |it: &str| Word { whole: unquoted(it), sides: it.split_once('=').map(|(a, b)| (a.into(), unquoted(b))) };
+    tight.split_whitespace().map(word).collect()
+}
+
+impl Word {
+    /// A value may be one word of several, so that `customer=acme foods` finds "Acme Foods".
+    fn is_in(&self, column: &str, text: &str) -> bool {
+        let is_same = |text: &str, lower: &str| match text.is_ascii() {
+            true => text.eq_ignore_ascii_case(lower),
+            false => text.to_lowercase() == lower,
+        };
+        let is_named = |(name, value): &(String, String)| {
+            is_same(column, name) && (value.is_empty() || text.split_whitespace().any(|it| is_same(it, value)))
+        };
+        let whole = self.whole.as_bytes();
+        self.sides.as_ref().is_some_and(is_named)
+            || match text.is_ascii() && !whole.is_empty() {
+                true => text.as_bytes().windows(whole.len()).any(|it| it.eq_ignore_ascii_case(whole)),
+                false => text.to_lowercase().contains(&self.whole),
+            }
+    }
+}
+
 fn find(catalog: &Catalog, Search { search, depot: of_depot, sensor: named }: &Search) -> SensorList {
-    let words: Vec<_> = search.iter().flat_map(|search| search.split_whitespace()).map(str::as_bytes).collect();
-    let has = |text: &str, word: &[u8]| text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+    let words = words(search.as_deref().unwrap_or(""));
     let mut list = SensorList { sensors: Vec::new(), total: 0 };
     let depots = (0..=DepotId::MAX).zip(&catalog.depots);
     for (id, depot) in depots.filter(|(_, depot)| of_depot.as_ref().is_none_or(|name| *name == depot.name)) {
         for (no, sensor) in (0..=SensorNo::MAX).zip(&depot.sensors) {
-            let texts = || catalog.labels(id, no).map(|(_, text)| text).chain([&*sensor.name, &*depot.name]);
+            let columns = || catalog.labels(id, no).chain([("sensor", &*sensor.name), ("depot", &*depot.name)]);
             let is_wanted = sensor.retired.is_none()
                 && named.as_ref().is_none_or(|name| *name == sensor.name)
-                && words.iter().all(|word| texts().any(|text| has(text, word)));
+                && words.iter().all(|word| columns().any(|(column, text)| word.is_in(column, text)));
             list.total += usize::from(is_wanted);
             if is_wanted && list.total <= MOST_LISTED {
                 let labels = catalog.labels(id, no).map(|(name, text)| (name.into(), text.into())).collect();
@@ -104,4 +137,23 @@ pub(super) async fn list(
     }
     let catalog = root.glance(|state| state.shared_catalog()).await;
     viewer.scan(&root, move || find(&catalog, &search)).await.map(Json)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_finds_words_and_columns_in_any_case() {
+        let columns = [("product_line", "Dairy"), ("max_c", "-18"), ("customer", "Acme Foods"), ("depot", "Århus")];
+        let finds = |search| words(search).iter().all(|word| columns.iter().any(|it| word.is_in(it.0, it.1)));
+        for search in
+            ["", "DAI", "åRH", "product_line=dairy", "Product_Line = 'dairy' acme", "customer=“Acme Foods”", "max_c="]
+        {
+            assert!(finds(search), "{search}");
+        }
+        for search in ["max_c=8", "customer=dairy", "product_line=dairy frozen", "colour="] {
+            assert!(!finds(search), "{search}");
+        }
+    }
 }
