@@ -1,0 +1,115 @@
+//! A block: consecutive records of one boot, and where they lie.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Batch, Mark, Record, Stretch, Time};
+
+use crate::disk::FileNo;
+
+/// A block takes no more records once it has this many. It then decodes in a few milliseconds.
+pub const FULL_BLOCK: u64 = 32_768;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// The mark before its first record, and that of its last.
+    pub parent: Mark,
+    pub end: Mark,
+    /// As in its [`Stretch`], and the log time of its last record.
+    pub after: Time,
+    pub last: Time,
+    /// The least and greatest of its readings' own times. The first is the greater if it has none.
+    pub own_times: (Time, Time),
+    pub place: Place,
+}
+
+/// A frame of a table. Or, while its records are only in a journal, `offset` is its slot in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub file: FileNo,
+    pub len: u32,
+    pub offset: u64,
+}
+
+impl Block {
+    /// Of a stretch that [`is_sound`].
+    pub fn of(stretch: &Stretch, place: Place) -> Block {
+        let times = stretch.batches.iter().flat_map(own_times);
+        Block {
+            parent: stretch.parent,
+            end: stretch.end(),
+            after: stretch.after,
+            last: stretch.batches.last().map_or(stretch.after, |batch| batch.logged_at),
+            own_times: times.fold((Time::MAX, Time::MIN), |(least, most), time| (least.min(time), most.max(time))),
+            place,
+        }
+    }
+
+    /// The order in which a shelf keeps them.
+    pub fn key(&self) -> (u64, u64) {
+        (self.end.boot, self.end.count)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.end.count - self.parent.count
+    }
+
+    /// What it counts for in its depot's share: its frame, and its entry in an index.
+    pub fn cost(&self) -> u64 {
+        u64::from(self.place.len) + size_of::<Block>() as u64
+    }
+
+    pub fn stretch(&self, batches: Vec<Batch>) -> Stretch {
+        Stretch { parent: self.parent, after: self.after, batches }
+    }
+}
+
+/// Those of its readings, whether they are in order, late or pending.
+pub fn own_times(batch: &Batch) -> impl Iterator<Item = Time> {
+    let others = batch.others.iter().filter_map(|record| match record {
+        Record::Late { reading, .. } | Record::Pending { reading, .. } => Some(reading),
+        _ => None,
+    });
+    batch.readings.iter().chain(others).map(|reading| reading.time)
+}
+
+/// Whether a stretch is of one boot, in order of log time, and has no empty batch. Tracing then always ends.
+pub fn is_sound(stretch: &Stretch) -> bool {
+    let times = [stretch.after].into_iter().chain(stretch.batches.iter().map(|batch| batch.logged_at));
+    let add = |count: u64, batch: &Batch| count.checked_add(batch.len() as u64).filter(|&next| next > count);
+    stretch.batches.first().is_some_and(|first| stretch.batches.iter().all(|batch| batch.boot == first.boot))
+        && stretch.after >= -1
+        && times.is_sorted()
+        && stretch.batches.iter().try_fold(stretch.parent.count, add).is_some()
+}
+
+/// The records of a stretch whose marks count more than `after` and at most `to`, in batches, each after the mark and the log
+/// time that it follows. Two copies of one log may have split a large batch in different places, so this may split one too.
+pub fn between(stretch: Stretch, after: u64, to: u64) -> impl Iterator<Item = (Mark, Time, Batch)> {
+    let mut next = (stretch.parent, stretch.after);
+    stretch.batches.into_iter().filter_map(move |batch| {
+        let own = (next.0.after(&batch), batch.logged_at);
+        let mut before = std::mem::replace(&mut next, own);
+        let [skipped, kept] =
+            [after, to].map(|count| (count.clamp(before.0.count, own.0.count) - before.0.count) as usize);
+        if skipped >= kept {
+            return None;
+        }
+        let batch = if kept - skipped == batch.len() { batch } else { batch.part(skipped, kept) };
+        if skipped > 0 {
+            before = (Mark { count: after, boot: batch.boot }, batch.logged_at);
+        }
+        Some((before.0, before.1, batch))
+    })
+}
+
+/// The same records, in stretches of no more than `most`.
+pub fn split(stretch: Stretch, most: usize) -> Vec<Stretch> {
+    if stretch.len() <= most {
+        return vec![stretch];
+    }
+    let piece = |after: u64| {
+        let mut batches = between(stretch.clone(), after, after.saturating_add(most as u64)).peekable();
+        let &(parent, after, _) = batches.peek()?;
+        Some(Stretch { parent, after, batches: batches.map(|it| it.2).collect() })
+    };
+    (stretch.parent.count..stretch.end().count).step_by(most).filter_map(piece).collect()
+}

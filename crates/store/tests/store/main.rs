@@ -1,0 +1,5 @@
+mod faults;
+mod logs;
+mod reading;
+mod real_disk;
+mod room;
