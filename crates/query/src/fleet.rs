@@ -1,10 +1,10 @@
 //! A fleet, and what makes one usable.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{Definition, Problem};
 
+use crate::folder::spelling::{difference, likeness};
 use crate::{Profile, SensorNo};
 
 /// The most sensors that a depot can ever have had.
@@ -92,7 +92,8 @@ impl Fleet {
         let mut flaws = Vec::new();
         let mut note = |place, outcome: Result<(), String>| flaws.extend(outcome.err().map(|flaw| (place, flaw)));
 
-        let mut columns: HashSet<_> = ["sensor", "depot", "value", "previous", "elapsed"].map(String::from).into();
+        let mut columns: HashSet<_> =
+            ["sensor", "depot", "value", "previous", "elapsed"].into_iter().map(String::from).collect();
         for (place, labels) in [(Place::DepotHeader, &self.depot_labels), (Place::SensorHeader, &self.sensor_labels)] {
             for label in labels {
                 let is_new = columns.insert(label.to_ascii_lowercase());
@@ -118,7 +119,7 @@ impl Fleet {
         }
         note(Place::DepotHeader, require(!sizes.is_empty(), || "there are no depots; list at least one".into()));
 
-        let mut sensors = HashSet::new();
+        let (mut sensors, mut alike) = (HashSet::with_capacity(self.sensors.len()), None);
         for (row, FleetSensor { name, depot, labels }) in self.sensors.iter().enumerate() {
             let size = sizes.get_mut(depot).map(|size| {
                 *size += 1;
@@ -127,7 +128,12 @@ impl Fleet {
             let checks = [
                 check_name("sensor", name).and(listed_once("sensor", name, sensors.insert(name))),
                 require(size.is_some(), || {
-                    format!("sensor `{name}` is in no such depot as `{depot}`; list that depot")
+                    let alike: &HashMap<_, _> = alike
+                        .get_or_insert_with(|| self.depots.iter().map(|it| (likeness(&it.name), &it.name)).collect());
+                    let advice = alike.get(&*likeness(depot)).map_or("list that depot".into(), |meant| {
+                        format!("it differs from `{meant}` only in {}", difference(depot, meant))
+                    });
+                    format!("sensor `{name}` is in no such depot as `{depot}`; {advice}")
                 }),
                 require(size != Some(MAX_SENSORS + 1), || too_many_sensors(depot)),
                 has_labels(name, labels, &self.sensor_labels),

@@ -6,7 +6,6 @@ use crate::query::duration;
 use crate::{MAX_VALUE, Millis};
 
 pub const LONGEST_PERIOD: Millis = 366 * 86_400_000;
-const COLUMNS: [&str; 3] = ["period", "valid_min", "valid_max"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
@@ -18,13 +17,15 @@ pub struct Profile {
 }
 
 impl Profile {
+    pub(crate) const COLUMNS: [&str; 3] = ["period", "valid_min", "valid_max"];
+
     pub fn admits(self, value: i64) -> bool {
         self.valid_min.is_none_or(|min| min <= value) && self.valid_max.is_none_or(|max| value <= max)
     }
 
     /// From a row of `sensors.csv`. `header` names its `fields`, and has neither `sensor` nor `depot`.
     pub fn read(header: &[String], fields: &[String]) -> Result<Profile, String> {
-        let [period, min, max] = COLUMNS.map(|column| {
+        let [period, min, max] = Profile::COLUMNS.map(|column| {
             let found = header.iter().zip(fields).find(|(name, _)| name.eq_ignore_ascii_case(column));
             found.map(|(_, text)| text.trim()).filter(|text| !text.is_empty())
         });
@@ -45,14 +46,21 @@ impl Profile {
 
     /// Whether a column of `sensors.csv` belongs to the profile, and so is not a label.
     pub(crate) fn has_column(name: &str) -> bool {
-        COLUMNS.iter().any(|column| column.eq_ignore_ascii_case(name))
+        Profile::COLUMNS.iter().any(|column| column.eq_ignore_ascii_case(name))
     }
 }
 
 /// The outermost count of thousandths that is valid. `inward` is the sign of the direction in which the valid values lie.
 fn limit(column: &str, text: &str, inward: f64) -> Result<i64, String> {
-    let number = text.parse::<f64>().ok().filter(|number| number.abs() * 1000.0 <= MAX_VALUE as f64);
-    let number = number.ok_or_else(|| format!("`{column}` is {text:?}; use a number within ±1e9"))?;
+    if text.split_once(',').is_some_and(|(_, digits)| digits.len() == 3) {
+        return Err(format!(
+            "`{column}` is {text:?}, whose comma may mark decimals or thousands; use a point, or none"
+        ));
+    }
+    let number = text.replace(',', ".").replace('\u{2212}', "-").parse::<f64>().ok();
+    let number = number.filter(|number| number.abs() * 1000.0 <= MAX_VALUE as f64);
+    let number =
+        number.ok_or_else(|| format!("`{column}` is {text:?}; use a plain number within ±1e9, such as -40.5"))?;
     let nearest = (number * 1000.0).round();
     let is_outside = (nearest / 1000.0 - number) * inward < 0.0;
     Ok(if is_outside { nearest + inward } else { nearest } as i64)

@@ -61,7 +61,7 @@ impl Catalog {
         self.changed(fleet, 0, false).map(|(_, diff)| diff)
     }
 
-    /// Makes `fleet` the fleet. A fleet that changes nothing leaves the version as it is, unless it is the first since a restore.
+    /// Makes `fleet` the fleet, less any padding that is new. A fleet that changes nothing leaves the version as it is, unless it is the first since a restore.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
         self.apply_as(fleet, now, false)
     }
@@ -94,6 +94,7 @@ impl Catalog {
     }
 
     fn changed(&self, fleet: &Fleet, now: Time, is_older: bool) -> Result<(Catalog, FleetDiff), Problems> {
+        let fleet = &if is_older { fleet.clone() } else { self.tidy(fleet.clone())? };
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
         changed.version += 1;

@@ -40,7 +40,7 @@ fn a_spreadsheets_csv_loads() {
 
 #[test]
 fn csv_problems_name_their_lines() {
-    assert_problems("depots.csv", "hub,depot\n", &[(1, "start it with `depot,hub`")]);
+    assert_problems("depots.csv", "hub,site\n", &[(1, "names the columns `depot` and `hub`")]);
     assert_problems("sensors.csv", "sensor,depot,Region,value\n", &[(1, "`Region` clashes"), (1, "`value` clashes")]);
     assert_problems(
         "depots.csv",

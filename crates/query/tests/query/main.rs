@@ -10,6 +10,7 @@ mod purity;
 mod random;
 mod refusals;
 mod revision;
+mod spreadsheets;
 
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};
 

@@ -1,8 +1,8 @@
 //! `tiertrack check`: finds what is wrong with a fleet folder without starting anything.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use tiertrack_query::ExcursionRule;
+use tiertrack_query::Founding;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -11,16 +11,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let ((fleet, queries), catalog) = (tiertrack_query::load(&args.dir)?, tiertrack_query::load_catalog(&args.dir)?);
-    for (name, text) in &queries {
-        catalog.warnings(text).iter().for_each(|warning| eprintln!("warning: query `{name}`: {warning}"));
-    }
-    for (_, ExcursionRule { name, text, .. }) in catalog.rules.in_force() {
-        catalog.rule_warnings(text).iter().for_each(|warning| eprintln!("warning: rule `{name}`: {warning}"));
-    }
+    let (Founding { fleet, queries, catalog, .. }, warnings) = read_and_warn(&args.dir)?;
     tiertrack_root::State::check_founding(&catalog)?;
     let rows: usize = catalog.queries.values().map(|query| query.groups.len()).sum();
     let (hubs, depots, sensors) = (fleet.hubs.len(), fleet.depots.len(), fleet.sensors.len());
-    println!("ok: {hubs} hubs, {depots} depots, {sensors} sensors, {} queries with {rows} groups", queries.len());
+    let but = if warnings > 0 { ", but see the warnings" } else { "" };
+    println!("ok: {hubs} hubs, {depots} depots, {sensors} sensors, {} queries with {rows} groups{but}", queries.len());
     Ok(())
+}
+
+/// Reads the folder of a new network, and prints its warnings. Returns how many there were too.
+pub(super) fn read_and_warn(dir: &Path) -> anyhow::Result<(Founding, usize)> {
+    let founding = Founding::read(dir)?;
+    let warnings = founding.warnings();
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok((founding, warnings.len()))
 }

@@ -59,6 +59,36 @@ fn sensors_come_and_go_and_a_depot_that_was_away_picks_it_up() {
 }
 
 #[test]
+fn edits_of_the_rules_and_queries_files_are_named_and_made_when_asked_for() {
+    let network = Network::start();
+    let queries = fs::read_to_string(network.path("fleet/queries.toml")).unwrap();
+    fs::write(network.path("fleet/queries.toml"), queries.replace("[total]", "[sum]")).unwrap();
+    let rule = |limit| format!("[freeze]\nwhen = \"kind = 'temperature' AND value < {limit}\"\nfor = '1m'\n");
+    fs::write(network.path("fleet/rules.toml"), rule(0)).unwrap();
+    let said = "queries.toml differs from the running queries, and is not applied. --queries would:\n  \
+                + add queries: sum\n  - delete queries: total\n\
+                rules.toml differs from the running rules, and is not applied. --rules would:\n  + add rules: freeze\n\
+                nothing was applied; the fleet is at version 0\n";
+    assert_eq!(succeeded(apply(&network, DEPOTS, SENSORS, &["--yes"])), said);
+    assert!(network.api("r1").get("/api/v1/rules/freeze").is_err());
+
+    succeeded(apply(&network, DEPOTS, SENSORS, &["--yes", "--rules", "--queries"]));
+    assert!(network.api("r1").get("/api/v1/queries/total").is_err());
+    let as_a_spreadsheet = SENSORS.replace(',', " ;").replace("sensor", "Sensor");
+    assert!(succeeded(apply(&network, DEPOTS, &as_a_spreadsheet, &[])).starts_with("nothing to change"));
+
+    fs::write(network.path("fleet/rules.toml"), rule(2)).unwrap();
+    let output = apply(&network, DEPOTS, &format!("{SENSORS}t9,d1,Temperature\n"), &["--yes", "--rules"]);
+    let (line, warnings) = (SENSORS.lines().count() + 1, String::from_utf8(output.stderr.clone()).unwrap());
+    assert!(warnings.contains(&format!("sensors.csv:{line}: `kind` is 'Temperature' for sensor `t9`")), "{warnings}");
+    assert!(succeeded(output).starts_with("+ add sensors: t9\n~ change rules: freeze\n"));
+    assert_eq!(network.api("r1").get("/api/v1/rules/freeze").unwrap()["when"], "kind = 'temperature' AND value < 2");
+
+    let refused = apply(&network, DEPOTS, &format!("{SENSORS}t9,D1,door\n"), &["--yes"]);
+    assert!(String::from_utf8(refused.stderr).unwrap().contains(&format!("sensors.csv:{line}: sensor `t9`")));
+}
+
+#[test]
 fn retiring_a_lost_depot_and_its_hub_releases_the_windows_that_waited() {
     let mut network = Network::start();
     network.log("d1", "t1", 1.0);

@@ -135,7 +135,7 @@ fn read_hosts(path: &Path) -> anyhow::Result<Vec<Line>> {
 }
 
 fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan> {
-    let (fleet, _) = tiertrack_query::load(&args.fleet)?;
+    let fleet = super::plan::read_fleet(&args.fleet, &earlier)?;
     let roots = lines.iter().filter(|line| line.role == Role::Root).count();
     ensure!(roots > 0, "{} has no root: add a line `HOST root`", args.hosts.display());
     let members = members(&fleet, roots);

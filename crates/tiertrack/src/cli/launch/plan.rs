@@ -101,6 +101,14 @@ impl Site {
     }
 }
 
+/// The fleet of a new network, or of one that already has these `sites`, whose names stay as they are.
+pub(super) fn read_fleet(dir: &Path, sites: &[Site]) -> anyhow::Result<Fleet> {
+    match sites {
+        [] => Ok(crate::cli::check::read_and_warn(dir)?.0.fleet),
+        _ => Ok(tiertrack_query::load_founded(dir, sites.iter().map(|site| &*site.name))?),
+    }
+}
+
 /// The role, name and home hub of every node that `fleet` needs, in the order of [`Plan::sites`].
 pub(super) fn members(fleet: &Fleet, roots: usize) -> Vec<(Role, String, Option<String>)> {
     let hubs = fleet.hubs.iter().map(|hub| (Role::Hub, hub.name.clone(), None));

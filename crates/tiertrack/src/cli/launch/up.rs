@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::folder::unless_missing;
-use super::plan::members;
+use super::plan::{members, read_fleet};
 use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
@@ -144,7 +144,7 @@ impl Launch {
         let traces = match args.no_sensors {
             true => None,
             false => {
-                let (fleet, _) = tiertrack_query::load(&folder.fleet())?;
+                let fleet = read_fleet(&folder.fleet(), &plan.sites)?;
                 let workload = args.workload.unwrap_or(Workload::of(&fleet));
                 Some(Traces::of_workload(workload, &fleet, args.seed, Profile::Calm))
             }
@@ -183,8 +183,8 @@ impl Launch {
 
 /// Places every node on loopback. Those of an earlier run stay where they were.
 fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports) -> anyhow::Result<Plan> {
-    let (fleet, _) = tiertrack_query::load(fleet)?;
     let earlier = earlier.map_or(Vec::new(), |plan| plan.sites);
+    let fleet = read_fleet(fleet, &earlier)?;
     let roots_before = earlier.iter().filter(|site| site.role == Role::Root).count();
     let roots = args.roots.map_or(roots_before.max(1), usize::from);
     ensure!(

@@ -1,21 +1,25 @@
 //! `tiertrack fleet`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Subcommand;
-use serde_json::{from_value, to_value};
-use tiertrack_query::FleetDiff;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, from_value, to_value};
+use tiertrack_query::{FleetDiff, QueryText, RuleText, WrittenFleet, load_queries_and_rules};
 
-use super::ClientArgs;
 use super::text::{confirmed, up_to};
+use super::{ClientArgs, escape};
+use crate::client::{Client, Error};
 
 /// Names listed for each kind of change. The rest are counted.
 const NAMES_SHOWN: usize = 20;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Show how a fleet folder differs from the running fleet, and then make it the fleet. Queries are left as they are.
+    /// Show how a fleet folder differs from the running fleet, and then make it the fleet. Queries and rules are only compared, unless asked for.
     Apply {
         dir: PathBuf,
         // Needs nobody at the terminal. Off because a wrong folder retires depots and sensors. Turn it on in scripts.
@@ -28,33 +32,157 @@ pub enum Command {
         /// Only show the difference.
         #[arg(long, conflicts_with = "yes")]
         dry_run: bool,
+        // Lets the folder be the one record of them. Off because it undoes what was done on the page or through the API, and
+        // a changed query loses its windows. Turn it on if only the file is ever edited. See journal/fleet-files.md.
+        /// Also add, change and delete queries, so that they are those of queries.toml.
+        #[arg(long)]
+        queries: bool,
+        // The same, and a changed rule cuts its open excursions.
+        /// Also add, change and delete rules, so that they are those of rules.toml.
+        #[arg(long)]
+        rules: bool,
         #[command(flatten)]
         client: ClientArgs,
     },
 }
 
-pub fn run(Command::Apply { dir, yes, dry_run, client }: Command) -> anyhow::Result<()> {
-    let fleet = to_value(tiertrack_query::load(&dir)?.0)?;
-    let client = client.connect()?;
-    let planned: FleetDiff = from_value(client.post("/api/v1/fleet/diff", &fleet)?)?;
-    if planned.is_empty() {
-        println!("nothing to change; the fleet is at version {}", planned.version);
+pub fn run(Command::Apply { dir, yes, dry_run, queries, rules, client }: Command) -> anyhow::Result<()> {
+    let written = WrittenFleet::read(&dir)?;
+    let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;
+    ensure!(!rules || rules_in_file.is_some(), "{} has no rules.toml", dir.display());
+    let (fleet, client) = (to_value(&written.fleet)?, client.connect()?);
+    let (mut queries_then, _) = Edits::running::<QueryText>(&client, "queries")?;
+    let (mut rules_then, running_warnings) = Edits::running::<RuleText>(&client, "rules")?;
+    let files = [
+        Edits::between("queries", &mut queries_then, Some(queries_in_file), queries)?,
+        Edits::between("rules", &mut rules_then, rules_in_file, rules)?,
+    ];
+    let planned: FleetDiff = match client.post("/api/v1/fleet/diff", &fleet) {
+        Ok(planned) => from_value(planned)?,
+        // Only the files have lines to name.
+        Err(refusal @ Error::Refused { status: 400, .. }) => {
+            return Err(written.review(&queries_then, &rules_then).map_or_else(Into::into, |_| refusal.into()));
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let has_edits = files.iter().any(Edits::will_be_made);
+    let warnings = match planned.is_empty() && !has_edits {
+        true => running_warnings,
+        false => written.review(&queries_then, &rules_then).unwrap_or_default(),
+    };
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+
+    print!("{}", describe(&planned));
+    files.iter().for_each(|edits| print!("{}", edits.describe()));
+    if planned.is_empty() && !has_edits {
+        let what = if files.iter().all(Edits::is_empty) { "nothing to change" } else { "nothing was applied" };
+        println!("{what}; the fleet is at version {}", planned.version);
         return Ok(());
     }
-    print!("{}", describe(&planned));
     if dry_run {
         return Ok(());
     }
     ensure!(yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
-    let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
-    if made != (FleetDiff { version: made.version, ..planned }) {
-        print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
+    if !planned.is_empty() {
+        let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
+        if made != (FleetDiff { version: made.version, ..planned }) {
+            print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
+        }
+        if !made.depots_retired.is_empty() {
+            println!("windows that lack a retired depot's data name it under `lacks` in the answers");
+        }
+        println!("applied as version {}", made.version);
     }
-    if !made.depots_retired.is_empty() {
-        println!("windows that lack a retired depot's data name it under `lacks` in the answers");
+    files.iter().filter(|edits| edits.will_be_made()).try_for_each(|edits| edits.make(&client))
+}
+
+/// How `queries.toml` or `rules.toml` differs from what is running.
+#[derive(Default)]
+struct Edits {
+    /// `queries` or `rules`, which names the file, the option and the API's path.
+    kind: &'static str,
+    is_wanted: bool,
+    added: Vec<String>,
+    changed: Vec<String>,
+    deleted: Vec<String>,
+    /// Of those that are added or changed.
+    texts: BTreeMap<String, Value>,
+}
+
+impl Edits {
+    /// Those that the roots have, by name, and their warnings.
+    fn running<T: DeserializeOwned>(client: &Client, kind: &str) -> anyhow::Result<(BTreeMap<String, T>, Vec<String>)> {
+        let listed: Vec<Listed<T>> = from_value(client.get(&format!("/api/v1/{kind}"))?[kind].take())?;
+        let warnings = listed.iter().flat_map(|it| it.warnings.iter().map(|text| format!("`{}`: {text}", it.name)));
+        let warnings = warnings.collect();
+        Ok((listed.into_iter().map(|it| (it.name, it.text)).collect(), warnings))
     }
-    println!("applied as version {}", made.version);
-    Ok(())
+
+    /// If they are wanted, it leaves `running` as it will then be.
+    fn between<T: PartialEq + Serialize>(
+        kind: &'static str,
+        running: &mut BTreeMap<String, T>,
+        file: Option<BTreeMap<String, T>>,
+        is_wanted: bool,
+    ) -> anyhow::Result<Edits> {
+        let mut edits = Edits { kind, is_wanted, ..Edits::default() };
+        let Some(file) = file else { return Ok(edits) };
+        for (name, text) in file.iter().filter(|&(name, text)| running.get(name) != Some(text)) {
+            if running.contains_key(name) { &mut edits.changed } else { &mut edits.added }.push(name.clone());
+            edits.texts.insert(name.clone(), to_value(text)?);
+        }
+        edits.deleted.extend(running.keys().filter(|name| !file.contains_key(*name)).cloned());
+        if is_wanted {
+            *running = file;
+        }
+        Ok(edits)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.texts.is_empty() && self.deleted.is_empty()
+    }
+
+    fn will_be_made(&self) -> bool {
+        self.is_wanted && !self.is_empty()
+    }
+
+    fn describe(&self) -> String {
+        let Edits { kind, added, changed, deleted, .. } = self;
+        let indent = if self.is_wanted { "" } else { "  " };
+        let lists = [("+ add", added), ("~ change", changed), ("- delete", deleted)].into_iter();
+        let line =
+            |(what, names): (&str, &Vec<String>)| format!("{indent}{what} {kind}: {}\n", up_to(NAMES_SHOWN, names));
+        let lines: String = lists.filter(|(_, names)| !names.is_empty()).map(line).collect();
+        match self.is_wanted || self.is_empty() {
+            true => lines,
+            false => {
+                format!("{kind}.toml differs from the running {kind}, and is not applied. --{kind} would:\n{lines}")
+            }
+        }
+    }
+
+    /// Deletes last, so that a refusal leaves nothing unwatched.
+    fn make(&self, client: &Client) -> anyhow::Result<()> {
+        let path = |name: &str| format!("/api/v1/{}/{}", self.kind, escape(name));
+        let failure = || format!("{}.toml is only partly applied; mend it, and apply again", self.kind);
+        for (name, text) in &self.texts {
+            client.put(&path(name), text).with_context(failure)?;
+        }
+        for name in &self.deleted {
+            client.delete(&path(name)).with_context(failure)?;
+        }
+        println!("applied {}.toml", self.kind);
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+struct Listed<T> {
+    name: String,
+    #[serde(default)]
+    warnings: Vec<String>,
+    #[serde(flatten)]
+    text: T,
 }
 
 fn describe(diff: &FleetDiff) -> String {

@@ -75,7 +75,9 @@ impl Founding {
         let path = self.token_file.display();
         let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
         ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
-        let catalog = Box::new(tiertrack_query::load_catalog(&self.fleet)?);
+        let folder = tiertrack_query::Founding::read(&self.fleet)?;
+        folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        let catalog = Box::new(folder.catalog);
         tiertrack_root::State::check_founding(&catalog)?;
         Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
     }

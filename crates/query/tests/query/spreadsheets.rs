@@ -1,0 +1,175 @@
+//! Fleet files as spreadsheets and people save them.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tiertrack_query::{Catalog, Fleet, Founding, Queries, RuleText, WrittenFleet, load_founded};
+
+const DEPOTS: &str = "depot,hub,region\nleeds,north,yorkshire\nköln,süd,\"rhein, west\"\n";
+const SENSORS: &str = "sensor,depot,kind,period\nfridge 1,leeds,temperature,15m\nfridge 2,köln,temperature,\n";
+const QUERIES: &str = "[warm]\nsql = \"SELECT count(*) FROM latest WHERE kind = 'temperature'\"\nwithin = 0\n";
+const RULES: &str = "[heat]\nwhen = \"kind = 'temperature' AND value > 8\"\nfor = '30m'\n";
+
+fn folder(changed: &[(&str, &[u8])]) -> TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    let plain = [("depots.csv", DEPOTS), ("sensors.csv", SENSORS), ("queries.toml", QUERIES), ("rules.toml", RULES)];
+    for (file, bytes) in plain.map(|(file, text)| (file, text.as_bytes())).iter().chain(changed) {
+        fs::write(dir.path().join(file), bytes).unwrap();
+    }
+    dir
+}
+
+/// The fleet and its warnings, or else its problems.
+fn read(file: &str, bytes: impl AsRef<[u8]>) -> Result<(Fleet, Vec<String>), Vec<String>> {
+    let dir = folder(&[(file, bytes.as_ref())]);
+    let prefix = format!("{}/", dir.path().display());
+    let shorten = |lines: Vec<String>| lines.iter().map(|line| line.replace(&prefix, "")).collect();
+    let founding = Founding::read(dir.path()).map_err(|problems| shorten(problems.0))?;
+    let warnings = shorten(founding.warnings());
+    Ok((founding.fleet, warnings))
+}
+
+fn utf16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    text.encode_utf16().flat_map(bytes).collect()
+}
+
+#[test]
+fn every_ordinary_way_to_save_a_file_gives_the_same_fleet() {
+    let plain = read("sensors.csv", SENSORS).unwrap();
+    assert_eq!((plain.0.sensors.len(), &*plain.0.sensor_labels[1], plain.1.len()), (2, "period", 0));
+    let texts = [
+        SENSORS.replace(',', ";"),
+        SENSORS.replace(',', "\t"),
+        SENSORS.replace(',', "|"),
+        SENSORS.replace(',', ", "),
+        SENSORS.replace(',', "\u{a0} ;").replace('\n', " \r\n"),
+        SENSORS.replace('\n', "\r"),
+        SENSORS.replace("temperature", " \"temperature\"").replace("fridge 1", "\u{200b}fridge 1"),
+        SENSORS.replace("sensor,depot", "Sensor,DEPOT").replace("period", "Period "),
+        SENSORS.replace('\n', ",,\n") + ",,,,,\n   \n\n,\n",
+        format!("sep=;\nCold stores;;;\n;;;\n{}", SENSORS.replace(',', ";")),
+        ",kind,depot,,period,sensor\n,temperature,leeds,,15m,fridge 1\n,temperature,köln,,,fridge 2,,".to_owned(),
+    ];
+    let marked = format!("\u{feff}{}", SENSORS.replace(',', "\t"));
+    let encoded = [marked.clone().into_bytes(), utf16(&marked, u16::to_le_bytes), utf16(&marked, u16::to_be_bytes)];
+    for bytes in texts.map(String::into_bytes).into_iter().chain(encoded) {
+        assert_eq!(read("sensors.csv", &bytes), Ok(plain.clone()), "{}", String::from_utf8_lossy(&bytes));
+    }
+    for text in ["Hub;Depot;region\nnorth ;leeds;yorkshire\nsüd;köln;rhein, west", &DEPOTS.replace("north", " north")]
+    {
+        assert_eq!(read("depots.csv", text), Ok(plain.clone()), "{text}");
+    }
+    assert_eq!(read("rules.toml", utf16(&format!("\u{feff}{RULES}"), u16::to_le_bytes)), Ok(plain));
+}
+
+#[test]
+fn padding_makes_no_hub() {
+    let (fleet, _) = read("depots.csv", format!("{DEPOTS}york,north ,\nhull, north,\n")).unwrap();
+    assert_eq!(Vec::from_iter(fleet.hubs.iter().map(|hub| &*hub.name)), ["north", "süd"]);
+    let (fleet, _) = read("hubs.csv", "Address;Hub\n n.example:1 ;north \n").unwrap();
+    assert_eq!((fleet.hubs.len(), fleet.hubs[0].address.as_deref()), (2, Some("n.example:1")));
+}
+
+#[test]
+fn what_cannot_be_read_for_certain_is_refused_with_its_line_and_cause() {
+    let sensors = |from, to| ("sensors.csv", SENSORS.replace(from, to).into_bytes());
+    let with_hub = |hub| ("depots.csv", format!("{DEPOTS}york,{hub},\n").into_bytes());
+    let latin1 = SENSORS.chars().map(|character| character as u8).collect();
+    let cases = [
+        (("sensors.csv", latin1), 3, "not UTF-8"),
+        (("sensors.csv", utf16(&SENSORS.replace('ö', "o"), u16::to_le_bytes)), 1, "not UTF-8"),
+        (("sensors.csv", Vec::new()), 1, "is empty"),
+        (sensors("sensor,depot", "name,site"), 1, "starts with `name,site,kind,period`"),
+        (sensors("sensor,", "a,leeds,door,\nsensor,"), 1, "above the header"),
+        (sensors(",period", ","), 2, "\"15m\" is in column 4, which has no name"),
+        (sensors("15m", "\"15m"), 2, "quote here is not closed"),
+        (sensors("15m", "1,5m"), 2, "has 5 fields; give it 4"),
+        (
+            sensors("period\nfridge 1,leeds,temperature,15m", "period \r\rfridge 1,leeds,temperature,never"),
+            3,
+            "`period` is",
+        ),
+        (sensors("period", "Valid min"), 2, "`valid_min` is \"15m\""),
+        (("rules.toml", RULES.replace(" AND", "\u{a0}AND").into_bytes()), 2, "no-break space"),
+        (("rules.toml", RULES.replace("heat", "'..'").into_bytes()), 1, "no URL can have this name"),
+        (sensors("leeds", "Leeds"), 2, "differs from `leeds` only in capitals"),
+        (with_hub("North"), 4, "hub `North` differs from `north` only in capitals"),
+        (with_hub("north."), 4, "only in a full stop"),
+        (with_hub("ｎｏｒｔｈ"), 4, "typed or encoded"),
+        (with_hub("su\u{308}d"), 4, "typed or encoded"),
+    ];
+    for ((file, bytes), line, cause) in cases {
+        let problems = read(file, bytes).unwrap_err();
+        let [problem] = &problems[..] else { panic!("{problems:#?}") };
+        assert!(problem.starts_with(&format!("{file}:{line}: ")) && problem.contains(cause), "{problem}");
+    }
+}
+
+#[test]
+fn a_label_that_a_rule_nearly_matches_is_named_with_its_line() {
+    for (kind, how) in [("Temperature", "capitals"), ("temperature.", "a full stop")] {
+        let (_, warnings) =
+            read("sensors.csv", format!("{SENSORS}a,leeds,{kind},\nb,leeds,{kind},\nc,köln,{kind},\n")).unwrap();
+        let expected = format!(
+            "sensors.csv:4: `kind` is '{kind}' for sensor `a` and 2 more, which differs from 'temperature' only in {how}; \
+             rule `heat` and 1 more tell them apart"
+        );
+        assert_eq!(warnings, [expected]);
+    }
+    let (_, warnings) = read("depots.csv", format!("{DEPOTS}york,north,Yorkshire\n")).unwrap();
+    assert!(matches!(&warnings[..], [it] if it.starts_with("depots.csv:4: `region` is 'Yorkshire'")), "{warnings:?}");
+}
+
+#[test]
+fn a_decimal_comma_is_read_in_a_valid_range_and_named_in_a_label() {
+    let with_min = |min| read("sensors.csv", format!("sensor;depot;kind;valid_min\na;leeds;temperature;{min}\n"));
+    let (fleet, _) = with_min("\u{2212}40,5").unwrap();
+    let catalog = Catalog::found(&fleet, &Queries::new()).unwrap();
+    assert_eq!(catalog.depots[0].sensors[0].profile().valid_min, Some(-40_500));
+    assert!(
+        with_min("1,200").unwrap_err()[0]
+            .starts_with("sensors.csv:2: sensor `a`: `valid_min` is \"1,200\", whose comma")
+    );
+
+    let (sensors, rules) =
+        ("sensor;depot;kind;max_c\na;leeds;temperature;8\nb;leeds;temperature;8,5\n", RULES.replace('8', "max_c"));
+    let dir = folder(&[("sensors.csv", sensors.as_bytes()), ("rules.toml", rules.as_bytes())]);
+    let warnings = Founding::read(dir.path()).unwrap().warnings();
+    assert!(
+        warnings[0].contains("sensors.csv:3: rule `heat`: label `max_c` is '8,5'") && warnings[0].ends_with("no comma")
+    );
+}
+
+#[test]
+fn a_rule_that_is_put_later_names_the_labels_that_it_nearly_matches() {
+    let (fleet, _) = read("sensors.csv", format!("{SENSORS}a,leeds,Temperature,\n")).unwrap();
+    let catalog = Catalog::found(&fleet, &Queries::new()).unwrap();
+    let warnings =
+        |when: &str| catalog.rule_warnings(&RuleText { when: when.into(), held_for: "5s".into(), unit: None });
+    let expected = "`kind` is 'Temperature' for sensor `a`, which differs from 'temperature' only in capitals";
+    assert_eq!(warnings("kind IN ('door', 'temperature') AND value > 8"), [expected]);
+    assert_eq!(warnings("kind IN ('Temperature', 'temperature') AND value > 8").len(), 0);
+}
+
+/// Release 0.3.0 founded a network with the fields as they were written.
+#[test]
+fn padding_that_a_running_fleet_has_keeps_its_meaning_until_the_file_is_mended() {
+    let depots = format!("{DEPOTS}york ,north , x\nhull,North,\n");
+    let sensors = "sensor,depot,kind,period \nfridge ,york ,temperature ,often\nfridge,leeds,door,\n";
+    let dir = |sensors: &str| folder(&[("depots.csv", depots.as_bytes()), ("sensors.csv", sensors.as_bytes())]);
+    let written = |sensors: &str| WrittenFleet::read(dir(sensors).path()).unwrap().fleet;
+    let mut catalog = Catalog::found(&written(sensors), &Queries::new()).unwrap();
+    assert!(catalog.apply(&written(sensors), 0).unwrap().is_empty());
+    assert!(catalog.apply(&written(&sensors.replace("kind", " Kind")), 0).unwrap().is_empty());
+    let rule = RuleText { when: "kind = 'temperature' AND value > 8".into(), held_for: "5s".into(), unit: None };
+    assert!(catalog.rule_warnings(&rule)[0].ends_with("differs from 'temperature' only in spaces"));
+
+    let mended = sensors.replace("temperature ", "temperature") + " new ,leeds ,temperature ,\n";
+    let diff = catalog.apply(&written(&mended), 0).unwrap();
+    assert_eq!((diff.sensors_relabelled, diff.sensors_added), (vec!["fridge ".to_owned()], vec!["new".to_owned()]));
+    assert_eq!(catalog.rule_warnings(&rule).len(), 0);
+
+    let nodes = catalog.hubs.iter().map(|hub| &*hub.name).chain(catalog.depots.iter().map(|depot| &*depot.name));
+    let again = load_founded(dir(SENSORS).path(), nodes).unwrap();
+    assert_eq!((again.hubs, &*again.depots[2].name), (written(sensors).hubs, "york "));
+}

@@ -1,0 +1,39 @@
+# Fleet files as spreadsheets save them
+
+**Problem.** The reader took one form of CSV, and took every field as written. Of 67 other ways to save one `sensors.csv`, 26 gave the same
+fleet, and of 50 ways to save a `depots.csv`, 14. Most of the rest got "the header is wrong". The worst were silent: `temperature ` took a
+refrigerator out of its rule, `period ` became a label, and `North` beside `north` made a hub that nobody runs.
+
+## What is read, and what is only named
+
+The test for each form was whether the file itself says what is meant.
+
+| Form | Choice | Why |
+|---|---|---|
+| Separator, order of columns, capitals in the header, titles above it | Read | The header must have two known names, so the separator is the one that finds them. Counting separators would be a guess |
+| Padding | Dropped, in quotes too | Keeping it in quotes looked like a neat way out, but a spreadsheet that is told to quote all text quotes the stray space as well |
+| UTF-16 | Read | It has a byte order mark. That is one call to `encoding_rs` |
+| Windows-1252 and its like | Refused, with the line | Nothing says which code page it is |
+| `-40,5` in `valid_min` | Read. `1,200` is refused | Only three digits after the comma are ambiguous |
+| `Temperature` beside a rule's `'temperature'` | A warning, with the line and the rule | The truth of a query is SQLite's, which compares bytes. Folding would merge grades `a` and `A`, and refusing would forbid them |
+| `North` beside `north` as a hub | Refused | A hub is made by naming it, and its name is also a folder's |
+| A row that is too short | Refused, as before | The missing field may be any of them |
+
+A label is compared with the constants of rules and queries, and not only with its neighbours: a file in which *every* `kind` is `Temperature`
+has no odd one out.
+
+## A running fleet that has padding
+
+Release 0.3.0 stored `fridge ` as a name, and its gateway may send just that. To trim the file at the next `fleet apply` would retire the sensor.
+
+- *Trim in the client, and show the difference.* An operator who adds one row with `--yes` would retire and relabel others.
+- *Trim when migrating.* It changes names that depots' logs, certificates and the archive have.
+- **The client sends fields as written, and the roots trim all that they do not already have in that place.** Chosen. An unchanged file changes nothing,
+  a mended one is a relabel, and a new row that was copied from a padded one is trimmed. The cost is that the client cannot judge the fleet by itself, so it
+  asks the roots first, and reads the files for lines only when they refuse.
+
+## `rules.toml` and `queries.toml` under `fleet apply`
+
+It said "nothing to change" of a new rule. Applying both files always was rejected: they are also edited on the page and through the API, a folder does not say
+whether it is older than those edits, and a replaced query loses its windows. A script that applies a folder every night would undo them. So the difference is always
+printed, and `--rules` and `--queries` apply it.
