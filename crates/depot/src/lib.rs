@@ -16,6 +16,7 @@ mod last_times;
 mod log_order;
 mod numbering;
 mod older_notes;
+mod pace;
 mod parents;
 mod recall;
 mod reclaiming;
@@ -32,6 +33,7 @@ mod settlement;
 mod silence;
 mod snapshots;
 mod spread;
+mod supply;
 mod suspicion;
 mod tallying;
 mod trimming;
@@ -63,6 +65,8 @@ use self::settled::Settled;
 use self::settlement::Search;
 pub use self::settlement::Settlement;
 use self::snapshots::Snapshots;
+use self::supply::Supplier;
+pub use self::supply::extract;
 use self::suspicion::Suspicion;
 use self::tallying::Tallying;
 use self::trimming::Ageing;
@@ -188,6 +192,7 @@ pub struct Depot<L> {
     has_no_room: bool,
     /// What of the note the disk had no room for. Nothing is logged until it has been saved.
     unsaved: Unsaved,
+    supplier: Supplier,
     archiver: Archiver,
     last_times: LastTimes,
     tallying: Tallying,
@@ -253,6 +258,7 @@ impl<L: Log> Depot<L> {
             is_full: false,
             has_no_room: false,
             unsaved: Unsaved::Nothing,
+            supplier: Supplier::default(),
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
             tallying: Tallying::default(),
@@ -340,6 +346,7 @@ impl<L: Log> Depot<L> {
         }
         self.upload_if_due(now.mono);
         self.answer_inquiry(now.mono);
+        let supply_at = self.supply_if_due(now.mono);
         let archive_at = self.archive_if_due(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
@@ -351,7 +358,11 @@ impl<L: Log> Depot<L> {
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(|session| work_at(session).or(session.piece_due_at()));
         self.out.finish(
-            dial_at.min(archive_at).min(report_at.unwrap_or(Mono::NEVER)).max(now.mono + Duration::from_millis(1)),
+            dial_at
+                .min(supply_at)
+                .min(archive_at)
+                .min(report_at.unwrap_or(Mono::NEVER))
+                .max(now.mono + Duration::from_millis(1)),
         )
     }
 
@@ -447,7 +458,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
-            HubToDepot::WantRecords(_) => {}
+            HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::Archived(to) => self.archiver.piece_stored(to),
         }
@@ -550,6 +561,7 @@ impl<L: Log> Depot<L> {
         }
         self.session = None;
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
+        self.supplier.welcomed(conn);
         self.archiver.welcomed(now.mono, conn, &welcome);
         let cursor = welcome.cursor;
         self.history.welcomed(cursor, welcome.restore_id);
@@ -707,7 +719,7 @@ impl<L: Log> Depot<L> {
         self.put_off_fleet();
         let must_settle_again = self.session.as_ref().is_some_and(|it| self.must_settle_again(it.cursor));
         let session = self.session.as_mut().expect("it was there a moment ago");
-        let (conn, from) = (session.conn, session.cursor);
+        let (conn, from, is_first) = (session.conn, session.cursor, !session.has_reported);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
         if must_settle_again || loss <= from.time && from.time <= self.confirmed {
             // The welcome that this brings is answered with `Lost`.
@@ -739,6 +751,8 @@ impl<L: Log> Depot<L> {
         );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
+        // Damage that this meets is dealt with when the hub asks for those records.
+        report.records = self.supplier.for_report(&self.log, (from, report.cursor), is_first).unwrap_or_default();
         self.log.harden();
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);

@@ -71,7 +71,7 @@ pub(super) struct Session {
     /// Where a backlog ends that the root has part of, until the first report.
     staged_through: Option<Time>,
     trickle: Trickle,
-    has_reported: bool,
+    pub has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
     pub is_held_up: bool,
     pub drill_down: DrillDown,
@@ -144,6 +144,10 @@ impl Session {
         }
         self.upload = Some(Upload::new(report, received, mono).with_piece_bytes(self.piece_bytes));
         None
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.upload.is_some()
     }
 
     pub fn piece_due_at(&self) -> Option<Mono> {

@@ -1,22 +1,20 @@
 //! A backlog on its way to the hub.
 //!
-//! Each piece waits for the last to arrive, and is sized so that the link carries it in about half a second. So a slow link is
-//! never so full that it seems dead. The hub keeps what has arrived, and its next welcome says how much that is.
+//! It goes in [paced](super::pace) pieces. The hub keeps what has arrived, and its next welcome says how much that is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use tiertrack_query::{ExcursionEvent, Key, Layout, MeasureNo, Stage, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use tiertrack_protocol::backlog::{Items, MOST_OLD, late_entries, late_excursions};
 use tiertrack_protocol::message::{DepotReport, DepotToHub, Received};
-use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{CHUNK_EVERY, LONG_BACKLOG, OLD_ENTRY_EVERY, PIECE_TAKES};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{CHUNK_EVERY, LONG_BACKLOG, OLD_ENTRY_EVERY};
 use tiertrack_protocol::validate::MOST_STAGED;
 
-/// The first piece is the smallest, which takes half a second at 16 kbit/s.
-const PIECE_BYTES: RangeInclusive<usize> = 1000..=16_000;
+use super::pace::Pace;
+
 /// A hub can read this many in a few milliseconds.
 const PIECE_ITEMS: usize = 5000;
 
@@ -25,10 +23,9 @@ pub(super) struct Upload {
     /// What is left of the report. It follows the last piece.
     report: DepotReport,
     sent: usize,
-    bytes: usize,
-    /// When the piece that has yet to arrive was sent, and the least time that any took.
+    pace: Pace,
+    /// When the piece that has yet to arrive was sent.
     sent_at: Option<Mono>,
-    quickest: Duration,
     next_at: Mono,
 }
 
@@ -42,16 +39,16 @@ impl Upload {
             items.digest(0..received.items.min(items.len()), &mut digest);
             received.items <= items.len() && received.digest == digest.digest()
         };
-        let (sent, bytes) = (received.filter(is_ours).map_or(0, |received| received.items), *PIECE_BYTES.start());
-        Upload { items, report, sent, bytes, sent_at: None, quickest: Duration::MAX, next_at: mono }
+        let sent = received.filter(is_ours).map_or(0, |received| received.items);
+        Upload { items, report, sent, pace: Pace::default(), sent_at: None, next_at: mono }
     }
 
     pub fn with_piece_bytes(self, bytes: usize) -> Upload {
-        Upload { bytes: self.bytes.max(bytes), ..self }
+        Upload { pace: Pace::from(bytes), ..self }
     }
 
     pub fn piece_bytes(&self) -> usize {
-        self.bytes
+        self.pace.bytes
     }
 
     pub fn due_at(&self) -> Option<Mono> {
@@ -60,7 +57,7 @@ impl Upload {
 
     /// The next piece, and the report too if that is the last.
     pub fn next(&mut self, mono: Mono) -> (DepotToHub, Option<DepotReport>) {
-        let range = self.items.piece(self.sent, PIECE_ITEMS, self.bytes);
+        let range = self.items.piece(self.sent, PIECE_ITEMS, self.pace.bytes);
         let (entries, events) = self.items.get(range.clone());
         let entries = entries.iter().copied().collect();
         let piece = DepotToHub::Piece { after: self.sent as u32, entries, excursions: events.to_vec() };
@@ -69,10 +66,7 @@ impl Upload {
     }
 
     pub fn piece_taken(&mut self, mono: Mono) {
-        let Some(took) = self.sent_at.take().map(|at| mono - at) else { return };
-        self.quickest = self.quickest.min(took);
-        let bytes = if took - self.quickest < PIECE_TAKES / 2 { 2 * self.bytes } else { self.bytes / 2 };
-        self.bytes = bytes.clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
+        self.sent_at.take().into_iter().for_each(|at| self.pace.took(mono - at));
     }
 }
 

@@ -118,6 +118,8 @@ pub const LONG_BACKLOG: Duration = hours(1);
 pub const OLD_ENTRY_EVERY: Duration = millis(500);
 /// How long a depot's link should take to carry a piece of a backlog. A hub answers a frame that is still arriving as often.
 pub const PIECE_TAKES: Duration = millis(500);
+/// How long the records of an outage may hold up the report that ends it. Until they are at a hub, a lost disk would take them with it.
+pub const BACKLOG_DELAYS_REPORT: Duration = secs(5);
 /// With no budget to spare, a backlog may slow its hub's reports until they are this far apart. One more such gap, while a piece
 /// waits for credit, still leaves depots within [`LEAST_FRESHNESS`].
 pub const PROMPT_REPORTS: Duration = millis(2700);

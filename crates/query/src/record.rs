@@ -37,7 +37,7 @@ impl Batch {
     /// The records at these places, as far as there are any.
     pub fn part(&self, from: usize, to: usize) -> Batch {
         fn within<T: Clone>(all: &[T], from: usize, to: usize) -> Vec<T> {
-            all.iter().take(to).skip(from).cloned().collect()
+            all.get(from..to.min(all.len())).unwrap_or_default().to_vec()
         }
         let past = |place: usize| place.saturating_sub(self.readings.len());
         Batch {

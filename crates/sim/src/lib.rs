@@ -270,12 +270,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a minute is over the limit")]
-    fn known_issue_a_seed_goes_over_the_limit() {
-        assert_passes(101_014_615);
-    }
-
-    #[test]
     #[should_panic(expected = "a row is not current")]
     fn known_issue_a_seed_has_a_row_that_is_not_current() {
         assert_passes(101_023_459);

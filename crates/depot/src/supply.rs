@@ -1,0 +1,254 @@
+//! The log on its way to the hubs, which keep a copy of it.
+//!
+//! A report carries the records that it covers, so they are on a hub's disk before the root counts them. If they would hold the report
+//! up for long, it **overtakes** them and goes alone. The hub then asks for what it lacks, as it does for any other stretch, or for
+//! all of a log that is new to it. So the depot keeps no account of what has been copied: only the hub knows what its disk has.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_protocol::message::{DepotToHub, Wanted};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY, PIECE_TAKES, STALE_AFTER};
+use tiertrack_protocol::{Conn, Cursor};
+use tiertrack_query::{Batch, Extract, Log, Mark, Stretch, Time};
+use tiertrack_records::Packer;
+
+use super::Depot;
+use super::pace::Pace;
+
+/// A current depot's report carries about a second of its link. With a beat, and a piece ahead of it, that is half of the time for which the
+/// depot stays fresh.
+const PIECES_IN_A_REPORT: usize = 2;
+/// Records are measured so many at a time, which is about how far an extract can overshoot.
+const MEASURED_TOGETHER: usize = 64;
+/// A reading takes less than this even with a cold model, so a few need not be measured.
+const MOST_READING_BYTES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Supplier {
+    asked: BTreeMap<Conn, Wanted>,
+    next_at: Mono,
+    /// The link that `pace` was measured on.
+    measured: Conn,
+    pace: Pace,
+    /// When the last answer left, and the log time that it reached, if it was a whole piece.
+    piece: Option<(Mono, Time)>,
+    /// The cursor after which a backlog last held up a report. If that report never arrives, the next goes alone.
+    delayed_at: Option<Time>,
+}
+
+impl Supplier {
+    pub fn welcomed(&mut self, conn: Conn) {
+        self.asked.remove(&conn);
+        self.measure(conn);
+    }
+
+    fn measure(&mut self, conn: Conn) {
+        if std::mem::replace(&mut self.measured, conn) != conn {
+            (self.pace, self.piece) = Default::default();
+        }
+    }
+
+    pub fn ask(&mut self, mono: Mono, conn: Conn, wanted: Wanted) {
+        if let Some((sent_at, _)) = self.piece.take_if(|piece| conn == self.measured && piece.1 == wanted.after) {
+            self.pace.took(mono - sent_at);
+        }
+        self.asked.insert(conn, wanted);
+    }
+
+    /// What the report from one cursor to another carries. The first of a session may end an outage.
+    pub fn for_report(
+        &mut self,
+        log: &dyn Log,
+        (from, to): (Cursor, Cursor),
+        is_first: bool,
+    ) -> io::Result<Option<Extract>> {
+        let mut pieces = PIECES_IN_A_REPORT;
+        let was_stale = is_first && Duration::between(from.time, to.time) > STALE_AFTER;
+        if was_stale && self.delayed_at.replace(from.time) != Some(from.time) {
+            pieces = (BACKLOG_DELAYS_REPORT / PIECE_TAKES) as usize;
+        }
+        let count = |cursor: Cursor| cursor.mark.map_or(0, |mark| mark.count);
+        let (records, bytes) = (count(to).saturating_sub(count(from)), pieces * self.pace.proven);
+        let is_small = from.mark.is_some() && records <= (bytes / MOST_READING_BYTES) as u64;
+        let wanted = Wanted { after: from.time, to: to.time, skip: 0 };
+        Ok(Some(extract(log, wanted, (!is_small).then_some(bytes))?).filter(|extract| extract.to == to.time))
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// Answers a hub that has asked for records. Returns when to call again.
+    pub(super) fn supply_if_due(&mut self, mono: Mono) -> Mono {
+        let Depot { supplier, parents, session, .. } = self;
+        supplier.asked.retain(|&conn, _| parents.has(conn));
+        // The uplink is for the hub that it reports to, and there for a backlog's entries first.
+        let may_answer = |conn: Conn| session.as_ref().is_none_or(|it| it.conn == conn && !it.is_uploading());
+        let Some((&conn, &wanted)) = supplier.asked.iter().find(|(conn, _)| may_answer(**conn)) else {
+            return Mono::NEVER;
+        };
+        if mono < supplier.next_at {
+            return supplier.next_at;
+        }
+        supplier.measure(conn);
+        match extract(&self.log, wanted, Some(supplier.pace.bytes)) {
+            Ok(extract) => {
+                supplier.asked.remove(&conn);
+                supplier.piece = (extract.to < wanted.to).then_some((mono, extract.to));
+                supplier.next_at = mono + CHUNK_EVERY;
+                parents.send(mono, conn, DepotToHub::Records(extract), &mut self.out);
+            }
+            Err(error) => {
+                supplier.next_at = mono + PIECE_RETRY;
+                self.note_failure(&error, "cannot read the log for a hub");
+            }
+        }
+        if self.supplier.asked.is_empty() { Mono::NEVER } else { self.supplier.next_at }
+    }
+}
+
+/// As much of what is wanted as packs into about `most_bytes`, and one message holds. It always has some, if there is any.
+pub fn extract(log: &dyn Log, wanted: Wanted, most_bytes: Option<usize>) -> io::Result<Extract> {
+    let Wanted { after, to, skip } = wanted;
+    let mut extract = Extract { after, to, stretches: Vec::new() };
+    let mut room = Room { bytes: most_bytes.map(|most| (Packer::default(), most)), records: Extract::MOST };
+    let mut end = None::<(Mark, Time)>;
+    log.batches(after, to, &mut |mark, batch| {
+        let skipped = skip.saturating_sub(mark.count).min(batch.len() as u64) as usize;
+        let part = batch.part(skipped, room.take(batch, skipped));
+        let is_whole = skipped + part.len() == batch.len();
+        let parent = match skipped {
+            0 => (mark, end.filter(|end| end.0 == mark).map(|end| end.1)),
+            _ => (Mark { count: mark.count + skipped as u64, boot: batch.boot }, Some(batch.logged_at)),
+        };
+        match extract.stretches.last_mut() {
+            _ if part.is_empty() => {}
+            Some(last) if parent.1.is_some() && last.boot() == part.boot => last.batches.push(part),
+            _ => {
+                let after = parent.1.unwrap_or_else(|| last_record_before(log, batch.logged_at));
+                extract.stretches.push(Stretch { parent: parent.0, after, batches: vec![part] });
+            }
+        }
+        end = Some((mark.after(batch), batch.logged_at));
+        if !is_whole {
+            extract.to = batch.logged_at - 1;
+        }
+        if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    Ok(extract)
+}
+
+/// Where gaps overlap, only a bound on it is known.
+fn last_record_before(log: &dyn Log, time: Time) -> Time {
+    log.tip_at(time - 1).map_or(time - 1, |tip| tip.last_logged_at().unwrap_or(-1))
+}
+
+/// What is left of an extract's limits. Its size is measured with a cold model, so a link's own does a little better.
+struct Room {
+    bytes: Option<(Packer, usize)>,
+    records: usize,
+}
+
+impl Room {
+    /// Takes what fits of a batch from this place on, and returns the place where that ends.
+    fn take(&mut self, batch: &Batch, from: usize) -> usize {
+        let (mut place, end) = (from, batch.len().min(from + self.records));
+        match &mut self.bytes {
+            None => place = end,
+            Some((packer, most)) => {
+                while place < end && packer.size() < *most {
+                    let next = end.min(place + MEASURED_TOGETHER);
+                    packer.push(&batch.part(place, next)).expect("a few records are not too many");
+                    place = next;
+                }
+            }
+        }
+        self.records -= place - from;
+        place
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_protocol::validate::check_extract;
+    use tiertrack_query::{Heard, MemoryLog, Reading, Record};
+
+    use super::*;
+
+    /// A batch of noisy readings each second, from two boots. One is of 20,000 readings, and some share a log time.
+    fn log_of(seconds: Time) -> MemoryLog {
+        let (mut log, mut random, mut time) = (MemoryLog::new(), fastrand::Rng::with_seed(1), 0);
+        for second in 1..=seconds {
+            let readings = (0..if second == 50 { 20_000 } else { 40 }).map(|no| {
+                time += 1;
+                Reading { sensor: no % 40, time, value: random.i64(0..100) }
+            });
+            let others = Vec::from_iter((second % 30 == 0).then_some(Record::Heard(Heard::default())));
+            let (logged_at, boot) = (1000 * (second - second % 7 / 6), 1 + u64::from(second > 70));
+            log.append_batch(Batch { logged_at, boot, readings: readings.collect(), others }).unwrap();
+        }
+        log
+    }
+
+    /// Each record by itself, with the mark before it.
+    fn records<'a>(stretches: impl Iterator<Item = &'a Stretch>) -> Vec<(Mark, Batch)> {
+        let mut all = Vec::new();
+        for stretch in stretches {
+            let mut mark = stretch.parent;
+            for record in stretch.batches.iter().flat_map(|it| (0..it.len()).map(|place| it.part(place, place + 1))) {
+                let next = mark.after(&record);
+                all.push((std::mem::replace(&mut mark, next), record));
+            }
+        }
+        all
+    }
+
+    fn pieces(log: &MemoryLog, to: Time) -> Vec<Extract> {
+        let (mut wanted, mut pieces) = (Wanted { after: -1, to, skip: 0 }, Vec::new());
+        while wanted.after < to {
+            let piece = pieces.push_mut(extract(log, wanted, Some(1000)).unwrap());
+            assert_eq!(check_extract(piece), Ok(()));
+            assert!(tiertrack_records::pack(piece.batches()).len() < 1300);
+            (wanted.after, wanted.skip) = (piece.to, piece.stretches.last().map_or(0, |it| it.end().count));
+        }
+        pieces
+    }
+
+    #[test]
+    fn pieces_of_any_size_make_up_the_log_though_one_batch_is_larger() {
+        let log = log_of(100);
+        let whole = extract(&log, Wanted { after: -1, to: 100_000, skip: 0 }, None).unwrap();
+        assert_eq!(Vec::from_iter(whole.stretches.iter().map(|it| (it.after, it.boot()))), [(-1, 1), (70_000, 2)]);
+        assert_eq!((whole.stretches[1].parent, whole.stretches[1].end()), (whole.stretches[0].end(), log.tip().mark));
+
+        let pieces = pieces(&log, 100_000);
+        let stretches = Vec::from_iter(pieces.iter().flat_map(|piece| &piece.stretches));
+        assert!(pieces.len() > 15 && records(stretches.iter().copied()) == records(whole.stretches.iter()));
+        assert!(stretches.windows(2).all(|pair| pair[1].after == pair[0].batches.last().unwrap().logged_at));
+    }
+
+    #[test]
+    fn what_was_trimmed_or_damaged_shows_in_the_marks() {
+        let mut log = log_of(40);
+        log.trim(10_000).unwrap();
+        log.damage(21_000, 23_000).unwrap();
+        let all = extract(&log, Wanted { after: -1, to: 40_000, skip: 0 }, None).unwrap();
+        let spans = Vec::from_iter(all.stretches.iter().map(|it| (it.after, it.parent.count, it.end().count)));
+        assert_eq!(spans, [(9000, 9 * 40, 21 * 40), (23_000, 23 * 40, 40 * 40 + 1)]);
+    }
+
+    #[test]
+    fn a_report_waits_for_a_few_seconds_of_records_only_if_it_ends_an_outage_and_only_once() {
+        let (log, mut supplier) = (log_of(400), Supplier::default());
+        let at = |time| Cursor { time, mark: Some(log.tip_at(time).unwrap().mark), ..Cursor::START };
+        let mut carried =
+            |from, to, is_first| supplier.for_report(&log, (at(from), at(to)), is_first).unwrap().map(|it| it.len());
+        assert_eq!(carried(1000, 3000, false), Some(80));
+        assert_eq!(carried(49_000, 51_000, false), None);
+        assert_eq!(carried(100_000, 200_000, false), None);
+        assert_eq!(carried(100_000, 200_000, true), Some(4003));
+        assert_eq!(carried(100_000, 201_000, true), None);
+        assert_eq!(carried(1000, 400_000, true), None);
+    }
+}
