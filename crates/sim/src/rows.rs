@@ -2,9 +2,10 @@
 
 mod ranking;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use foldhash::HashMap;
 use tiertrack_protocol::answers::{Answer, Row, Source};
 use tiertrack_query::{Time, Version};
 
@@ -27,6 +28,13 @@ pub struct Scene<'a> {
     pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
+}
+
+impl Scene<'_> {
+    /// When the last of some depots' sensors was retired, if all have been.
+    fn last_retirement(&self, mut sensors: impl Iterator<Item = (usize, usize)>) -> Option<(Version, Time)> {
+        sensors.try_fold(None, |last, sensor| Some(last.max(Some(*self.retirements.get(&sensor)?))))?
+    }
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +72,8 @@ pub struct Watch {
     /// The times between which `since` must lie. `None` if it must be null.
     since: Option<(Time, Time)>,
     groups: Vec<Group>,
+    /// By its labels, each group's place in those.
+    numbers: HashMap<BTreeMap<String, String>, usize>,
     /// All of them as one, which is what a ranking's rows cover.
     whole: Group,
     /// By depot, the version of the fleet up to which its retired sensors are left out.
@@ -94,6 +104,7 @@ impl Watch {
             question,
             since,
             groups,
+            numbers: HashMap::default(),
             forgotten,
             revived: HashSet::new(),
             whole,
@@ -144,8 +155,8 @@ impl Watch {
 
     fn join(&mut self, values: Vec<String>, depot: usize, sensor: usize) -> usize {
         let labels = self.question.group_by.iter().map(|column| column.name().to_owned()).zip(values).collect();
-        let group = self.groups.iter().position(|group| group.labels == labels).unwrap_or_else(|| {
-            self.groups.push(Group { labels, members: Vec::new() });
+        let group = *self.numbers.entry(labels).or_insert_with_key(|labels| {
+            self.groups.push(Group { labels: labels.clone(), members: Vec::new() });
             self.groups.len() - 1
         });
         self.groups[group].add(depot, sensor);
@@ -170,7 +181,7 @@ impl Watch {
 
         let mut shown = Vec::with_capacity(answer.rows.len());
         for row in &answer.rows {
-            match self.groups.iter().position(|group| group.labels == *row.group) {
+            match self.numbers.get(&*row.group).copied() {
                 Some(group) => {
                     self.check_row(group, row, scene).with_context(|| format!("{row:?}"))?;
                     shown.push((row.window, group));
@@ -316,15 +327,14 @@ impl Watch {
 
     /// When the last of a group's sensors was retired, if all have been.
     fn last_retirement(&self, group: &Group, scene: &Scene) -> Option<(Version, Time)> {
-        let sensors = group.members.iter().flat_map(|(depot, sensors)| sensors.iter().map(|&sensor| (*depot, sensor)));
-        let retirements: Option<Vec<_>> = sensors.map(|sensor| scene.retirements.get(&sensor)).collect();
-        retirements.into_iter().flatten().max().copied()
+        scene.last_retirement(group.members.iter().flat_map(|(depot, all)| all.iter().map(|&sensor| (*depot, sensor))))
     }
 
     /// Whether a depot has said that its sensors in a row were retired, before the row's window and before those of others.
     fn has_left(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
-        let own = Group { members: vec![(depot, sensors.to_vec())], ..Group::default() };
-        let Some((version, time)) = self.last_retirement(&own, scene) else { return false };
+        let Some((version, time)) = scene.last_retirement(sensors.iter().map(|&sensor| (depot, sensor))) else {
+            return false;
+        };
         let truth = &scene.truths[depot];
         !row.held
             && self.last_retirement(group, scene).is_none_or(|(last, _)| version < last)

@@ -567,7 +567,7 @@ impl DepotTruth {
 
     /// The newest time of any covered reading.
     pub fn newest(&self) -> Time {
-        self.facts.iter().map(|fact| fact.logged.reading.time).max().unwrap_or(-1)
+        self.newest_of.iter().copied().fold(-1, Time::max)
     }
 
     /// Whether any of its disks has a reading of this sensor with this time.
