@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{Log, Time};
 
-use super::{Depot, NOTE_VERSION, SavedConfig};
+use super::{Depot, SavedConfig};
 use tiertrack_protocol::DepotConfig;
 
 pub(super) fn is_full(error: &io::Error) -> bool {
@@ -98,7 +98,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn write_note(&mut self, note: &SavedConfig) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(&(NOTE_VERSION, note)).expect("a note can be serialised");
+        let bytes = note.to_bytes();
         self.write(true, |log| log.save_note(&bytes))?;
         self.unsaved = Unsaved::Nothing;
         self.unwritten_seal.take_if(|it| it.1 <= note.fleets.last_change());

@@ -15,7 +15,6 @@ mod intake;
 mod last_times;
 mod log_order;
 mod numbering;
-mod older_notes;
 mod pace;
 mod parents;
 mod recall;
@@ -65,6 +64,7 @@ use self::settled::Settled;
 use self::settlement::Search;
 pub use self::settlement::Settlement;
 use self::snapshots::Snapshots;
+pub use self::snapshots::totals_to_bytes;
 use self::supply::Supplier;
 pub use self::supply::extract;
 use self::suspicion::Suspicion;
@@ -81,7 +81,7 @@ use tiertrack_protocol::timing::{
 };
 use tiertrack_protocol::{Conn, Cursor, DepotConfig, Effects, Event, Horizon, Now, Route, validate};
 
-const NOTE_VERSION: u8 = 7;
+const NOTE_VERSION: u8 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -97,7 +97,7 @@ pub struct Config {
 
 /// What a depot remembers from the root, so that it can log while cut off.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct SavedConfig {
+pub struct SavedConfig {
     config: Arc<DepotConfig>,
     floor: Floor,
     restore_id: u64,
@@ -116,6 +116,16 @@ struct SavedConfig {
 }
 
 impl SavedConfig {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(NOTE_VERSION, self)).expect("a note can be serialised")
+    }
+
+    /// A digest depends on the format, so one that another release worked out names nothing.
+    pub fn with_fresh_digest(self) -> SavedConfig {
+        let DepotConfig { layout, tokens, revoked, .. } = (*self.config).clone();
+        SavedConfig { config: DepotConfig::new(layout, tokens, revoked).into(), ..self }
+    }
+
     fn numbering(&self, tip: &Tip) -> io::Result<Numbering> {
         let incarnations = match self.incarnations.is_empty() {
             true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id)
@@ -972,7 +982,7 @@ pub fn log_order_in_note(bytes: &[u8]) -> io::Result<LogOrder> {
 fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {
     let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
     let (&format, note) = bytes.split_first().unwrap_or((&0, &[]));
-    match if format == NOTE_VERSION { Some(postcard::from_bytes(note)) } else { older_notes::read(format, note) } {
+    match (format == NOTE_VERSION).then(|| postcard::from_bytes(note)) {
         Some(outcome) => outcome.map_err(|error| invalid(format!("the log's note: {error}"))),
         None => Err(invalid(format!(
             "the log's note has format {format} and this release reads {NOTE_VERSION}; run the release that wrote it"

@@ -8,15 +8,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, format, is_gone};
+use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
 
 use super::counted::Counted;
 use tiertrack_protocol::Cursor;
 
 /// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
-const TOTALS_VERSION: u8 = 5;
-/// That of release 0.2.0, which is read too.
-const OLDER_TOTALS_VERSION: u8 = 4;
+const TOTALS_VERSION: u8 = 6;
 /// Totals are saved once the root has confirmed this much more log time, or this many more readings. Both are a small
 /// part of a segment, which holds about 35 minutes or 80,000 readings.
 const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
@@ -25,6 +23,10 @@ const SAVE_AFTER: (Millis, u64) = (60_000, 10_000);
 const WHEN_QUIET: (i64, Millis) = (500, 60_000);
 /// A save writes a block more than it holds.
 const BLOCK: i64 = 4096;
+
+pub fn totals_to_bytes(cursor: Cursor, evaluator: &SavedEvaluator) -> Vec<u8> {
+    postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator)).expect("totals can be serialised")
+}
 
 #[derive(Default)]
 pub(super) struct Snapshots {
@@ -43,10 +45,8 @@ impl Snapshots {
     /// Starts with the saved totals, if they are readable and were made from this log.
     pub fn load(log: &dyn Log) -> Snapshots {
         let read = |bytes: Vec<u8>| {
-            let (&version, bytes) =
-                bytes.split_first().filter(|it| [TOTALS_VERSION, OLDER_TOTALS_VERSION].contains(it.0))?;
             let (cursor, saved): (Cursor, SavedEvaluator) =
-                format::older_if(version == OLDER_TOTALS_VERSION, || postcard::from_bytes(bytes)).ok()?;
+                postcard::from_bytes(bytes.strip_prefix(&[TOTALS_VERSION])?).ok()?;
             let is_ours = log.last_time().is_some() && Some(log.tip_at(cursor.time).ok()?.mark) == cursor.mark;
             Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
         };
@@ -64,7 +64,7 @@ impl Snapshots {
         if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
             return Ok(());
         }
-        let bytes = postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator.save())).expect("totals can be serialised");
+        let bytes = totals_to_bytes(cursor, &evaluator.save());
         self.attempted = cursor;
         if !is_due {
             self.paid_by = self.paid_by.max(cursor.time) + (bytes.len() as i64 + BLOCK) * 1000 / WHEN_QUIET.0;

@@ -39,7 +39,7 @@ use crate::shared::{Running, Shared};
 use crate::snapshot::sync_parent;
 use crate::types::{Id, Member};
 use crate::wire::{DiskReport, Floor, Reply, Request};
-use crate::{Error, Machine, Unavailable, barrier};
+use crate::{Error, Machine, Unavailable, barrier, conversion};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// How often a member that cannot serve asks whether it has been replaced.
@@ -48,7 +48,7 @@ const REPLACEMENT_CHECK: Duration = Duration::from_secs(1);
 /// Returns once this member may start Raft.
 pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>, Floor), Error> {
     loop {
-        let (store, replica) = match open(shared).await {
+        let (store, replica) = match open_or_convert(shared).await {
             Err(error @ Error::Damaged { .. }) if !shared.config.peers.is_empty() => {
                 set_aside(&shared.config.data, &error.to_string())?;
                 open(shared).await?
@@ -63,11 +63,24 @@ pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store,
             Disk::Unproven => Unavailable::Unproven,
         };
         if let Some(floor) = find_floor(shared, &store).await {
-            return Ok((store, replica, floor));
+            let last = floor.last.max(store.log.floor());
+            return Ok((store, replica, Floor { last, ..floor }));
         }
         store.log.close().await;
         set_aside(&shared.config.data, "it may be older than it once was")?;
     }
+}
+
+/// Only data that cannot be opened is read a second time, to see whether an earlier release wrote it.
+async fn open_or_convert<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>), Error> {
+    conversion::finish(&shared.config.data)?;
+    let error = match open(shared).await {
+        Err(error @ (Error::Version { .. } | Error::Io { .. })) => error,
+        opened => return opened,
+    };
+    let converter = shared.clone();
+    let convert = move || converter.room.wait_for(|| conversion::convert(&converter.config.data, M::convert));
+    if spawn_blocking(convert).await.map_err(Error::stopped)?? { open(shared).await } else { Err(error) }
 }
 
 async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>), Error> {
@@ -210,7 +223,7 @@ pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<Disk
     {
         leads = Some(running.membership().nodes().map(|(id, _)| *id).collect());
     }
-    let floor = Floor { vote: log.vote(), last: log.last() };
+    let floor = Floor { vote: log.vote(), last: log.last().max(log.floor()) };
     // A disk that started empty stops being so once it is written to.
     let disk = if matches!(disk, Disk::New | Disk::Wiped) && floor.vote.is_some() { Disk::Intact } else { disk };
     let membership = shared.running.get().map(Running::membership).unwrap_or_default();

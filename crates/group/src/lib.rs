@@ -19,6 +19,7 @@
 mod admission;
 mod barrier;
 mod checkup;
+mod conversion;
 mod data_dir;
 mod digests;
 mod error;
@@ -51,6 +52,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use conversion::{Older, convert};
 pub use data_dir::restore;
 pub use error::{Error, Unavailable};
 pub use group::{Group, MemberStatus, Status};
@@ -65,9 +67,9 @@ pub trait Machine: Default + Send + Sync + 'static {
     /// Must depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
-    /// Reads a list of commands that was logged in the format before this one.
-    fn older_commands(list: &[u8]) -> io::Result<Vec<Self::Command>> {
-        types::decode(list)
+    /// Makes a [`Machine::snapshot`] of what an earlier release held. It need not be the same at every member.
+    fn convert(older: Older) -> io::Result<Vec<u8>> {
+        Err(io::Error::other(format!("its log has format version {}, which this program cannot read", older.version)))
     }
 
     /// Captures the state. Applying waits for this call, but not for the closure that it returns.

@@ -36,9 +36,8 @@ use crate::types::{Entry, Id, LogId, Types, Vote, decode, encode};
 
 /// Entries mean what the machine makes of them, so this rises when that changes too. Replayed by another machine, they
 /// could lead to a state that was never served.
-const VERSION: u64 = 12;
-/// Such a log is read too, since each entry shows its own format. Its first write raises its version.
-const OLDER_VERSION: u64 = 11;
+pub(crate) const VERSION: u64 = 13;
+const CHECKSUMS_SINCE: u64 = 11;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// One row: the format's version, and the `Header`.
 const HEADER: TableDefinition<u64, &[u8]> = TableDefinition::new("header");
@@ -50,18 +49,25 @@ const MESSAGE_BYTES: usize = 1 << 20;
 const CACHE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Header {
-    version: u64,
-    id: Id,
+pub(crate) struct Header {
+    pub version: u64,
+    pub id: Id,
     /// Transactions committed so far, for the rollback marker.
-    writes: u64,
-    vote: Option<Vote>,
-    purged: Option<LogId>,
+    pub writes: u64,
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    /// See `conversion`. Earlier formats ended before it.
+    #[serde(deserialize_with = "unless_ended")]
+    pub floor: Option<LogId>,
 }
 
-struct Memory {
-    header: Header,
-    entries: BTreeMap<u64, Entry>,
+fn unless_ended<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<LogId>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
+}
+
+pub(crate) struct Memory {
+    pub header: Header,
+    pub entries: BTreeMap<u64, Entry>,
 }
 
 enum Change {
@@ -85,7 +91,7 @@ impl Log {
         let is_new = !path.try_exists().map_err(Error::at(path))?;
         // Half of a new file would pass for a damaged log.
         let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
-        let (database, memory) = room.wait_for(|| load(path).inspect_err(discard))?;
+        let (database, memory) = room.wait_for(|| load(path, VERSION).inspect_err(discard))?;
         room.wait_for(|| make_durable(path).map_err(plain)).map_err(Error::reading(path))?;
         let (disk, changes) = mpsc::channel(QUEUE);
         let pace = Arc::<Mutex<Pace>>::default();
@@ -108,6 +114,10 @@ impl Log {
 
     pub fn vote(&self) -> Option<Vote> {
         self.memory.read().header.vote
+    }
+
+    pub fn floor(&self) -> Option<LogId> {
+        self.memory.read().header.floor
     }
 
     pub fn purged(&self) -> Option<LogId> {
@@ -186,7 +196,22 @@ fn from_row<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
     }
 }
 
-fn load(path: &Path) -> Result<(Database, Memory), Error> {
+/// Writes a new log, durably.
+pub(crate) fn create(path: &Path, Memory { header, entries }: &Memory) -> io::Result<()> {
+    let write = || -> Result<(), redb::Error> {
+        let database = settings().create(path)?;
+        let transaction = database.begin_write()?;
+        transaction.open_table(HEADER)?.insert(VERSION, to_row(header).as_slice())?;
+        for (index, entry) in entries {
+            transaction.open_table(ENTRIES)?.insert(index, to_row(entry).as_slice())?;
+        }
+        Ok(transaction.commit()?)
+    };
+    write().map_err(plain)
+}
+
+/// Reads a log of any format from `oldest` on. Its rows are laid out alike in all that have checksums.
+pub(crate) fn load(path: &Path, oldest: u64) -> Result<(Database, Memory), Error> {
     let damaged = |why: String| Error::Damaged { path: path.into(), why };
     let read = || -> Result<_, redb::Error> {
         let database = settings().create(path)?;
@@ -194,8 +219,19 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
         transaction.open_table(ENTRIES)?;
         let mut table = transaction.open_table(HEADER)?;
         let found = table.first()?.map(|(version, header)| (version.value(), header.value().to_vec()));
-        let fresh =
-            || (VERSION, to_row(&Header { version: VERSION, id: rand::random(), writes: 0, vote: None, purged: None }));
+        let fresh = || {
+            (
+                VERSION,
+                to_row(&Header {
+                    version: VERSION,
+                    id: rand::random(),
+                    writes: 0,
+                    vote: None,
+                    purged: None,
+                    floor: None,
+                }),
+            )
+        };
         let (version, header) = found.unwrap_or_else(fresh);
         table.insert(version, header.as_slice())?;
         drop(table);
@@ -209,8 +245,9 @@ fn load(path: &Path) -> Result<(Database, Memory), Error> {
     let (database, version, header, rows) = read().map_err(plain).map_err(Error::reading(path))?;
     let header = from_row::<Header>(&header);
     // Earlier formats had no checksums of their own. The version is a key, which no row's checksum covers.
-    if ![VERSION, OLDER_VERSION].contains(&version)
-        && header.as_ref().map_or(version < VERSION, |header| header.version == version)
+    if header
+        .as_ref()
+        .map_or(version < CHECKSUMS_SINCE, |it| it.version == version && !(oldest..=VERSION).contains(&version))
     {
         return Err(Error::Version { path: path.into(), found: version, supported: VERSION });
     }
@@ -303,9 +340,6 @@ impl Writer {
         }
         drop(table);
         self.header.writes += 1;
-        if std::mem::replace(&mut self.header.version, VERSION) != VERSION {
-            transaction.open_table(HEADER)?.remove(OLDER_VERSION)?;
-        }
         transaction.open_table(HEADER)?.insert(VERSION, to_row(&self.header).as_slice())?;
         transaction.commit()?;
         self.database = Some(database);
@@ -406,7 +440,7 @@ mod tests {
                 let mut damaged = image.clone();
                 damaged[bit / 8] ^= 1 << (bit % 8);
                 std::fs::write(&path, damaged).unwrap();
-                match load(&path).map(|(_, memory)| memory.header) {
+                match load(&path, VERSION).map(|(_, memory)| memory.header) {
                     Ok(header) => assert!(header.writes < 3 || header.vote == log.vote(), "bit {bit}"),
                     Err(error) => assert!(matches!(error, Error::Damaged { .. }), "bit {bit}: {error}"),
                 }

@@ -17,7 +17,7 @@ use crate::health::{Fault, Health};
 use crate::replay::Replay;
 use crate::room::Room;
 use crate::snapshot::{self, Snapshots};
-use crate::types::{Batch, Id, LogId, Membership, Meta, Outputs, Snapshot, Types};
+use crate::types::{Batch, Contents, Id, LogId, Membership, Meta, Outputs, Snapshot, Types};
 use crate::{Error, Machine};
 
 /// Where every output goes, if anyone has asked for them.
@@ -63,12 +63,17 @@ impl<M: Machine> Replica<M> {
         let (machine, replay, health) = (self.machine.clone(), self.replay.clone(), self.health.clone());
         let watcher = self.watcher.clone();
         spawn_blocking(move || {
-            let commands = batch.commands::<M>();
+            let contents = batch.contents::<M>();
             let mut machine = machine.write();
             let began = Instant::now();
             // The fault is noted before the lock is released, so a reader can tell that the state is half changed.
-            let outputs: Vec<_> =
-                guarded(&health, at, || Ok(commands?.into_iter().map(|it| machine.apply(it)).collect()))?;
+            let outputs: Vec<_> = guarded(&health, at, || match contents? {
+                Contents::Commands(commands) => Ok(commands.into_iter().map(|it| machine.apply(it)).collect()),
+                Contents::State(state) => {
+                    *machine = state;
+                    Ok(Vec::new())
+                }
+            })?;
             replay.lock().applying += began.elapsed();
             if let Some(watcher) = watcher.get() {
                 outputs.iter().for_each(|output| drop(watcher.send(output.clone())));

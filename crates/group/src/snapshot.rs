@@ -31,12 +31,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     /// Also gives the machine's bytes, if there is a snapshot.
     pub fn open(path: PathBuf, room: Room) -> Result<(Self, Option<Vec<u8>>), Error> {
-        let found = match File::open(&path) {
-            Ok(file) => Some(read(file, &path)?),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            Err(error) => return Err(Error::reading(path)(error)),
-        };
-        let (meta, state) = found.unzip();
+        let (meta, state) = read_if_any(&path)?.unzip();
         Ok((Self { path, current: Mutex::new(meta), room }, state))
     }
 
@@ -103,6 +98,14 @@ fn check(mut bytes: impl BufRead, path: &Path) -> Result<(), Error> {
         return Err(Error::Version { path: path.into(), found: found.into(), supported: VERSION.into() });
     }
     Ok(())
+}
+
+pub(crate) fn read_if_any(path: &Path) -> Result<Option<(Meta, Vec<u8>)>, Error> {
+    match File::open(path) {
+        Ok(file) => read(file, path).map(Some),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::reading(path)(error)),
+    }
 }
 
 /// Reads and checks a snapshot. `path` only names it in errors.

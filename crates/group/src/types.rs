@@ -25,7 +25,7 @@ pub(crate) struct Member {
     pub address: Option<String>,
 }
 
-/// One log entry: a list of commands, encoded.
+/// One log entry, encoded: a zero and a list of commands, or a one and a state.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Batch(pub Bytes);
 
@@ -33,17 +33,26 @@ impl Batch {
     /// Calls for a digest of the state. No list of commands is encoded as nothing.
     pub const COMPARE: Self = Self(Bytes::new());
 
-    /// The list follows a zero. In the format before, it stood alone, so only an empty one began with that.
     pub fn of<C: Serialize>(commands: &[C]) -> Self {
         Self(encode(&(0_u8, commands)).into())
     }
 
-    pub fn commands<M: crate::Machine>(&self) -> std::io::Result<Vec<M::Command>> {
-        match &self.0[..] {
-            [0, list @ ..] if !list.is_empty() => decode(list),
-            list => M::older_commands(list),
+    /// A machine's snapshot, which takes the place of the whole state.
+    pub fn of_state(state: &[u8]) -> Self {
+        Self([&[1], state].concat().into())
+    }
+
+    pub fn contents<M: crate::Machine>(&self) -> std::io::Result<Contents<M>> {
+        match self.0.split_first() {
+            Some((1, state)) => M::restore(state).map(Contents::State),
+            _ => decode::<(u8, _)>(&self.0).map(|(_, commands)| Contents::Commands(commands)),
         }
     }
+}
+
+pub(crate) enum Contents<M: crate::Machine> {
+    Commands(Vec<M::Command>),
+    State(M),
 }
 
 impl fmt::Display for Batch {

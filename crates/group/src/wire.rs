@@ -24,11 +24,13 @@ use crate::types::{Id, LogId, Meta, Types, Vote, decode};
 use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
-pub const VERSION: u16 = 12;
+pub const VERSION: u16 = 13;
 /// The largest proposal.
 pub(crate) const MAX_BATCH: usize = 60 << 20;
-/// The largest proposal, with room for the small ones that may share its message.
-const MAX_FRAME: usize = MAX_BATCH + (4 << 20);
+/// The largest state that a conversion can put in an entry.
+pub(crate) const MAX_STATE: usize = 1 << 30;
+/// The largest entry, with room for the small ones that may share its message.
+const MAX_FRAME: usize = MAX_STATE + (4 << 20);
 /// A stream that brings nothing for this long is closed, so that those of dead peers do not pile up.
 pub(crate) const IDLE: Duration = Duration::from_secs(120);
 /// A sixth of the time for which a sender waits.

@@ -55,8 +55,6 @@ pub enum Command {
     Alarms(super::Verdicts),
     Registry(super::RegistryChange),
     Delivered(super::Delivered),
-    /// One that release 0.2.0 committed, as it is read from that release's log. It is never proposed.
-    Older(Box<Command>),
     /// What an operator asked for. It is made only if its token is still good, and, if it was tried out first, only if the
     /// catalog still has the version that it was tried on.
     Vetted {
@@ -104,12 +102,6 @@ pub enum LinkEvent {
 }
 
 impl Command {
-    /// Reads an entry of release 0.2.0's log.
-    pub fn list_from_older(bytes: &[u8]) -> postcard::Result<Vec<Command>> {
-        let commands: Vec<Command> = tiertrack_query::format::older(|| postcard::from_bytes(bytes))?;
-        Ok(commands.into_iter().map(|command| Command::Older(command.into())).collect())
-    }
-
     /// This command, without the conditions that [`Command::Vetted`] puts on it.
     pub fn inner(&self) -> &Command {
         if let Command::Vetted { command, .. } = self { command } else { self }
@@ -171,6 +163,8 @@ pub enum Change {
     },
     /// What a root knows to have been revoked, and a restore has undone.
     RevokeAgain(super::Revocations),
+    /// Answer at once, though depots have yet to send again what had been covered before a migration.
+    CallItARestore,
 }
 
 impl Change {

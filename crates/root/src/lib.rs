@@ -41,7 +41,9 @@ pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
 };
 pub use self::state::alerts::{Account, AlertId, Cause};
+pub use self::state::assembly::{CohortParts, DepotParts, Parts};
 pub use self::state::backlog::WindowRun;
+pub use self::state::catch_up::Reached;
 pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;

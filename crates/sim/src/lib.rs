@@ -23,8 +23,6 @@ pub mod hostile;
 mod ingress;
 mod mixtures;
 mod net;
-#[cfg(test)]
-mod older_logs;
 mod oracle;
 mod plan;
 mod progress;

@@ -52,6 +52,8 @@ enum Command {
     Backup(tiertrack::cli::operator::backup::Args),
     /// Found a root group again from a backup.
     Restore(tiertrack::daemon::root::backup::RestoreArgs),
+    /// Convert what an earlier release stored.
+    Migrate(tiertrack::cli::migrate::Args),
     /// Create the authority, and issue, renew and revoke node certificates.
     #[command(subcommand)]
     Cert(tiertrack::cli::operator::cert::Command),
@@ -77,6 +79,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fleet(command) => tiertrack::cli::operator::fleet::run(command),
         Command::Backup(args) => tiertrack::cli::operator::backup::run(args),
         Command::Restore(args) => tiertrack::daemon::root::backup::restore(args),
+        Command::Migrate(args) => tiertrack::cli::migrate::run(args),
         Command::Cert(command) => tiertrack::cli::operator::cert::run(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -34,6 +34,9 @@ impl State {
         if let Change::Acknowledge { ids, note } = change {
             return self.acknowledge(&ids, Acknowledgement { by: who, at: time, note });
         }
+        if let Change::CallItARestore = change {
+            return self.call_it_a_restore(who, time);
+        }
         let before = self.catalog.clone();
         let (version, access) = (before.version, self.access.counts());
         let (what, outcome) = match self.make(change, time) {
@@ -117,7 +120,9 @@ impl State {
                 self.follow_rules();
                 format!("deleted rule {name}")
             }
-            Change::Acknowledge { .. } => unreachable!("it changes nothing that depots hear of, and is made apart"),
+            Change::Acknowledge { .. } | Change::CallItARestore => {
+                unreachable!("it changes nothing that depots hear of, and is made apart")
+            }
             Change::ApplyFleet(fleet) => {
                 let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;
                 if !diff.is_empty() && !self.is_replaying_older {

@@ -99,8 +99,8 @@ impl ExcursionRecord {
 }
 
 impl State {
-    /// Call when the state is as release 0.2.0 left it.
-    pub(super) fn keep_excursion_ids(&mut self) {
+    /// Makes ids have the catalog's numbers for every sensor and rule so far, as the ids that release 0.2.0 gave do.
+    pub fn keep_excursion_ids(&mut self) {
         if self.excursions.numbered_to != self.catalog.version {
             self.excursions.numbered_to = self.catalog.version;
         }
@@ -188,7 +188,9 @@ mod tests {
 
     #[test]
     fn the_ids_that_the_last_release_gave_stay_as_they_are() {
-        let mut state = state_after([Command::Older(apply(&["a", "b"]).into()), apply(&["a", "b", "c"])]);
+        let mut state = state_after([apply(&["a", "b"])]);
+        state.keep_excursion_ids();
+        state.apply(apply(&["a", "b", "c"]));
         assert_eq!(
             ["a", "b", "c"].map(|name| text(&mut state, name, "")),
             ["5-0-0-0", "5-0-1-0", "5-6deeec252f68f0f0-0"]
@@ -206,16 +208,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "its id has changed")]
-    fn known_issue_an_id_that_the_last_release_gave_changes_if_a_backup_from_before_its_rule_is_restored() {
-        let mut before = state_after([Command::Older(put("warm", "5s").into())]);
-        let mut after = state_after([put("warm", "5s")]);
-        assert_eq!(text(&mut before, "a", "warm"), text(&mut after, "a", "warm"), "its id has changed");
-    }
-
-    #[test]
     fn a_run_has_another_id_under_each_change_of_its_rule_and_those_of_the_last_release_stay() {
-        let mut state = state_after([Command::Older(put("old", "5s").into())]);
+        let mut state = state_after([put("old", "5s")]);
+        state.keep_excursion_ids();
         for (name, stem) in [("first", Some("0")), ("old", Some("1")), ("new", None)] {
             let texts = ["5s", "6s", "5s"].map(|held_for| {
                 state.apply(put(name, held_for));

@@ -8,6 +8,7 @@
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
+//! | A state that was made from an earlier release's | `assembly`, `catch_up` |
 //! | What holds between any two commands | `invariants` |
 //!
 //! Each part keeps its fields private. The methods of [`State`] in its module are the steps that span several parts.
@@ -18,8 +19,10 @@ pub(super) mod alarms;
 pub(super) mod alerts;
 mod allowance;
 mod archive;
+pub(super) mod assembly;
 pub(super) mod backlog;
 mod budget;
+pub(super) mod catch_up;
 pub(super) mod cohort;
 pub(super) mod configs;
 pub(super) mod derived;
@@ -30,7 +33,6 @@ pub(super) mod excursions;
 mod fair_shares;
 mod handover;
 mod hubs;
-mod import;
 mod invariants;
 pub(super) mod ledger;
 mod liveness;
@@ -56,10 +58,11 @@ mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Cell, DepotId, Time, format};
+use tiertrack_query::{Catalog, Cell, DepotId, Time};
 
 use self::backlog::Backlog;
 use self::budget::Budget;
+use self::catch_up::CatchUp;
 use self::cohort::{Cohort, Depot};
 use self::derived::extremes::Extremes;
 use self::derived::index::Index;
@@ -86,9 +89,7 @@ use tiertrack_protocol::timing::{ANSWER, CLOCK_GRAIN, TICK};
 use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 13;
-/// That of release 0.2.0.
-const OLDER_SNAPSHOT_VERSION: u8 = 12;
+const SNAPSHOT_VERSION: u8 = 14;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -139,6 +140,8 @@ pub struct State {
     pub(super) timeline: Shared<Timeline>,
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) remnants: Shared<Vec<Remnant>>,
+    #[serde(default)]
+    catch_up: CatchUp,
 
     /// Derived from the rest.
     #[serde(skip)]
@@ -173,15 +176,11 @@ pub enum SnapshotError {
     Version(u8),
     #[error("the snapshot is damaged: {0}")]
     Damaged(#[from] postcard::Error),
-    #[error("this release cannot take the snapshot's fleet and queries: {0}")]
-    Unfit(tiertrack_query::Problems),
 }
 
 impl State {
     pub fn apply(&mut self, command: Command) -> Applied {
         self.version += 1;
-        self.is_replaying_older = matches!(command, Command::Older(_));
-        let command = if let Command::Older(command) = command { *command } else { command };
         let audited = self.audit().len();
         self.obey(command);
         if self.audit().len() > audited {
@@ -190,9 +189,7 @@ impl State {
         self.applied.version = self.version;
         self.forget_remnants();
         self.publish();
-        if std::mem::take(&mut self.is_replaying_older) {
-            self.keep_excursion_ids();
-        }
+        self.review_catch_up();
         std::mem::take(&mut self.applied)
     }
 
@@ -207,7 +204,6 @@ impl State {
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::RootLost(root) => self.lose_root(root),
-            Command::Older(_) => {}
             Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,
                 None => self.obey(*command),
@@ -249,6 +245,7 @@ impl State {
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
             remnants: self.remnants.clone(),
+            catch_up: self.catch_up.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),
@@ -260,18 +257,18 @@ impl State {
 
     pub fn restore(snapshot: &[u8]) -> Result<State, SnapshotError> {
         let (format, rest) = postcard::take_from_bytes::<u8>(snapshot)?;
-        match format {
-            SNAPSHOT_VERSION | OLDER_SNAPSHOT_VERSION => {}
-            import::FORMAT => return State::import(rest),
-            _ => return Err(SnapshotError::Version(format)),
+        if format != SNAPSHOT_VERSION {
+            return Err(SnapshotError::Version(format));
         }
-        let mut state: State = format::older_if(format == OLDER_SNAPSHOT_VERSION, || postcard::from_bytes(rest))?;
+        Ok(postcard::from_bytes::<State>(rest)?.rederived())
+    }
+
+    /// Works out all that is not saved. A state that has just been deserialised lacks it.
+    pub fn rederived(self) -> State {
+        let mut state = self.saved();
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
         state.recount();
-        if format == OLDER_SNAPSHOT_VERSION {
-            state.keep_excursion_ids();
-        }
-        Ok(state)
+        state
     }
 
     /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.

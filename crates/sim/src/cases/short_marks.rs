@@ -327,32 +327,9 @@ fn known_issue_readings_that_the_last_release_dropped_stay_unlisted_after_an_upg
     assert!(source.readings == 1 || !source.lost.is_empty(), "it neither counts nor is listed");
 }
 
-/// That release has one floor for all sensors. The image has every reading that is covered, so its mark fits.
-#[test]
-fn an_image_from_before_a_floor_of_the_last_release_lists_what_it_logs_under_that() {
-    for (offset, lost) in [(2, 1), (4, 0)] {
-        let (mut world, start) = unjudged();
-        send_of(&mut world, 1, start + 1);
-        play(&mut world, &[(BACKUP, 0)]);
-        send(&mut world, start + 3);
-        play(&mut world, &[(RESTORE, 0), (START, 40_000), (CUT, 0), (Action::Kill { node: Node::Root(0) }, 0)]);
-        // The snapshot's format before this one has no settlements.
-        let mut snapshot = tiertrack_query::format::older(|| world.control.state.snapshot());
-        snapshot[0] = 12;
-        world.control.restore(&snapshot, 77).unwrap();
-        let floor = world.control.state.cursor(1).floor;
-        play(&mut world, &[(Action::Start { node: Node::Root(0) }, 10_000), (RESTORE, 0), (START, 5000)]);
-        [offset, 5].into_iter().for_each(|offset| _ = send_of(&mut world, 1, start + offset).unwrap());
-        play(&mut world, &[(MEND, 40_000)]);
-        let source = world.control.answers(world.now, None).unwrap().sources.remove(1);
-        assert_eq!((source.readings, source.lost.len()), (4 - lost as u64, lost), "{source:?}");
-        assert!(!source.stale && (world.control.state.cursor(1).floor == floor) == (lost == 0));
-    }
-}
-
 /// Damage takes the last three of four readings before they are covered, and the newest is sent again. The roots are backed up.
 /// Returns how many count once the depot's backup has brought the others back, and the roots' has then been restored.
-fn counted_after_both_backups(is_older: bool) -> u64 {
+fn counted_after_both_backups() -> u64 {
     let (mut world, start) = unjudged();
     play(&mut world, &[(CUT, 0)]);
     let logged = [1, 2, 3, 4].map(|number| send(&mut world, start + number).unwrap());
@@ -362,11 +339,7 @@ fn counted_after_both_backups(is_older: bool) -> u64 {
     play(&mut world, &[(MEND, 0), (START, 40_000)]);
     send(&mut world, start + 4).unwrap();
     assert_eq!(world.control.state.cursor(1).readings, 2);
-    let mut snapshot = world.control.state.snapshot();
-    if is_older {
-        snapshot = tiertrack_query::format::older(|| world.control.state.snapshot());
-        snapshot[0] = 12;
-    }
+    let snapshot = world.control.state.snapshot();
     play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
     assert_eq!(world.control.state.cursor(1).readings, 4);
     play(&mut world, &[(Action::Kill { node: Node::Root(0) }, 0)]);
@@ -377,8 +350,6 @@ fn counted_after_both_backups(is_older: bool) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_readings_that_a_backup_brought_back_stop_counting_if_roots_are_restored_from_the_last_release() {
-    assert_eq!(counted_after_both_backups(false), 4);
-    assert_eq!(counted_after_both_backups(true), 4, "a reading on the disk does not count");
+fn readings_that_a_backup_brought_back_still_count_after_the_roots_are_restored() {
+    assert_eq!(counted_after_both_backups(), 4);
 }

@@ -4,4 +4,5 @@ pub mod check;
 pub mod join;
 pub mod launch;
 pub mod mapping;
+pub mod migrate;
 pub mod operator;

@@ -76,7 +76,7 @@ impl Folder {
     }
 
     /// Keeps any other launcher out of this folder for as long as the returned file is open.
-    pub(super) fn lock(&self) -> anyhow::Result<File> {
+    pub(crate) fn lock(&self) -> anyhow::Result<File> {
         fs::create_dir_all(&self.0).with_context(|| format!("cannot create {}", self.0.display()))?;
         let lock = File::create(self.0.join("lock"))?;
         lock.try_lock().map_err(|_| anyhow!("a network is already running in {}", self.0.display()))?;

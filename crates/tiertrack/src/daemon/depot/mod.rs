@@ -74,6 +74,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     };
     refuse_anothers_folder(&node.data, &node.name)?;
     let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
+    let log = log.and_then(|mut log| tiertrack_migrate::depot::convert(&mut log).map(|_| log));
     let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
     if broker.is_some() {

@@ -108,6 +108,7 @@ fn new_damage(dir: &Path, draft: &Reader) -> io::Result<Vec<String>> {
 fn describe(dir: &Path, reader: &Reader) -> anyhow::Result<(Arc<Layout>, LogOrder)> {
     let describe = || {
         let note = reader.note()?;
+        let note = note.as_deref().map(tiertrack_migrate::depot::note).transpose()?.flatten().or(note);
         anyhow::ensure!(note.is_some() || reader.tip().mark.count > 0, "there is no log here");
         let order = note.as_deref().map(log_order_in_note).transpose()?.unwrap_or_default();
         Ok((note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default(), order))

@@ -29,22 +29,29 @@ pub(crate) fn open(backup: &[u8]) -> anyhow::Result<State> {
     let parts = backup.strip_prefix(HEADING).and_then(<[u8]>::split_first_chunk::<32>);
     let (checksum, state) = parts.context("it is not a backup in format 1, the one that this program reads")?;
     ensure!(digest(&SHA256, state).as_ref() == checksum, "it is damaged or incomplete");
-    Ok(State::restore(state)?)
+    Ok(tiertrack_migrate::root::state(state)?)
 }
 
 #[derive(clap::Args, Debug)]
 pub struct RestoreArgs {
     /// A file that `tiertrack backup` wrote.
-    file: PathBuf,
+    pub file: PathBuf,
     /// The root to restore. Stop every root first, and empty their data folders.
     #[arg(long)]
-    name: String,
+    pub name: String,
     /// That root's data folder.
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// That root's --tls folder.
     #[arg(long, value_name = "DIR")]
-    tls: PathBuf,
+    pub tls: PathBuf,
+    #[command(flatten)]
+    pub tokens: TokenArgs,
+}
+
+/// What a restore does about tokens.
+#[derive(clap::Args, Debug, Default)]
+pub struct TokenArgs {
     /// Make an administrator's token, and write it here. If --tls has no record of revocations, this revokes every other token.
     #[arg(long, value_name = "FILE")]
     new_admin_token: Option<PathBuf>,
@@ -63,13 +70,14 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
     let (has_record, founded_at) = (has_record_of(&state, &args.tls), state.founded_at());
-    let (admin, notes) = keep_revoked(&mut state, &args, is_of_this_release(&backup))?;
+    let needs_record = tiertrack_migrate::root::recorded_revocations(&backup[HEADING.len() + 32..]);
+    let (admin, notes) = keep_revoked(&mut state, &args, needs_record)?;
     let (revoked, names) = (state.revocations(), revocations::names_in(&state));
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
     let existing = Existing::in_folder(&args.data);
     node::block_on(async { Ok(tiertrack_group::restore(&args.name, &args.data, &rollback_marker, &state).await?) })?;
-    if let Some((path, token)) = args.new_admin_token.zip(admin) {
+    if let Some((path, token)) = args.tokens.new_admin_token.zip(admin) {
         files::replace(&path, token + "\n", Readers::Owner)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
@@ -103,7 +111,7 @@ fn entries(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// The superuser may restore for a root that runs as another user, who owns its keys. No link is followed.
-fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>) -> io::Result<()> {
+pub(crate) fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>) -> io::Result<()> {
     let (owner, mut paths) = (keys.metadata()?, Vec::from_iter(paths));
     if !rustix::process::geteuid().is_root() || owner.uid() == 0 {
         return Ok(());
@@ -114,11 +122,6 @@ fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>) -> io::Re
         lchown(&path, Some(owner.uid()), Some(owner.gid()))?;
     }
     Ok(())
-}
-
-/// Earlier releases kept no record of revocations, so an upgrade by way of a backup finds none.
-fn is_of_this_release(backup: &[u8]) -> bool {
-    backup.get(HEADING.len() + 32) == State::default().snapshot().first()
 }
 
 /// A new machine that has been started once has a record too, but of the network that it founded.
@@ -139,9 +142,9 @@ fn keep_revoked(
     };
     record.tokens.extend(state.tokens().filter(was_revoked).map(|(_, entry)| entry.token.hash));
     if !has_record_of(state, &args.tls) {
-        let ends_all = args.new_admin_token.is_some() && !args.trust_backup;
+        let ends_all = args.tokens.new_admin_token.is_some() && !args.tokens.trust_backup;
         ensure!(
-            ends_all || args.trust_backup || !needs_record,
+            ends_all || args.tokens.trust_backup || !needs_record,
             "{} is missing, damaged or of a network that was founded anew, so whatever was revoked since the backup would \
              work again. Copy that file from another root. If none has it, give --new-admin-token FILE to revoke every \
              token, or --trust-backup to keep them",
@@ -156,12 +159,12 @@ fn keep_revoked(
     let revoked = record.without(&state.revocations());
     let is_admin = |entry: &TokenEntry| entry.token.role == TokenRole::Admin;
     ensure!(
-        args.new_admin_token.is_some()
+        args.tokens.new_admin_token.is_some()
             || state.tokens().any(|(_, entry)| is_admin(entry) && !revoked.tokens.contains(&entry.token.hash)),
         "every administrator's token in the backup has been revoked since; give --new-admin-token FILE"
     );
 
-    let (time, admin) = (crate::clock::now().wall.to_time(), args.new_admin_token.as_ref().map(|_| new_token()));
+    let (time, admin) = (crate::clock::now().wall.to_time(), args.tokens.new_admin_token.as_ref().map(|_| new_token()));
     let create = admin.as_ref().map(|token| Change::CreateToken {
         name: format!("restored-{time}"),
         token: Token { hash: hash_token(token), role: TokenRole::Admin },
@@ -213,7 +216,7 @@ mod tests {
         let tls = tempfile::tempdir().unwrap();
         revocations::write(tls.path(), &Default::default(), revocations::names_in(&state), state.founded_at()).unwrap();
         let (file, name, data) = Default::default();
-        let args = RestoreArgs { file, name, data, tls: tls.path().into(), new_admin_token: None, trust_backup: false };
+        let args = RestoreArgs { file, name, data, tls: tls.path().into(), tokens: TokenArgs::default() };
         keep_revoked(&mut backup, &args, false).unwrap();
         assert_eq!(Vec::from_iter(backup.tokens().map(|it| it.0)), ["admin", "stayer"]);
     }

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tiertrack_group::{Group, Machine, Unavailable};
+use tiertrack_group::{Group, Machine, Older, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::timing::WAIT_FOR_SECOND;
 use tiertrack_protocol::{Now, time};
@@ -42,8 +42,8 @@ impl Machine for Replicated {
         self.0.apply(command)
     }
 
-    fn older_commands(list: &[u8]) -> io::Result<Vec<Command>> {
-        Command::list_from_older(list).map_err(io::Error::other)
+    fn convert(older: Older) -> io::Result<Vec<u8>> {
+        super::converted(older, None)
     }
 
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static {
@@ -234,7 +234,7 @@ impl Root {
     pub(super) async fn log_trouble(self) {
         let mut said = None;
         loop {
-            let trouble = self.be_sure().await.err().map(|error| error.message);
+            let trouble = self.be_sure().await.and(self.be_caught_up().await).err().map(|error| error.message);
             match &trouble {
                 _ if trouble == said => {}
                 Some(why) => tracing::warn!("not answering: {why}"),

@@ -126,6 +126,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
+/// Converts a stopped root's data folder if an earlier release wrote it, and says whether one had.
+pub fn convert(data: &Path, as_restore: bool) -> anyhow::Result<bool> {
+    Ok(tiertrack_group::convert(data, |older| converted(older, as_restore.then(rand::random)))?)
+}
+
+fn converted(older: tiertrack_group::Older, restore_id: Option<u64>) -> std::io::Result<Vec<u8>> {
+    let (version, snapshot) = (older.version, older.snapshot.as_deref());
+    Ok(tiertrack_migrate::root::state_of_folder(version, snapshot, &older.entries, restore_id)?.snapshot())
+}
+
 /// Replaces this process with a fresh one, under the same process id, so it needs no supervisor. Returns only on failure.
 fn restart() -> std::io::Error {
     // The operator vouched for the disk as it was then.

@@ -69,6 +69,7 @@ impl Root {
             Change::RevokeToken { .. }
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
+            | Change::CallItARestore
             | Change::Acknowledge { .. } => {}
             Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
             _ => self.keep_pace(&self.turns.paced[0]).await,
@@ -79,6 +80,7 @@ impl Root {
             | Change::RevokeToken { .. }
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
+            | Change::CallItARestore
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,

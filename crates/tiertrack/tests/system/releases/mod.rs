@@ -153,7 +153,7 @@ fn restore(network: &Network, sample: &Path) {
         fs::copy(sample.join("revocations"), root.tls.join("revocations")).unwrap();
     }
     let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
-    succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls]));
+    succeeded(tiertrack(["migrate", file, "--name", "r1", "--data", data, "--tls", tls]));
 }
 
 #[test]
@@ -161,37 +161,6 @@ fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
     for sample in samples() {
         carries_on(&sample, |network| restore(network, &sample));
     }
-}
-
-/// Release 0.2.0 kept no room in reserve, so the note cannot be written in the new format.
-#[test]
-fn a_depot_that_is_upgraded_on_a_full_disk_becomes_current() {
-    let sample = samples_folder().join("0.2.0");
-    let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
-    let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
-    HUBS.into_iter().chain(DEPOTS).for_each(|node| network.kill(node));
-    for node in ["r1", "d1"] {
-        network.wipe(node);
-        copy(&sample.join(node), &network.node(node).data);
-    }
-    fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();
-    network.token = expected.token;
-    let error = expected.time + 5000 - now();
-    ["r1", "d1"].into_iter().for_each(|node| network.restart_with_clock(node, error));
-    network.await_ready("d1");
-    network.limit_file_size("d1", Some(0));
-    HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
-    let time = now() + error + 5000;
-    network.await_source("d1", "is current", |source| source["covered_to"].as_i64() > Some(time));
-
-    // It starts again on the note that it had before.
-    network.restart_with_clock("d1", error);
-    network.await_ready("d1");
-    let batch = json!([{ "sensor": "door1", "time": now() + error - 2000, "value": 0 }]);
-    let logged_at = network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64();
-    let source = network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= logged_at);
-    assert_eq!(source["readings"], expected.logs[0].1 + 1);
-    assert_eq!(source["reset_at"], expected.answers["sources"][0]["reset_at"]);
 }
 
 /// Release 0.1.0 showed this row as 0, and its backup does not say whether any door was read in that window.
@@ -214,13 +183,28 @@ fn known_issue_a_zero_that_is_imported_from_the_first_release_is_exported_as_emp
     assert!(row["no_readings"] != true, "a zero is exported as empty");
 }
 
-/// Before the freeze, only a backup could be carried over.
+/// These samples have no snapshot, and a depot was reset and another retired while they were recorded.
 #[test]
-fn every_frozen_root_starts_on_its_own_files() {
+fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_restore() {
     for sample in samples().into_iter().filter(|sample| sample.join("r1").exists()) {
-        carries_on(&sample, |network| {
-            copy(&sample.join("r1"), &network.node("r1").data);
-            fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();
-        });
+        let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
+        let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
+        HUBS.into_iter().for_each(|hub| network.kill(hub));
+        network.wipe("r1");
+        let data = network.node("r1").data.to_str().unwrap().to_owned();
+        copy(&sample.join("r1"), data.as_ref());
+        fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();
+        let refusal = String::from_utf8(tiertrack(["migrate", &data]).stderr).unwrap();
+        assert!(refusal.contains("was reset, and retired depot d4 made its last report"), "{refusal}");
+
+        succeeded(tiertrack(["migrate", &data, "--call-it-a-restore"]));
+        network.token = expected.token;
+        network.restart_with_clock("r1", expected.time + 5000 - now());
+        let answers = eventually("it answers", || network.api("r1").get(recording::ALL).ok());
+        assert!(answers["version"].as_u64() >= expected.answers["version"].as_u64());
+        for (path, old) in expected.replies.iter().filter(|(path, _)| !path.contains("excursions")) {
+            let new = network.api("r1").get(path).unwrap();
+            assert!(includes(&new, old), "{path} was {old}, and is {new}");
+        }
     }
 }

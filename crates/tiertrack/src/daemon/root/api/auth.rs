@@ -23,6 +23,12 @@ pub struct Viewer {
 
 impl Viewer {
     async fn admit(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
+        let viewer = Self::identify(root, hash, since).await?;
+        root.be_caught_up().await.map(|()| viewer)
+    }
+
+    /// Unlike [`Viewer::admit`], this does not show that the root may answer.
+    pub(super) async fn identify(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
         let sure = root.be_sure().await?;
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
@@ -69,7 +75,14 @@ impl FromRequestParts<Root> for Admin {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
-        let viewer = Viewer::from_request_parts(parts, root).await?;
+        Viewer::from_request_parts(parts, root).await?.try_into()
+    }
+}
+
+impl TryFrom<Viewer> for Admin {
+    type Error = ApiError;
+
+    fn try_from(viewer: Viewer) -> Result<Self, ApiError> {
         match viewer.role {
             Role::Admin => Ok(Self(viewer.into_author())),
             Role::Acknowledge => Err(ApiError::forbidden("this token can only view and acknowledge")),

@@ -8,6 +8,7 @@ mod auth;
 pub(crate) mod excursions;
 mod fleet;
 mod inquiries;
+mod migration;
 pub(crate) mod nodes;
 mod operations;
 pub(super) mod preconditions;
@@ -83,6 +84,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(nodes::invite))
         .routes(routes!(operations::status))
         .routes(routes!(operations::backup))
+        .routes(routes!(migration::call_it_a_restore))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);

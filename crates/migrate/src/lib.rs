@@ -1,0 +1,53 @@
+//! Reads what earlier releases stored. No other crate has code for them, or depends on this one's types.
+//!
+//! ```text
+//! old bytes --decode, by that release's shapes--> Value --steps--> Value --serde, by name--> a live type
+//! ```
+//!
+//! So a stored type can change without a copy of the old one. `docs/formats/releases.md` says what each kind of change needs.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | [`root`], [`depot`] | What each kind of node stored, and how it is converted |
+//! | `steps` | Each change to a stored type since release 0.3.0 |
+//! | `shape`, `decode`, `value`, `read` | The means. They know nothing of any one type |
+//! | `first_release` | The roots' state of release 0.1.0, which shares no shapes with later ones |
+//! | `trace` | Finds the shapes of live types, to record them at a release |
+
+mod decode;
+pub mod depot;
+mod error;
+mod first_release;
+mod read;
+pub mod root;
+mod shape;
+mod steps;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod trace;
+mod value;
+
+use std::sync::LazyLock;
+
+use self::decode::Decoder;
+pub use self::error::Error;
+use self::shape::Shapes;
+pub use self::value::Value;
+
+static SHAPES: LazyLock<Shapes> =
+    LazyLock::new(|| Shapes::parse(concat!(include_str!("../shapes/0.3.0.txt"), include_str!("../shapes/0.1.0.txt"))));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Release {
+    V0_1,
+    V0_2,
+    V0_3,
+}
+
+impl Release {
+    /// Reads the type of this name. Whatever the release, the value has the shape that 0.3.0 gave it.
+    fn decode(self, name: &'static str, bytes: &[u8]) -> Result<Value, Error> {
+        Decoder::new(&SHAPES, bytes, self == Release::V0_3).read_all(name)
+    }
+}

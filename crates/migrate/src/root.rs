@@ -1,0 +1,142 @@
+//! The roots' state, from a backup or from a root's folder.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_root::{Command, Reached, State};
+
+use crate::{Error, Release, Value, first_release};
+
+/// Those of 0.2.0 and 0.3.0. A log of 0.3.0 may still begin with entries of 0.2.0.
+const LOG_VERSIONS: [u64; 2] = [11, 12];
+
+fn release_of(snapshot: &[u8]) -> Option<Release> {
+    match snapshot.first()? {
+        4 => Some(Release::V0_1),
+        12 => Some(Release::V0_2),
+        13 => Some(Release::V0_3),
+        _ => None,
+    }
+}
+
+/// Whether the release that wrote a snapshot also kept a record of revocations beside each root's keys.
+pub fn recorded_revocations(snapshot: &[u8]) -> bool {
+    release_of(snapshot).is_none_or(|release| release >= Release::V0_3)
+}
+
+/// Reads a snapshot of this release or of any earlier one.
+pub fn state(snapshot: &[u8]) -> Result<State, Error> {
+    let Some(release) = release_of(snapshot) else { return State::restore(snapshot).map_err(Error::new) };
+    if release == Release::V0_1 {
+        return first_release::state(&snapshot[1..]);
+    }
+    let mut state = release.decode("State", &snapshot[1..])?.read::<State>()?.rederived();
+    if release == Release::V0_2 {
+        state.keep_excursion_ids();
+    }
+    Ok(state)
+}
+
+/// Makes a state from a root's snapshot and the entries after it. What hubs said in those is left out, since this release
+/// would make something else of it, and the state waits for depots to send that again. It is refused if one cannot.
+///
+/// Given a random `restore_id`, it is instead restored to what there is, and waits for nobody.
+pub fn state_of_folder(
+    log_version: u64,
+    snapshot: Option<&[u8]>,
+    entries: &[Vec<u8>],
+    restore_id: Option<u64>,
+) -> Result<State, Error> {
+    if !LOG_VERSIONS.contains(&log_version) {
+        return Err(Error::new("release 0.1.0 wrote it; take a backup with that release, and migrate the backup"));
+    }
+    let mut replay = Replay { state: snapshot.map(state).transpose()?.unwrap_or_default(), ..Replay::default() };
+    for entry in entries {
+        let (release, list) = match &entry[..] {
+            [0, list @ ..] if !list.is_empty() => (Release::V0_3, list),
+            list => (Release::V0_2, list),
+        };
+        release.decode("Commands", list)?.items().try_for_each(|command| replay.take(command))?;
+        if release == Release::V0_2 {
+            replay.state.keep_excursion_ids();
+        }
+    }
+    match restore_id {
+        Some(restore_id) if replay.state.is_founded() => replay.state.branch(restore_id),
+        Some(_) => {}
+        None => replay.await_depots()?,
+    }
+    Ok(replay.state)
+}
+
+#[derive(Default)]
+struct Replay {
+    state: State,
+    reached: BTreeMap<DepotId, Reached>,
+    /// What has happened since the snapshot that no depot can send again.
+    beyond_recall: BTreeSet<String>,
+    /// How many versions of the catalog were made by depots' offers of sensors, as far as is known.
+    versions_left_out: Version,
+}
+
+impl Replay {
+    fn take(&mut self, command: &Value) -> Result<(), Error> {
+        if let Some(link) = command.of_variant("Link") {
+            self.state.apply_without_reports(None);
+            let heard = link.get("event.event")?.of_variant("Heard");
+            return heard.map_or(Ok(()), |heard| self.note(heard.get("message")?));
+        }
+        let mut command = command.clone().read()?;
+        if let Command::Vetted { tried_on: Some(version), .. } = &mut command {
+            self.note_version(*version);
+            *version = version.saturating_sub(self.versions_left_out);
+        }
+        self.state.apply_without_reports(Some(command));
+        Ok(())
+    }
+
+    /// A report that was void counts too. Its depot has that much to send all the same.
+    fn note(&mut self, message: &Value) -> Result<(), Error> {
+        let Some(report) = message.of_variant("Report") else { return Ok(()) };
+        for member in report.get("members")?.items() {
+            let depot: DepotId = member.copy("depot")?;
+            let Some(entry) = self.state.catalog().depots.get(depot as usize) else { continue };
+            if member.copy::<Time>("cursor.floor.logged_at")? > self.state.cursor(depot).time {
+                self.beyond_recall.insert(format!("depot {} was reset", entry.name));
+            }
+            self.note_version(member.copy("cursor.version")?);
+            let (covered_to, archived_to) = (member.copy("cursor.time")?, member.copy("cursor.archival.to")?);
+            let reached = self.reached.entry(depot).or_insert(Reached { covered_to, archived_to });
+            reached.covered_to = reached.covered_to.max(covered_to);
+            reached.archived_to = reached.archived_to.max(archived_to);
+        }
+        Ok(())
+    }
+
+    /// The catalog had got to this version at least.
+    fn note_version(&mut self, version: Version) {
+        if version > self.state.catalog().version + self.versions_left_out {
+            self.versions_left_out = version - self.state.catalog().version;
+            self.beyond_recall.insert("depots brought back sensors that the roots had lost".into());
+        }
+    }
+
+    fn await_depots(&mut self) -> Result<(), Error> {
+        for (&depot, reached) in &self.reached {
+            let entry = &self.state.catalog().depots[depot as usize];
+            if entry.retired_at.is_some() && reached.covered_to > self.state.cursor(depot).time {
+                self.beyond_recall.insert(format!("retired depot {} made its last report", entry.name));
+            }
+        }
+        if !self.beyond_recall.is_empty() {
+            return Err(Error::new(format!(
+                "since its last snapshot {}, so depots cannot send again all that was counted. Nothing has been changed. Run \
+                 the earlier release once more, take a backup, and give that to `tiertrack migrate`. Or accept the loss, with \
+                 `tiertrack migrate --call-it-a-restore` on this root's data folder",
+                Vec::from_iter(self.beyond_recall.iter().map(String::as_str)).join(", and ")
+            )));
+        }
+        self.state.await_depots(std::mem::take(&mut self.reached));
+        Ok(())
+    }
+}

@@ -1,0 +1,5 @@
+//! Fleets, queries, mappings and layouts.
+
+use super::Steps;
+
+pub const STEPS: Steps = &[];

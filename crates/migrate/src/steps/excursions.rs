@@ -1,0 +1,5 @@
+//! Excursions, acknowledgements and tokens.
+
+use super::Steps;
+
+pub const STEPS: Steps = &[];

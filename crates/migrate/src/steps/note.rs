@@ -1,0 +1,5 @@
+//! A depot's note and totals.
+
+use super::Steps;
+
+pub const STEPS: Steps = &[];

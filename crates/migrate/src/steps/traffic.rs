@@ -1,0 +1,5 @@
+//! Hubs, placement, allowances and the budget.
+
+use super::Steps;
+
+pub const STEPS: Steps = &[];

@@ -1,0 +1,171 @@
+//! Every value that an earlier release could have stored fits the live types, whether or not any sample has one like it.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tiertrack_depot::SavedConfig;
+use tiertrack_protocol::Cursor;
+use tiertrack_query::SavedEvaluator;
+use tiertrack_root::{Command, State};
+
+use crate::decode::Decoder;
+use crate::shape::{Shape, Shapes};
+use crate::trace::Tracer;
+use crate::{Error, Release, SHAPES, Value, steps};
+
+/// Writes a value of a shape. Every list has one item, every number is zero or one, and variants are drawn at random.
+fn make_up(shape: &Shape, field: &str, depth: usize, random: &mut SmallRng, bytes: &mut Vec<u8>) {
+    let mut each = |shapes: &[&Shape], bytes: &mut Vec<u8>| {
+        shapes.iter().for_each(|shape| make_up(shape, field, depth, random, bytes));
+    };
+    match shape {
+        Shape::Primitive("f32") => bytes.extend(1_f32.to_le_bytes()),
+        Shape::Primitive("f64") => bytes.extend(1_f64.to_le_bytes()),
+        Shape::Primitive("text") => {
+            let text = if field == "text" { r#"{"sql":"","within":0}"# } else { "a" };
+            bytes.extend(postcard::to_stdvec(text).unwrap());
+        }
+        // A range may not be empty.
+        Shape::Tuple(pair) if *pair == [Shape::Primitive("i64"), Shape::Primitive("i64")] => bytes.extend([0, 2]),
+        Shape::Primitive(_) => bytes.push(0),
+        Shape::List(_) if depth > 12 => bytes.push(0),
+        Shape::Option(inner) | Shape::List(inner) => {
+            bytes.push(1);
+            each(&[inner], bytes);
+        }
+        Shape::Map(key, value) => {
+            bytes.push(1);
+            each(&[key, value], bytes);
+        }
+        Shape::Tuple(items) => each(&Vec::from_iter(items), bytes),
+        Shape::New(inner) => each(&[inner], bytes),
+        Shape::Record(fields) => fields.iter().for_each(|(field, shape)| make_up(shape, field, depth, random, bytes)),
+        Shape::Enum(variants) => {
+            // The first is never read into a live type, and the second was never stored.
+            let stored = Vec::from_iter((0..).zip(variants).filter(|(_, it)| !["Link", "Older"].contains(&it.0)));
+            let (number, (_, shape)) = stored.choose(random).unwrap();
+            bytes.push(*number);
+            make_up(shape, field, depth, random, bytes);
+        }
+        Shape::Named(name) => make_up(&SHAPES.0[name], field, depth + 1, random, bytes),
+    }
+}
+
+fn assert_fits<T: DeserializeOwned>(name: &'static str) {
+    for seed in 0..2000 {
+        let mut bytes = Vec::new();
+        make_up(&Shape::Named(name), "", 0, &mut SmallRng::seed_from_u64(seed), &mut bytes);
+        if let Err(error) = Release::V0_3.decode(name, &bytes).unwrap().read::<T>() {
+            panic!("{name} of release 0.3.0 cannot be read: {error}\nSee docs/formats/releases.md.");
+        }
+    }
+}
+
+#[test]
+fn any_state_fits() {
+    assert_fits::<State>("State");
+}
+
+#[test]
+fn any_command_fits() {
+    assert_fits::<Command>("Command");
+}
+
+#[test]
+fn any_note_and_totals_fit() {
+    assert_fits::<SavedConfig>("SavedConfig");
+    assert_fits::<(Cursor, SavedEvaluator)>("Totals");
+}
+
+#[test]
+fn every_step_names_a_stored_struct_or_enum() {
+    for (name, _) in steps::ALL.into_iter().flatten() {
+        assert!(matches!(SHAPES.0.get(name), Some(Shape::Record(_) | Shape::Enum(_))), "{name}");
+    }
+}
+
+#[test]
+fn random_bytes_are_read_or_refused_without_a_panic() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let outcomes = (0..20_000).map(|_| {
+        let bytes = Vec::from_iter((0..random.random_range(0..60)).map(|_| random.random_range(0..4_u8).pow(4) * 3));
+        Release::V0_3.decode("Commands", &bytes).is_ok()
+    });
+    assert!((1..20_000).contains(&outcomes.filter(|&it| it).count()));
+    let nested = [[8].repeat(100_000), vec![4, 0]].concat();
+    assert!(Release::V0_3.decode("Command", &nested).unwrap_err().to_string().contains("nested too deeply"));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Old {
+    id: u32,
+    tree: Tree,
+    hash: [u8; 4],
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Tree {
+    Leaf { weight: f64 },
+    Fork(Vec<Tree>),
+    Empty,
+}
+
+fn stored() -> Value {
+    let mut tracer = Tracer::default();
+    tracer.trace::<Old>("Old");
+    let text = tracer.finish().to_string();
+    assert_eq!(
+        text,
+        "Old = { id: u32, tree: Tree, hash: array<u8, 4> }\n\
+         Tree = enum { Leaf: { weight: f64 }, Fork: list<Tree>, Empty: () }\n"
+    );
+    let old = Old { id: 7, tree: Tree::Fork(vec![Tree::Leaf { weight: 0.5 }, Tree::Empty]), hash: [200; 4] };
+    let shapes = Box::leak(Shapes::parse(text.leak()).into());
+    Decoder::new(shapes, &postcard::to_stdvec(&old).unwrap(), true).read_all("Old").unwrap()
+}
+
+#[test]
+fn a_type_may_gain_fields_and_reorder_widen_or_wrap_them_with_no_step() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Id(u64);
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct New {
+        hash: Vec<u8>,
+        #[serde(default)]
+        count: u8,
+        note: Option<String>,
+        id: Option<Id>,
+        tree: Tree,
+    }
+    let tree = Tree::Fork(vec![Tree::Leaf { weight: 0.5 }, Tree::Empty]);
+    assert_eq!(stored().read(), Ok(New { hash: vec![200; 4], count: 0, note: None, id: Some(Id(7)), tree }));
+}
+
+#[test]
+fn a_renamed_field_is_not_lost_in_silence() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct New {
+        number: Option<u32>,
+        tree: Tree,
+        hash: [u8; 4],
+    }
+    let why = "New has no field for the stored `Old.id`, and no step drops it";
+    assert_eq!(stored().read::<New>(), Err(Error::new(why)));
+}
+
+/// `packaging/freeze` runs it.
+#[test]
+#[ignore = "it records the shapes of a release"]
+fn record_shapes() {
+    let mut tracer = Tracer::default();
+    tracer.trace::<State>("State");
+    tracer.trace::<Vec<Command>>("Commands");
+    tracer.trace::<SavedConfig>("SavedConfig");
+    tracer.trace::<(Cursor, SavedEvaluator)>("Totals");
+    let release = env!("CARGO_PKG_VERSION");
+    let mut file = std::fs::File::create_new(format!("{}/shapes/{release}.txt", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let text = format!("# What release {release} stored. Never change this file.\n\n{}", tracer.finish());
+    std::io::Write::write_all(&mut file, text.as_bytes()).unwrap();
+}

@@ -1,0 +1,118 @@
+//! `tiertrack migrate`: converts what an earlier release stored. Nodes do the same by themselves as they start.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use tiertrack_log::DiskLog;
+
+use super::launch::Folder;
+use super::operator::ClientArgs;
+use crate::daemon::root::{self, backup};
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// A backup, a stopped node's data folder, or the data folder of `tiertrack up`.
+    #[arg(required_unless_present = "call_it_a_restore")]
+    path: Option<PathBuf>,
+    /// For a backup: the root to found the group with. Stop every root first, and empty their data folders.
+    #[arg(long, requires_all = ["data", "tls"])]
+    name: Option<String>,
+    /// For a backup: that root's data folder.
+    #[arg(long, value_name = "DIR", requires = "name")]
+    data: Option<PathBuf>,
+    /// For a backup: that root's --tls folder.
+    #[arg(long, value_name = "DIR", requires = "name")]
+    tls: Option<PathBuf>,
+    #[command(flatten)]
+    tokens: backup::TokenArgs,
+    // Ends a 503 that would otherwise last until the last depot is back. Off because coverage then moves back for the depots
+    // that are still away. Turn it on when one of them cannot be upgraded or reached soon. See journal/migrating-a-folder.md.
+    /// Let coverage move back to a root's last snapshot, and wait for no depot. With no PATH, tell that to running roots.
+    #[arg(long, conflicts_with = "name")]
+    call_it_a_restore: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { path, name, data, tls, tokens, client, call_it_a_restore }: Args) -> anyhow::Result<()> {
+    let Some(path) = path else { return stop_waiting(&client) };
+    let is_folder = path.metadata().with_context(|| format!("cannot read {}", path.display()))?.is_dir();
+    match (is_folder, name.zip(data).zip(tls)) {
+        (false, Some(((name, data), tls))) => {
+            backup::restore(backup::RestoreArgs { file: path, name, data, tls, tokens })
+        }
+        (false, None) => bail!("a backup needs --name, --data and --tls, for the root that is to hold it"),
+        (true, Some(_)) => bail!("a folder is converted where it is, so leave out --name, --data and --tls"),
+        (true, None) => convert_folder(&path, call_it_a_restore),
+    }
+}
+
+fn stop_waiting(client: &ClientArgs) -> anyhow::Result<()> {
+    let reply = client.connect()?.post("/api/v1/migration/restore", &serde_json::json!({}))?;
+    match serde_json::from_value::<Vec<String>>(reply["depots"].clone())?.join(", ") {
+        depots if depots.is_empty() => println!("the roots were waiting for no depot"),
+        depots => println!("the roots answer again; coverage has moved back for {depots}"),
+    }
+    Ok(())
+}
+
+fn convert_folder(path: &Path, as_restore: bool) -> anyhow::Result<()> {
+    let network = Folder::new(path)?;
+    if !network.plan_file().exists() {
+        let kind = Kind::of(path)?;
+        ensure!(
+            kind != Kind::Nothing,
+            "{} holds no root's or depot's data; a hub's needs no migration",
+            path.display()
+        );
+        return convert_node(path, kind, as_restore);
+    }
+    let _lock = network.lock()?;
+    let nodes = entries(&path.join("data"))?.into_iter().map(|node| Ok((Kind::of(&node)?, node)));
+    let mut nodes = nodes.collect::<anyhow::Result<Vec<_>>>()?;
+    // Roots come first, so that if one is refused, the earlier release can still run the depots.
+    nodes.sort();
+    nodes.iter().try_for_each(|(kind, node)| convert_node(node, *kind, as_restore))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Root,
+    Depot,
+    Nothing,
+}
+
+impl Kind {
+    fn of(folder: &Path) -> anyhow::Result<Kind> {
+        let entries = entries(folder)?;
+        Ok(if entries.iter().any(|it| it.file_stem().is_some_and(|stem| stem == "group")) {
+            Kind::Root
+        } else if entries.iter().any(|it| it.extension().is_some_and(|extension| extension == "log")) {
+            Kind::Depot
+        } else {
+            Kind::Nothing
+        })
+    }
+}
+
+fn entries(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let list = || fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<_>>();
+    list().with_context(|| format!("cannot read {}", folder.display()))
+}
+
+fn convert_node(folder: &Path, kind: Kind, as_restore: bool) -> anyhow::Result<()> {
+    let converted = match kind {
+        Kind::Root => root::convert(folder, as_restore),
+        Kind::Depot => {
+            DiskLog::open(folder).and_then(|mut log| tiertrack_migrate::depot::convert(&mut log)).map_err(Into::into)
+        }
+        Kind::Nothing => return Ok(()),
+    };
+    // Whatever was written is the node's to use, even if the rest failed.
+    let given = backup::give_to_owner_of(folder, entries(folder)?.into_iter());
+    let was_older = converted.with_context(|| format!("cannot migrate {}", folder.display()))?;
+    given.context("cannot give the files to the node's user")?;
+    println!("{} {}", folder.display(), if was_older { "has been migrated" } else { "needs no migration" });
+    Ok(())
+}
