@@ -95,8 +95,19 @@ impl<L: Log> Depot<L> {
 
     /// The time of the last reading that was logged under this name.
     pub fn last_time_of(&self, name: &str) -> Option<Time> {
+        self.newest_of(name).map(|(time, _)| time)
+    }
+
+    /// The time and the value of that reading.
+    pub fn newest_of(&self, name: &str) -> Option<(Time, i64)> {
         let numbers = self.numbering.all_of_name(name).iter();
-        numbers.filter_map(|&no| Some(self.log.tip().last.get(usize::from(no))?.as_ref()?.time)).max()
+        numbers.filter_map(|&no| *self.log.tip().last.get(usize::from(no))?).map(|it| (it.time, it.value)).max()
+    }
+
+    /// Whether its sensor works here, and its value is in that sensor's valid range.
+    pub fn admits(&self, Incoming { sensor, value, .. }: Incoming) -> bool {
+        let sensors = &self.numbering.layout.sensors;
+        self.numbering.working(sensor).is_some_and(|no| sensors[usize::from(no)].profile().admits(value))
     }
 
     /// What the log would have to hold for this to be a duplicate: any one of these.
