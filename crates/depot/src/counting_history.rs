@@ -25,19 +25,14 @@ pub(super) struct CountingHistory {
     /// For each reset under release 0.2.0 that this disk's readings outlasted, the floors before and after it.
     resets: Vec<(Floor, Floor)>,
     /// The stretches with readings of sensors that these roots cannot be told of. They are left out as if they were gaps.
-    #[serde(with = "tiertrack_query::format::added")]
     pub unplaced: Vec<LostRange>,
     /// Oldest first. They outlast a restore, since restored roots may be at any of their floors.
-    #[serde(with = "tiertrack_query::format::added")]
     settlements: Vec<Arc<Settlement>>,
     /// The time of the first cursor that these roots welcomed it at.
-    #[serde(with = "tiertrack_query::format::added")]
     first_welcomed_at: Option<Time>,
     /// For each boot of which a hub remembers more than this disk has, where this disk parted from it. They outlast a restore too.
-    #[serde(with = "tiertrack_query::format::added")]
     partings: Vec<(u64, Time)>,
     /// The floor at the first of those that these roots had been told past already, and the empty log time that follows it.
-    #[serde(with = "tiertrack_query::format::added")]
     pub late_parting: Option<(Floor, LostRange)>,
 }
 

@@ -69,8 +69,7 @@ pub fn digest_of_revoked(serials: &[u64]) -> Digest {
 }
 
 fn hash(value: &impl Serialize) -> Digest {
-    let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(value));
-    xxhash_rust::xxh3::xxh3_64(&bytes.expect("a config can be serialised"))
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("a config can be serialised"))
 }
 
 /// For each measure of `new`, the measure of `old` that had the same value at every cursor reported under `old`.

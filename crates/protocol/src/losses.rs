@@ -16,27 +16,20 @@ pub struct Losses {
     /// How many damaged files the depot has set aside, and nobody has yet removed.
     pub damaged_files: u16,
     /// Since the floor, readings have counted by their own sensors' floors, which only the disk that reported this knows.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_settled: bool,
     /// Where the log stood when its depot last started, once that is covered. An image is often made just then, and this shows
     /// that all of it has counted.
-    #[serde(with = "tiertrack_query::format::added")]
     pub start: Option<Mark>,
     /// The oldest reading time that has counted by a settlement. A disk that this one displaced may count what it has from before that.
-    #[serde(with = "tiertrack_query::format::added")]
     pub oldest: Option<Time>,
     /// If the settlement has revived readings that were lost to damage, the log time just before the first.
-    #[serde(with = "tiertrack_query::format::added")]
     pub revived_after: Option<Time>,
     /// A log time in the last gap that the log's marks take for empty. They are then **short**, and mean something else in a log that
     /// lacks the gap.
-    #[serde(with = "tiertrack_query::format::added")]
     pub short_at: Option<Time>,
     /// The queries that were born after this version have been given their part of the era before the floor.
-    #[serde(with = "tiertrack_query::format::added")]
     pub recounts_after: Option<tiertrack_query::Version>,
     /// If restored roots had covered a lost disk's time before a hub could tell of it, that time. Nothing was counted in it.
-    #[serde(with = "tiertrack_query::format::added")]
     pub missed: Option<LostRange>,
 }
 

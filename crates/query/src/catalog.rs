@@ -49,10 +49,8 @@ pub struct Catalog {
     pub(crate) label_sets: Vec<Vec<String>>,
     pub(crate) mappings: Vec<Definition>,
     /// As in a [`Layout`].
-    #[serde(with = "crate::format::added")]
     pub(crate) applied: Option<Applied>,
     /// Depots may know of a later fleet: it is from a backup or was founded anew, and none has been applied since.
-    #[serde(with = "crate::format::added")]
     pub is_restored: bool,
 }
 
@@ -77,28 +75,19 @@ pub struct DepotEntry {
     pub(crate) label_sets: Vec<usize>,
     pub(crate) retirements: Retirements,
     /// As in its [`Layout`].
-    #[serde(with = "crate::format::added")]
     pub ended: BTreeMap<SensorNo, Time>,
-    #[serde(with = "crate::format::added")]
     pub revived: BTreeMap<SensorNo, Time>,
     /// The version that first revived each of those, and its time then.
-    #[serde(with = "crate::format::added")]
     pub first_revivals: BTreeMap<SensorNo, (Version, Time)>,
-    #[serde(with = "crate::format::added")]
     pub(crate) lineage: Lineage,
     /// The texts of columns that have been dropped, oldest first, and the sensors that had just those.
-    #[serde(with = "crate::format::added")]
     pub(crate) dropped_labels: Vec<(Texts, Vec<SensorNo>)>,
     /// The version that last added a column, and how many sensors it had ever had by then.
-    #[serde(with = "crate::format::added")]
     pub(crate) filled: (Version, usize),
     /// The version in which a [`crate::Claim::EndedUnder`] gave each of these sensors its own texts back.
-    #[serde(with = "crate::format::added")]
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
     /// As in its [`Layout`].
-    #[serde(with = "crate::format::added")]
     pub(crate) moved: Vec<SensorNo>,
-    #[serde(with = "crate::format::added")]
     pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
 }
 

@@ -72,8 +72,6 @@ fn mix(a: u64, b: u64) -> u64 {
 
 fn hash(buffer: &mut Vec<u8>, value: &impl Serialize) -> u64 {
     buffer.clear();
-    // Nodes of both releases must name a layout alike. Whatever changes an added field raises the layout's version too.
-    let encoded = crate::format::older(|| postcard::to_extend(value, std::mem::take(buffer)));
-    *buffer = encoded.expect("a layout can be serialised");
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("a layout can be serialised");
     xxh3_64(buffer)
 }

@@ -46,7 +46,7 @@ pub struct FleetDiff {
     /// The mappings that are added, changed, dropped or put in another order.
     pub mappings_changed: Vec<String>,
     /// It is the first fleet since a restore, and is just the backup's. Depots are told to give up any later one that they had.
-    #[serde(default, with = "crate::format::added")]
+    #[serde(default)]
     pub confirms_backup: bool,
 }
 

@@ -47,21 +47,15 @@ pub struct ExcursionRule {
     pub terms: RuleTerms,
     pub(crate) condition: Condition,
     /// Stands in for the condition of an ended rule, once a column that it reads has been dropped.
-    #[serde(with = "crate::format::added")]
     pub(crate) pinned: Option<Shared<Pinned>>,
     /// Its `since` and its `until` in the log time of each depot whose log was ahead then.
-    #[serde(with = "crate::format::added")]
     later_since: BTreeMap<DepotId, Time>,
-    #[serde(with = "crate::format::added")]
     later_until: BTreeMap<DepotId, Time>,
     /// Once only depots that had left the fleet have yet to report to its end, those depots. No other is given it.
-    #[serde(with = "crate::format::added")]
     kept_for: BTreeSet<DepotId>,
     /// The depots at whose word its end has been moved. That changes the catalog, so each is heard once.
-    #[serde(with = "crate::format::added")]
     moved_by: BTreeSet<DepotId>,
     /// Sensors that were retired before it was made, but after its `since` in a log that was ahead.
-    #[serde(with = "crate::format::added")]
     late_retired: BTreeSet<(DepotId, SensorNo)>,
 }
 

@@ -61,7 +61,6 @@ pub(crate) struct Access {
     /// The serial numbers of certificates.
     revoked: BTreeSet<u64>,
     audit: VecDeque<AuditEntry>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) revoked_tokens: BTreeSet<TokenHash>,
 }
 

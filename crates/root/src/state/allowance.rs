@@ -325,7 +325,7 @@ impl State {
 
     /// An unknown part uses allowance for as long as others have its window open, or a new disk may yet open it.
     fn widest_unknown(&self, cell: Cell) -> Allowance {
-        let every = self.rule(cell).and_then(|rule| rule.every).filter(|_| !self.is_replaying_older);
+        let every = self.rule(cell).and_then(|rule| rule.every);
         let unended = every.zip(self.ticked_at).into_iter().flat_map(|(every, now)| {
             let windows = self.ledger.windows(cell.query, now - GRACE - every..=now);
             windows.map(|window| Key { id: cell, window: Some(window) })

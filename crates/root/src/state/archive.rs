@@ -39,7 +39,7 @@ impl State {
     /// Call when a hub has been told that this depot is retired.
     pub(super) fn ask_to_drain(&mut self, hub: HubId, depot: DepotId) {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
-        if cursor.archival.is_on && cursor.archival.to < cursor.time && !self.is_replaying_older {
+        if cursor.archival.is_on && cursor.archival.to < cursor.time {
             let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
             let past = self.past(depot).filter(|_| cursor.is_at_floor()).map(|it| it.without_long_tallies().into());
             self.tell(

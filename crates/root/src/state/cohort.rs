@@ -33,28 +33,20 @@ pub(crate) struct Depot {
     /// It has left the fleet, and nothing waits for it any more.
     pub released: bool,
     /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
-    #[serde(with = "tiertrack_query::format::added")]
     pub turns_since_restore: u8,
     /// The tick by which its claims of revived sensors will have been paid for.
-    #[serde(with = "tiertrack_query::format::added")]
     pub revivals_paid_at: u64,
-    #[serde(with = "tiertrack_query::format::added")]
     pub chronicle: Chronicle,
     /// Part of a backlog that no hub is sending at present.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) staged: Option<super::staged::Staged>,
     /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
-    #[serde(with = "tiertrack_query::format::added")]
     pub may_claim_sensors: bool,
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
     /// that passes it puts an end to that, since a depot that is brought back may never report.
-    #[serde(with = "tiertrack_query::format::added")]
     pub uncounted: Option<(Time, Time)>,
     /// The boot and the round of the last [log times](tiertrack_protocol::message::LogTimes) that were acted on.
-    #[serde(with = "tiertrack_query::format::added")]
     pub log_times_heard: Option<(u64, u32)>,
     /// The tick from which it may again be reset without having been adopted.
-    #[serde(with = "tiertrack_query::format::added")]
     pub next_floor_at: u64,
 }
 

@@ -136,7 +136,7 @@ impl State {
             if self.still_stands(to, &adoption) {
                 sources.extend(adoption.from);
                 self.adopt(to, adoption);
-            } else if !self.is_replaying_older {
+            } else {
                 let hub = self.cohorts[&to].hub.expect("only a hub adopts");
                 for (id, _) in adoption.depots {
                     let depot = self.depots.get_mut(id as usize).filter(|it| it.ownership.may_be_adopted_by(hub));
@@ -181,16 +181,10 @@ impl State {
             let opened_at = self.witnessed_at(hub);
             let depot = &mut self.depots[depot as usize];
             depot.ownership.adopted_by(hub, self.ticks);
-            if !self.is_replaying_older {
-                depot.ownership.has_opened(opened_at);
-            }
+            depot.ownership.has_opened(opened_at);
             // Its first report is due as soon as its hub has heard of this, and not a beat later.
             let head_start = self.tuning.depot_overdue() - 2 * GATHER;
-            depot.liveness.adopted(if self.is_replaying_older {
-                self.now
-            } else {
-                self.now - head_start.max(Duration::ZERO)
-            });
+            depot.liveness.adopted(self.now - head_start.max(Duration::ZERO));
         }
         let Some(from) = adoption.from else {
             let cells = adoption.depots.iter().flat_map(|&(depot, _)| self.index.outline(depot).cells());
@@ -268,7 +262,7 @@ impl State {
     fn grant_another_floor(&mut self, id: DepotId) {
         let is_at_floor = self.cursor(id).is_at_floor();
         let Depot { cohort, next_floor_at, .. } = &mut self.depots[id as usize];
-        if cohort.is_none() && is_at_floor && *next_floor_at <= self.ticks && !self.is_replaying_older {
+        if cohort.is_none() && is_at_floor && *next_floor_at <= self.ticks {
             *next_floor_at = self.ticks + (RESET_WAIT / TICK) as u64;
             self.departing.insert(id);
         }
@@ -284,13 +278,13 @@ impl State {
                 // Only its hub can part it from members that are away, so one that is between links is waited for.
                 let cohort = &self.cohorts[&id];
                 let has_others = cohort.members.iter().any(|&member| !self.depots[member as usize].evicted);
-                let is_lost = self.catalog.depots[depot as usize].retired_at.is_none() && !self.is_replaying_older;
+                let is_lost = self.catalog.depots[depot as usize].retired_at.is_none();
                 let patience = if is_lost { RESET_AWAITS_HUB } else { STEADY };
                 if self.is_live(cohort) || (has_others && !self.hubs[hub as usize].is_down_for(self.now, patience)) {
                     return;
                 }
                 // Even after that it may be back, with its memory, so the cohort stays its own.
-                if !has_others || self.is_replaying_older {
+                if !has_others {
                     self.orphan(hub);
                 }
             }
@@ -317,7 +311,7 @@ impl State {
                 Some(id) if self.hub_of(depot).is_none() && self.cohorts[&id].members.is_subset(&self.departing) => {
                     self.dissolve(id);
                 }
-                Some(id) if !self.is_replaying_older => self.leave_remnants(id),
+                Some(id) => self.leave_remnants(id),
                 _ => {}
             }
         }
@@ -369,8 +363,8 @@ impl State {
                 self.departing.remove(&(id as DepotId));
             } else if self.cursor(id as DepotId).covered_to().is_some() {
                 let is_quiet = self.depots[id].losses.is_quiet_at(self.cursor(id as DepotId));
-                self.release_as(id as DepotId, !self.is_replaying_older);
-                self.depots[id].losses.was_brought_back = is_quiet && !self.is_replaying_older;
+                self.release_as(id as DepotId, true);
+                self.depots[id].losses.was_brought_back = is_quiet;
             }
         }
     }
@@ -400,9 +394,7 @@ impl State {
             depot.reported.silent = Silent(sensors.map(|(_, no)| (no, Silence { since: None })).collect());
             depot.losses.disk_lost(old);
             depot.losses.may_recount = may_be_whole.then_some((old.floor.time, old.version));
-            if !self.is_replaying_older {
-                depot.chronicle.end_era(old, &std::mem::take(&mut depot.reported.lasts));
-            }
+            depot.chronicle.end_era(old, &std::mem::take(&mut depot.reported.lasts));
             // Older queries have been held for earlier losses already, and a group that they have gained since lost nothing.
             self.hold_forgotten_windows(id, old.version + 1);
         }
@@ -428,7 +420,7 @@ impl State {
                         continue;
                     }
                     let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));
-                    if !known.contains(&cell) && !self.is_replaying_older {
+                    if !known.contains(&cell) {
                         continue; // Its sensors here all came after the last that the lost disk reported of.
                     }
                     // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.

@@ -26,10 +26,8 @@ pub(crate) struct Ledger {
     /// A time that has certainly passed. Retention is counted back from it.
     today: Time,
     /// It keeps `today` from following clocks that leap. With it, the state's clock when it was last advanced.
-    #[serde(with = "tiertrack_query::format::added")]
     calendar: Option<(Calendar, Mono)>,
     /// For windows that are kept for longer than that one waits: up to twice as long, four times, and so on.
-    #[serde(with = "tiertrack_query::format::added")]
     slower: Vec<Calendar>,
 }
 
@@ -143,7 +141,7 @@ impl State {
     /// The time by which depots are likely to have trimmed their logs. The ledger's lags that after the roots were away.
     pub(super) fn depots_today(&self) -> Time {
         let [covered, newest] = self.medians();
-        if self.is_replaying_older { self.ledger.today } else { self.ledger.today.max(covered.min(newest)) }
+        self.ledger.today.max(covered.min(newest))
     }
 
     /// Packs the windows that are no longer shown, and forgets those past keeping.
@@ -151,15 +149,11 @@ impl State {
         // No clock may erase the record. Half of the depots have to agree with the root's, and so does the calendar.
         let [covered, newest] = self.medians();
         let today = covered.min(time).max(self.ledger.today);
-        self.ledger.today = if self.is_replaying_older {
-            today
-        } else {
-            // It starts no later than the network's age allows.
-            let has_begun = self.ledger.today >= YEAR_2000 || self.ledger.calendar.is_some_and(|it| it.0.passed() > 0);
-            let latest = self.founded_at.filter(|_| !has_begun).map(|at| at + (self.now - Mono::ZERO));
-            let time = latest.map_or(time, |latest| latest.min(time));
-            today.min(self.ledger.advance_calendars(self.now, time, newest)).max(self.ledger.today)
-        };
+        // It starts no later than the network's age allows.
+        let has_begun = self.ledger.today >= YEAR_2000 || self.ledger.calendar.is_some_and(|it| it.0.passed() > 0);
+        let latest = self.founded_at.filter(|_| !has_begun).map(|at| at + (self.now - Mono::ZERO));
+        let time = latest.map_or(time, |latest| latest.min(time));
+        self.ledger.today = today.min(self.ledger.advance_calendars(self.now, time, newest)).max(self.ledger.today);
 
         let every = |query| self.catalog.queries.get(&query).and_then(|query| query.rule.every);
         let queries = self.catalog.queries.keys();

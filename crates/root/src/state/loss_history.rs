@@ -15,16 +15,12 @@ pub(crate) struct LossHistory {
     ranges: Vec<LostRange>,
     forgotten: Vec<(Version, Time)>,
     /// For each lost disk, how far it was covered and the time of its newest covered reading.
-    #[serde(with = "tiertrack_query::format::added")]
     last_words: Vec<(Time, Time)>,
     /// How far the first report after `reset_at` covered it, which may be weeks later.
-    #[serde(with = "tiertrack_query::format::added")]
     pub resumed_at: Option<Time>,
     /// It was last reset only because it was brought back, and so may have lost nothing.
-    #[serde(with = "tiertrack_query::format::added")]
     pub was_brought_back: bool,
     /// Its disk may still have all of the era before the floor. That began in this floor's time, and ended under this version.
-    #[serde(with = "tiertrack_query::format::added")]
     pub may_recount: Option<(Time, Version)>,
 }
 

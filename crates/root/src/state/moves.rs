@@ -68,7 +68,7 @@ impl State {
         let (Moves { stored, asked, start, .. }, fleet) = (moves.clone(), self.catalog.fleet_version);
         let has_news = start.map_or(stored < fleet, |start| start.time.is_some() && start.fleet.is_some());
         let is_due = has_news && asked.is_none_or(|(_, at)| self.now - at >= MOVES_RETRY);
-        if !is_due || self.registry.archive.is_none() || self.is_replaying_older {
+        if !is_due || self.registry.archive.is_none() {
             return;
         }
         let count = self.hubs.len() as HubId;

@@ -38,7 +38,7 @@ impl ExcursionRecord {
 impl State {
     /// Returns whether the run is listed under another rule of the same name that is in force at the log time `at`.
     pub(super) fn hold_if_repeat(&mut self, id: ExcursionId, extremes: Extremes, at: Time) -> bool {
-        let Some(own) = self.catalog.rules.get(id.rule).filter(|_| !self.is_replaying_older) else { return false };
+        let Some(own) = self.catalog.rules.get(id.rule) else { return false };
         let end_of_overlap = |(other, _): (ExcursionId, _)| {
             let terms = self.catalog.rules.get(other.rule).filter(|it| it.name == own.name)?.terms_at(id.depot);
             let until = terms.until.into_iter().chain(own.terms_at(id.depot).until).min()?;

@@ -53,13 +53,10 @@ pub(crate) struct Ownership {
     /// The processes that have been turned away, the latest to ask last.
     rivals: Vec<Rival>,
     /// The last process that asked for the holder's place, and the tick from which it may have the depot reset.
-    #[serde(with = "tiertrack_query::format::added")]
     newcomer: Option<(ProcessId, u64)>,
     /// The holder, or one before it, was given its place because the last had long been silent, or with a reset, as a copy would be.
-    #[serde(with = "tiertrack_query::format::added")]
     has_taken_over: bool,
     /// The floor when a reading of the holder's own was first covered. A process has one disk, so a later reset shows no new one.
-    #[serde(with = "tiertrack_query::format::added")]
     first_floor: Option<Floor>,
 }
 
@@ -75,13 +72,10 @@ struct Rival {
     /// The tick at which each hub first refused it.
     refused_at: BTreeMap<HubId, u64>,
     /// It has only had to wait for the holder, and has never been admitted.
-    #[serde(with = "tiertrack_query::format::added")]
     has_only_waited: bool,
     /// It was outrun only by holders that may be copies: they have logged nothing, or took over while it was cut off.
-    #[serde(with = "tiertrack_query::format::added")]
     may_be_original: bool,
     /// It was running before the holder, or its first request said that it may have been, or the holder's disk is new.
-    #[serde(with = "tiertrack_query::format::added")]
     was_cut_off: bool,
 }
 
@@ -363,17 +357,15 @@ impl State {
         // A hub that it was placed at would have adopted it by then.
         let is_missed = own.is_none_or(|own| self.hubs[own as usize].is_up()) && !is_asking && !is_gone;
         let hold = match cohort {
-            Some(_) if is_missed && is_short && !self.is_replaying_older => {
-                ticks(2 * OWNER_HOLD) + self.ticks - self.all_heard_to(own)
-            }
+            Some(_) if is_missed && is_short => ticks(2 * OWNER_HOLD) + self.ticks - self.all_heard_to(own),
             Some(_) if is_throttled && !is_gone => ticks(OWNER_HOLD_AGAINST_COPY),
             _ if (is_seeking || !is_gone) && is_short => ticks(OWNER_HOLD_WHEN_SHORT),
             Some(_) if !is_gone => ticks(OWNER_HOLD),
-            _ if is_seeking && !self.is_replaying_older => ticks(OWNER_HOLD),
+            _ if is_seeking => ticks(OWNER_HOLD),
             _ => 0,
         };
         let Ownership { holder, admitted, .. } = &self.depots[depot as usize].ownership;
-        let is_rival = !self.is_replaying_older && *holder != Some(applicant.process);
+        let is_rival = *holder != Some(applicant.process);
         // One that has been admitted before has waited its time, and loses its turn only if the holder is heard again.
         let is_chosen = is_rival && admitted.values().any(|&process| process == applicant.process);
         let (hold, is_rival) = if is_chosen { (hold.min(ticks(OWNER_HOLD)), false) } else { (hold, is_rival) };
@@ -384,7 +376,7 @@ impl State {
         let is_long_silent =
             self.ticked_at.is_some_and(|time| Duration::between(self.cursor(depot).time, time) >= OWNER_HOLD);
         let ownership = &mut self.depots[depot as usize].ownership;
-        let is_first = ownership.holder.is_none() && !self.is_replaying_older;
+        let is_first = ownership.holder.is_none();
         if is_first && ownership.waits_for_first(applicant.process, self.ticks - unheard, self.ticks) {
             return Some((applicant.process, Verdict::Wait));
         }
@@ -398,7 +390,7 @@ impl State {
             verdict => verdict,
         };
         if let Some(rival) = ownership.rivals.last_mut().filter(|it| is_new && it.process == applicant.process) {
-            (rival.has_only_waited, rival.was_cut_off) = (!self.is_replaying_older, applicant.was_cut_off);
+            (rival.has_only_waited, rival.was_cut_off) = (true, applicant.was_cut_off);
         }
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
         match verdict {
@@ -438,7 +430,7 @@ impl State {
     /// The tick for which the message in hand shows a process to be running. One that has waited for credit may speak of a
     /// process that has died since, so it is worth only the time that a move takes.
     pub(super) fn witnessed_at(&self, hub: HubId) -> u64 {
-        let made_at = self.hubs[hub as usize].witness.holding_since.filter(|_| !self.is_replaying_older);
+        let made_at = self.hubs[hub as usize].witness.holding_since;
         made_at.unwrap_or(self.ticks).max(self.ticks.saturating_sub(ticks(OWNER_HOLD - LEADERLESS)))
     }
 
@@ -466,7 +458,7 @@ impl State {
         depots.retain(|&depot| (depot as usize) < self.depots.len() && self.hub_of(depot) == Some(hub));
         for &depot in &depots {
             let Ownership { alive_at, rivals, holder, admitted, .. } = &mut self.depots[depot as usize].ownership;
-            let has_moved = !self.is_replaying_older && admitted.values().any(|&process| *holder == Some(process));
+            let has_moved = admitted.values().any(|&process| *holder == Some(process));
             if !has_moved && rivals.last().is_some_and(|rival| self.ticks - rival.first_asked <= ticks(ANSWER)) {
                 *alive_at = self.ticks.saturating_sub(ticks(OWNER_HOLD)).min(*alive_at);
             }

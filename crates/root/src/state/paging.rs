@@ -23,7 +23,6 @@ const MOST_WAITING: usize = 100_000;
 pub(super) struct Outbox(
     BTreeMap<ExcursionId, Notice>,
     /// Whether the roots have an Alertmanager. If not, nobody is waiting, and an excursion is kept here only for a day.
-    #[serde(with = "tiertrack_query::format::added")]
     bool,
 );
 

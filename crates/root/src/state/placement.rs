@@ -85,7 +85,6 @@ pub(super) struct Placement {
     /// When a move last had to wait for budget.
     short_at: Option<Mono>,
     /// The hubs whose addresses have ever been changed.
-    #[serde(with = "tiertrack_query::format::added")]
     readdressed: BTreeSet<HubId>,
 }
 
@@ -218,7 +217,7 @@ impl State {
     /// A depot that has its home's address only from the fleet must have the new one before that hub moves there.
     pub(super) fn tell_of_new_addresses(&mut self, readdressed: &[String]) {
         let hubs = readdressed.iter().filter_map(|name| self.index.hubs.get(name));
-        self.placement.readdressed.extend(hubs.filter(|_| !self.is_replaying_older));
+        self.placement.readdressed.extend(hubs);
         let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
         for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
             if let Some(hub) = self.hub_of(depot)
@@ -300,7 +299,7 @@ impl State {
         let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
         // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
         // has just been called, and that must not fail those whose own first try may be failing now.
-        let moving = members.clone().filter_map(|id| self.placement.moves.get(id)).filter(|_| !self.is_replaying_older);
+        let moving = members.clone().filter_map(|id| self.placement.moves.get(id));
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
         for &id in members {
             let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
@@ -350,7 +349,7 @@ impl State {
         let has_down = self.hubs.iter().any(|record| record.is_down());
         let adrift = (0..if has_down { self.depots.len() as DepotId } else { 0 }).filter(|&it| self.is_adrift(it));
         self.place(displaced.chain(&self.placement.asking).copied().chain(adrift).collect());
-        if has_down && !self.is_replaying_older {
+        if has_down {
             self.warn_the_stranded();
         }
     }
@@ -381,7 +380,7 @@ impl State {
         let depot = &self.depots[id as usize];
         let has_failed = |hub: HubId| self.hubs[hub as usize].is_down();
         let last = depot.via.filter(|_| !depot.liveness.is_older(self.now, STEADY));
-        !self.is_replaying_older && self.hub_of(id).is_none() && depot.ownership.placed_at().chain(last).any(has_failed)
+        self.hub_of(id).is_none() && depot.ownership.placed_at().chain(last).any(has_failed)
     }
 
     /// Places those of these depots that should move and can, the one with the oldest coverage first.
@@ -429,7 +428,7 @@ impl State {
             }
             let config = if verdict == Verdict::Admitted { Some(tag(digest)) } else { standby.config };
             // A copy's request may have hidden the holder's idle link to this hub.
-            let is_tried = verdict == Verdict::Admitted || standby.request.is_none() || self.is_replaying_older;
+            let is_tried = verdict == Verdict::Admitted || standby.request.is_none();
             let link = StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried };
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
             if verdict == Verdict::Admitted && !is_member {
@@ -471,7 +470,7 @@ impl State {
         // One that has lost its disk can start afresh only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         // Once it is overdue, a wait for its own hub and then a move would make it stale.
-        let is_urgent = depot.liveness.is_overdue() && own.is_some() && !self.is_replaying_older;
+        let is_urgent = depot.liveness.is_overdue() && own.is_some();
         let is_open = |&(hub, link): &(HubId, &StandbyLink)| {
             let home_first = if is_urgent { Duration::ZERO } else { HOME_FIRST };
             let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
@@ -485,7 +484,7 @@ impl State {
                         || (applicant.is_alone && (!is_served || self.hub_of(id) == Some(hub)))
                         || is_displaced
                         // Its own hub passes on the holder's request only if it takes another process for the holder.
-                        || (self.hub_of(id) == Some(hub) && is_holder(link) && !self.is_replaying_older)
+                        || (self.hub_of(id) == Some(hub) && is_holder(link))
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
                 }
             };

@@ -23,15 +23,11 @@ pub(super) struct Registry {
     hubs: BTreeMap<HubId, NodeFacts>,
     roots: BTreeMap<String, NodeFacts>,
     /// The id of the network's archive, which never changes.
-    #[serde(with = "tiertrack_query::format::added")]
     pub archive: Option<u64>,
     /// Until then, what each hub has offered, in the order and with the times of their first offers.
-    #[serde(with = "tiertrack_query::format::added")]
     pub archive_offers: Vec<(HubId, u64, tiertrack_protocol::time::Mono)>,
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
-    #[serde(with = "tiertrack_query::format::added")]
     recalled_joins: BTreeSet<(String, u64)>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub moves: super::moves::Moves,
 }
 

@@ -86,7 +86,7 @@ impl State {
             self.drop_staged(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
-            if has_moved && !self.is_replaying_older {
+            if has_moved {
                 depot.reported.lasts.apply(member.lasts.as_ref());
                 depot.ownership.has_covered(member.cursor);
                 depot.chronicle.note_older_losses(if member.lasts.is_some() { before } else { member.cursor });
@@ -100,11 +100,10 @@ impl State {
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             depot.may_claim_sensors &= !has_moved;
-            let is_a_turn = has_moved && !self.is_replaying_older;
-            depot.turns_since_restore = depot.turns_since_restore.saturating_add(is_a_turn.into());
+            depot.turns_since_restore = depot.turns_since_restore.saturating_add(has_moved.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             // A new leader may commit a report before its first tick, when the time is not known.
-            let is_timed = has_moved && clock.epoch == self.leader.clock.epoch && !self.is_replaying_older;
+            let is_timed = has_moved && clock.epoch == self.leader.clock.epoch;
             if let Some(time) = self.ticked_at.filter(|_| is_timed) {
                 depot.liveness.note_lead(
                     member.cursor.time,
@@ -113,9 +112,7 @@ impl State {
                 );
             }
             if member.age < u8::MAX {
-                if !self.is_replaying_older {
-                    depot.ownership.weigh_holder(member.cursor);
-                }
+                depot.ownership.weigh_holder(member.cursor);
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
             }
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
@@ -198,8 +195,7 @@ impl State {
     /// or one with a log that is ahead.
     fn outruns_a_rule(&self, member: &MemberReport) -> bool {
         let (depot, new) = (member.depot, member.cursor);
-        let was_allowed = |terms: RuleTerms| self.is_replaying_older && terms.since < Some(self.cursor(depot).time);
-        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot)) && !was_allowed(terms);
+        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot));
         new.version < self.index.outline(depot).version
             && self.catalog.rules.terms_at(depot).any(is_outrun)
             && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))

@@ -50,10 +50,8 @@ pub(crate) struct Holds {
     /// How far each depot was covered just before that version.
     coverage: BTreeMap<u64, Shared<Coverage>>,
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held.
-    #[serde(with = "tiertrack_query::format::added")]
     before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
     /// Those that there were just before each version in `coverage`, if any.
-    #[serde(with = "tiertrack_query::format::added")]
     remnants: BTreeMap<u64, Shared<Vec<Remnant>>>,
 }
 

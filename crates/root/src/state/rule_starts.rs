@@ -42,9 +42,7 @@ impl State {
 
     /// Call once layouts have been revised for a rule that has just been made.
     pub(super) fn start_rule(&mut self, rule: RuleId) {
-        if !self.is_replaying_older {
-            self.review_start(rule, self.now + RULE_START_WAIT);
-        }
+        self.review_start(rule, self.now + RULE_START_WAIT);
     }
 
     pub(super) fn review_rule_starts(&mut self) {

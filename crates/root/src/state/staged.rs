@@ -22,7 +22,6 @@ pub(super) struct Staged {
     entries: usize,
     /// As the hub counts them, with any whose query has since been deleted.
     sent: usize,
-    #[serde(with = "tiertrack_query::format::added")]
     events: Vec<Shared<Vec<ExcursionEvent>>>,
 }
 
@@ -107,7 +106,7 @@ impl State {
 
     fn set_aside(&mut self, cohort: CohortId, is_unwanted: impl Fn(BacklogId) -> bool) {
         let staged = self.cohort(cohort).staged.take_if(|it| is_unwanted(it.id));
-        if let Some(staged) = staged.filter(|_| !self.is_replaying_older) {
+        if let Some(staged) = staged {
             let depot = staged.id.depot;
             self.depots[depot as usize].staged = Some(staged);
             let all = Vec::from_iter(self.depots.iter_mut().map(|it| &mut it.staged).filter(|it| it.is_some()));
