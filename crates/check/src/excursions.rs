@@ -53,6 +53,8 @@ pub struct Listed {
     pub min: f64,
     pub max: f64,
     pub acknowledged: Option<Acknowledged>,
+    #[serde(default)]
+    pub acknowledgements: Vec<Acknowledged>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,7 +94,7 @@ pub struct Excursions {
     shown: HashMap<String, Listed>,
     /// The notes that the roots have accepted, by id.
     #[serde(skip)]
-    notes: HashMap<String, String>,
+    notes: HashMap<String, HashSet<String>>,
 }
 
 impl Excursions {
@@ -101,7 +103,7 @@ impl Excursions {
     }
 
     pub fn acknowledged(&mut self, id: String, note: String) {
-        self.notes.insert(id, note);
+        self.notes.entry(id).or_default().insert(note);
     }
 
     /// Takes a list that was asked for after everything that this has been told so far.
@@ -117,10 +119,17 @@ impl Excursions {
         let mut earlier = std::mem::take(&mut self.shown);
         for listed in list {
             let before = earlier.remove(&listed.id);
-            let note = listed.acknowledged.as_ref().map(|it| &it.note);
-            let was_noted = before.as_ref().and_then(|it| it.acknowledged.as_ref()).filter(|_| !is_restored);
-            if self.notes.get(&listed.id).or(was_noted.map(|it| &it.note)).is_some_and(|given| Some(given) != note) {
+            let notes = HashSet::from_iter(listed.acknowledgements.iter().map(|it| it.note.clone()));
+            let was_noted = before.as_ref().filter(|_| !is_restored).map_or(&[][..], |it| &it.acknowledgements);
+            if !listed.acknowledgements.starts_with(was_noted)
+                || self.notes.get(&listed.id).is_some_and(|given| !given.is_subset(&notes))
+            {
                 found.add(Kind::Excursion, at, || format!("{listed:?} has lost its acknowledgement"));
+            }
+            if notes.len() < listed.acknowledgements.len()
+                || listed.acknowledged.as_ref() != listed.acknowledgements.last()
+            {
+                found.add(Kind::Excursion, at, || format!("{listed:?} has a note twice, or does not show the last"));
             }
             if before
                 .as_ref()

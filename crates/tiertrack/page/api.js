@@ -1,13 +1,18 @@
 // Calls to the root that served the page, and the token that they carry.
 
 const TOKEN = "tiertrack.token";
+const TIMEOUT_MS = 30_000;
+
+/** A token that is pasted from a message may come with quotes, spaces, unseen characters or the name of its scheme. */
+const bare = (pasted) => pasted.replace(/\p{Cf}/gu, "").replace(/^[\s'"`‘’“”„«»]*(Bearer\s+)?|[\s'"`‘’“”«»]+$/gi, "");
 
 export const token = {
   get: () => localStorage.getItem(TOKEN),
-  set: (value) => localStorage.setItem(TOKEN, value.trim()),
+  set: (value) => localStorage.setItem(TOKEN, bare(value)),
   forget: () => localStorage.removeItem(TOKEN),
 };
 
+/** Its `status` is 0 if no answer came. */
 export class Refusal extends Error {
   constructor(status, message) {
     super(message);
@@ -15,18 +20,30 @@ export class Refusal extends Error {
   }
 }
 
-/** The response to a request under /api/v1. Throws a Refusal unless it succeeded. */
-export async function request(path, { method = "GET", body, signal } = {}) {
-  const headers = { authorization: `Bearer ${token.get()}`, "content-type": "application/json" };
-  const response = await fetch(`api/v1/${path}`, { method, headers, signal, body: body && JSON.stringify(body) });
+function unanswered() {
+  throw new Refusal(0, "the root does not answer");
+}
+
+/**
+ * The response to a request under /api/v1. Throws a Refusal unless it succeeded.
+ * @param {string} path
+ * @param {{method?: string, body?: object, headers?: object, signal?: AbortSignal}} options
+ */
+export async function request(path, { method = "GET", body, headers, signal = AbortSignal.timeout(TIMEOUT_MS) } = {}) {
+  // The browser would refuse to send it, in the same words as if the root were down.
+  if (/[^ -~]/.test(token.get())) throw new Refusal(401, "that token has a character that no token has; copy it again");
+  headers = { ...headers, authorization: `Bearer ${token.get()}`, "content-type": "application/json" };
+  const options = { method, headers, signal, body: body && JSON.stringify(body) };
+  const response = await fetch(`api/v1/${path}`, options).catch(unanswered);
   if (response.ok) return response;
   const stated = await response.json().catch(() => ({}));
   throw new Refusal(response.status, stated.error ?? `HTTP ${response.status}`);
 }
 
-export async function get(path, parameters, signal) {
+export async function get(path, parameters, stop) {
+  const signal = stop && AbortSignal.any([stop, AbortSignal.timeout(TIMEOUT_MS)]);
   const response = await request(parameters ? `${path}?${new URLSearchParams(parameters)}` : path, { signal });
-  return response.json();
+  return response.json().catch(unanswered);
 }
 
 /** The data of each server-sent event. `EventSource` cannot send a token, so this reads the body itself. */

@@ -3,18 +3,21 @@
 
 import { token } from "./api.js";
 import { clock, duration } from "./format.js";
-import { connect, link } from "./live.js";
-import { href, route, takeToken } from "./route.js";
+import { connect, link, repeat } from "./live.js";
+import { queryDrafts } from "./query-draft.js";
+import { href, route, scrollForNew, takeToken } from "./route.js";
 import { store } from "./store.js";
 import { html, render } from "./vendor/htm-preact.js";
 import { Alarms } from "./views/alarms.js";
 import { Answers } from "./views/answers.js";
 import { Excursions } from "./views/excursions.js";
 import { Network } from "./views/network.js";
+import { sendNotes, unsentNotes } from "./views/notes.js";
 import { Overview } from "./views/overview.js";
 import { Sensors } from "./views/sensors.js";
 
 const REDRAW_MS = 500;
+const RESEND_MS = 1000;
 const VIEWS = new Map([
   ["excursions", Excursions],
   ["sensors", Sensors],
@@ -29,6 +32,7 @@ function App() {
   const at = route();
   const View = VIEWS.get(at.view) ?? Excursions;
   const isLost = store.time !== null && !link.isLive();
+  const isReady = store.time !== null && store.caller?.token === token.get();
   const waiting = {
     excursions: store.counts ? store.counts.open_unacknowledged + store.counts.ended_unacknowledged : 0,
     alarms: store.alarms?.active.length ?? 0,
@@ -46,11 +50,13 @@ function App() {
       <nav>${[...VIEWS].map(tab)}</nav>
       ${link.isLive() && html`<span class="live">Live</span>`}
       ${store.time !== null && html`<span class="dim clock">${store.status?.root} · ${clock(store.time)} UTC</span>`}
-      <button class="quiet" onClick=${signOut}>Sign out</button>
+      <button class="quiet" onClick=${signOut} title=${isReady && `${store.caller.name}, with the role ${store.caller.role}`}>
+        Sign out
+      </button>
     </header>
-    ${isLost && html`<${Lost} />`}
+    <div class="banners">${isLost && html`<${Lost} />`}${isReady && html`<${Unsaved} />`}</div>
     <main class=${isLost ? "lost" : ""}>
-      ${store.time === null ? html`<p class="empty">Connecting… ${link.trouble}</p>` : html`<${View} at=${at} />`}
+      ${isReady ? html`<${View} at=${at} />` : html`<p class="empty">Connecting… ${link.trouble}</p>`}
     </main>
   `;
 }
@@ -64,6 +70,13 @@ function Lost() {
   `;
 }
 
+/** It stands above the part that fades when the root is lost, since that is just when it is needed. */
+function Unsaved() {
+  const edits = queryDrafts.entries().filter(([, draft]) => draft.isUnanswered);
+  const lines = [...unsentNotes(), ...edits.map(([, draft]) => draft.notice)];
+  return lines.length > 0 && html`<div class="unsaved" role="alert">${lines.map((line) => html`<p>${line}</p>`)}</div>`;
+}
+
 function SignIn() {
   const submit = (event) => {
     event.preventDefault();
@@ -74,7 +87,7 @@ function SignIn() {
     <form class="card sign-in" onSubmit=${submit}>
       <span class="brand"><img src="page/icon.svg" alt="" />tiertrack</span>
       <label>Token<input name="token" type="password" autocomplete="current-password" required autofocus /></label>
-      ${link.refused && html`<p class="problem" role="alert">The root refused that token: ${link.trouble}.</p>`}
+      ${link.refusal && html`<p class="problem" role="alert">Sign-in was refused: ${link.refusal}.</p>`}
       <button class="primary">Enter the control room</button>
       <p class="dim">The first token is in <code>nodes.json</code>. It is kept in this browser until you sign out.</p>
     </form>
@@ -92,11 +105,13 @@ function redraw() {
 }
 
 redraw();
+history.replaceState("visited", "");
 connect();
+repeat(sendNotes, RESEND_MS);
 setInterval(redraw, REDRAW_MS);
 addEventListener("redraw", redraw);
-addEventListener("hashchange", () => {
-  store.drafts.clear();
+addEventListener("hashchange", (event) => {
   redraw();
+  scrollForNew(event);
 });
 document.addEventListener("visibilitychange", redraw);

@@ -1,4 +1,4 @@
-// A number over time, in the band that holds its truth. What was not current is dashed, not only recoloured.
+// A number over time, in the band that holds its truth. What was not current is dashed, and its band is amber.
 
 import { clock, moment, withUnit } from "./format.js";
 import { html, useLayoutEffect, useRef } from "./vendor/htm-preact.js";
@@ -35,12 +35,14 @@ export function Chart({ points, marks = [], height, bare = false, label, unit })
 function columns(points) {
   const isDoubtful = (point) => point?.isCurrent === false;
   const touchesDoubt = (at) => isDoubtful(points[at - 1]) || isDoubtful(points[at]) || isDoubtful(points[at + 1]);
+  const all = (key) => points.map((point) => point[key] ?? null);
+  const current = (key) => all(key).map((level, at) => (points[at].isCurrent ? level : null));
+  const doubtful = (key) => all(key).map((level, at) => (touchesDoubt(at) ? level : null));
   return [
     points.map(({ time }) => time / 1000),
-    points.map(({ high }) => high ?? null),
-    points.map(({ low }) => low ?? null),
-    points.map(({ value, isCurrent }) => (isCurrent ? value : null)),
-    points.map(({ value }, at) => (touchesDoubt(at) ? value : null)),
+    ...[all, current, doubtful].flatMap((some) => [some("high"), some("low")]),
+    current("value"),
+    doubtful("value"),
   ];
 }
 
@@ -78,12 +80,17 @@ function options(width, height, bare, ruled, unit) {
     ],
     series: [
       { label: "UTC", value: (_, seconds) => (seconds == null ? "—" : moment(seconds * 1000)) },
-      line("at most", colour("edge"), { width: 1 }),
-      line("at least", colour("edge"), { width: 1 }),
+      // These two are only for the legend, and the next four only for the bands.
+      line("at most", colour("edge"), { paths: () => null }),
+      line("at least", colour("edge"), { paths: () => null }),
+      ...["edge", "edge", "doubt", "doubt"].map((name) => line("", colour(name), { width: 1, class: "unlisted" })),
       line("value", colour("accent"), { width: 1.75 }),
       line("not current", colour("warn"), { width: 1.75, dash: [4, 4] }),
     ],
-    bands: [{ series: [1, 2], fill: colour("band") }],
+    bands: [
+      { series: [3, 4], fill: colour("band") },
+      { series: [5, 6], fill: colour("doubt") },
+    ],
     hooks: { draw: [(plot) => ruled.current.forEach((level) => rule(plot, level, unit))] },
   };
 }

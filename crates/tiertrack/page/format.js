@@ -10,15 +10,19 @@ export const plural = (count, noun, nouns = `${noun}s`) => `${number(count)} ${c
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const moment = (time) => `${new Date(time).toISOString().slice(0, 10)} ${clock(time)}`;
 export const rate = (bytes) => (bytes >= 1000 ? `${number(bytes / 1000, 1)} kB/s` : `${number(bytes, 1)} B/s`);
+/** Labels with their columns' names. Empty ones are left out. */
+export const labelled = (labels) =>
+  Object.entries(labels).flatMap(([name, text]) => (text ? `${name}=${text.includes(" ") ? `'${text}'` : text}` : []));
+/** A label that is a number keeps its column's name, so that it is not taken for a reading. */
 export const groupName = (group) =>
-  Object.values(group)
-    .map((label) => label || "''")
+  Object.entries(group)
+    .map(([name, text]) => (text === "" ? "''" : Number.isNaN(Number(text)) ? text : `${name}=${text}`))
     .join(" · ") || "all";
 
 /** Rounded outward, so that what is shown still holds the truth. A value is "exact" only if all its digits are shown. */
-export function interval({ low, high }) {
-  if (low === null) return "no readings";
-  if (low === high && Math.abs(Number(low.toFixed(3)) - low) < 1e-9) return "exact";
+export function interval({ low, high, partialSince }) {
+  if (low === null) return partialSince ? "nothing yet" : "no readings";
+  if (low === high && Math.abs(Number(low.toFixed(3)) - low) < 1e-9) return partialSince ? "so far" : "exact";
   const scale = high - low >= 20 ? 1 : 1000;
   // Adding zero keeps "−0" from being shown.
   return `${number(Math.floor(low * scale + 1e-6) / scale)} to ${number(Math.ceil(high * scale - 1e-6) / scale + 0)}`;

@@ -6,6 +6,7 @@
 // that loses time, and connecting again tells the two apart.
 
 import { events, get, token } from "./api.js";
+import { setOwner } from "./drafts.js";
 import { route } from "./route.js";
 import { store } from "./store.js";
 
@@ -26,20 +27,23 @@ export const link = {
   currentAt: -Infinity,
   alarmsAt: -Infinity,
   excursionsAt: -Infinity,
+  statusAt: -Infinity,
   /** Why the last attempt ended. */
   trouble: null,
-  /** Whether the root turned the token down. */
-  refused: false,
+  /** Why the last token was turned down. */
+  refusal: null,
   age: () => performance.now() - link.currentAt,
   isLive: () => link.age() < LOST_MS,
   /** The alarms come by requests of their own, which can fail while the stream lives. */
   hasAlarms: () => performance.now() - link.alarmsAt < POLL_MS + 2 * LOST_MS,
   hasExcursions: () => performance.now() - link.excursionsAt < POLL_MS + 2 * LOST_MS,
+  hasStatus: () => performance.now() - link.statusAt < POLL_MS + 2 * LOST_MS,
 };
 
 const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 export function connect() {
+  repeat(identify, POLL_MS / 5);
   repeat(follow, RETRY_MS);
   repeat(pollExcursions, POLL_MS);
   repeat(pollAlarms, POLL_MS);
@@ -47,19 +51,28 @@ export function connect() {
   repeat(pollNodes, NODES_POLL_MS);
 }
 
-async function repeat(work, gap) {
+export async function repeat(work, gap) {
   for (;;) {
-    if (token.get()) await work().catch(note);
+    const used = token.get();
+    if (used) await work().catch((error) => note(error, used));
     await pause(token.get() ? gap : 100);
   }
 }
 
-function note(error) {
+function note(error, used) {
   link.trouble = error.status ? error.message : "the root does not answer";
-  if (error.status === 401 || error.status === 403) {
-    link.refused = true;
+  // Someone may have signed in with another since this was asked.
+  if ((error.status === 401 || error.status === 403) && used === token.get()) {
+    link.refusal = error.message;
     token.forget();
   }
+}
+
+async function identify() {
+  const used = token.get();
+  if (store.caller?.token === used) return;
+  store.caller = { ...(await get("whoami", null, AbortSignal.timeout(ABANDON_MS))), token: used };
+  setOwner(store.caller.name);
 }
 
 async function follow() {
@@ -71,7 +84,7 @@ async function follow() {
       store.apply(event, offset === null);
       heardAt = performance.now();
       offset = Math.min(offset ?? started - event.time, heardAt - event.time);
-      Object.assign(link, { currentAt: event.time + offset, trouble: null, refused: false });
+      Object.assign(link, { currentAt: event.time + offset, trouble: null, refusal: null });
       const age = link.age();
       if (age < LATE_MS) behind = null;
       else if (behind === null || age < behind.age - GAIN_MS) behind = { age, since: heardAt };
@@ -94,21 +107,25 @@ async function pollNodes() {
 }
 
 export async function pollExcursions() {
-  const [{ view, rule }, signal] = [route(), AbortSignal.timeout(ABANDON_MS)];
+  const [{ view, rule }, signal, askedAt] = [route(), AbortSignal.timeout(ABANDON_MS), performance.now()];
   const list = (open, acknowledged) =>
     get("excursions", { open, acknowledged, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
   const lists = view === "excursions" ? [list(true, false), list(false, false), list(true, true)] : [];
   const [counts, open, over, answered] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
+  // A note may have been saved, and the lists fetched again, while this was on its way.
+  if (askedAt < store.excursions?.askedAt) return;
   store.counts = counts;
-  store.excursions = { open, over, answered };
+  store.excursions = { open, over, answered, rule, askedAt };
   link.excursionsAt = performance.now();
 }
 
 async function pollTraffic() {
   store.setStatus(await get("status", null, AbortSignal.timeout(ABANDON_MS)));
+  link.statusAt = performance.now();
   if (store.lacksTexts()) await loadQueries();
 }
 
 export async function loadQueries() {
-  store.setTexts((await get("queries", null, AbortSignal.timeout(ABANDON_MS))).queries);
+  const askedAt = performance.now();
+  store.setTexts((await get("queries", null, AbortSignal.timeout(ABANDON_MS))).queries, askedAt);
 }

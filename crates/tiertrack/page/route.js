@@ -7,11 +7,11 @@ export function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
   if (given === null) return;
   token.set(given);
-  history.replaceState(null, "", "#/");
+  history.replaceState(history.state, "", "#/");
 }
 
-export function route() {
-  const [path, search] = location.hash.slice("#/".length).split("?");
+export function route(hash = location.hash) {
+  const [path, search] = hash.slice("#/".length).split("?");
   return { ...Object.fromEntries(new URLSearchParams(search)), view: path || "excursions" };
 }
 
@@ -25,4 +25,22 @@ export const amended = (parts) => href({ ...route(), ...parts });
 
 export function go(address) {
   location.hash = address;
+}
+
+/** Changes parts of the address at once, and adds no step to the browser's history. */
+export function amend(parts) {
+  history.replaceState(history.state, "", amended(parts));
+  dispatchEvent(new Event("redraw"));
+}
+
+/** What an address is about. Its other parts only change how that is shown. */
+function subject(address) {
+  const { view, sensor, excursion, query, group, edit, depot, history, after } = route(new URL(address).hash);
+  return JSON.stringify([view, view === "sensors" && sensor, excursion, query, group, edit, depot, history, after]);
+}
+
+/** A new subject opens at the top. An address that was visited before is marked, and left for the browser to put back. */
+export function scrollForNew({ oldURL, newURL }) {
+  if (history.state === null && subject(oldURL) !== subject(newURL)) scrollTo(0, 0);
+  history.replaceState("visited", "");
 }

@@ -8,7 +8,9 @@ const MOST_TRACES = 6000;
 export const LATE_MS = 4000;
 
 export const groupKey = (group) => JSON.stringify(group);
-export const isCurrent = (row) => row.settled || (!row.held && row.stale_sources === 0 && row.covered_to !== null);
+export const isUpToDate = (row) => row.settled || (!row.held && row.stale_sources === 0 && row.covered_to !== null);
+/** A sliding row is partial until its query is as old as its `over`. */
+export const isCurrent = (row) => isUpToDate(row) && !row.partialSince;
 
 class Answer {
   /** By window, then by group. A query over `latest` has the one window `null`, and so does one that slides. */
@@ -22,7 +24,12 @@ class Answer {
   apply({ rows, dropped_windows = [] }) {
     dropped_windows.forEach((start) => this.windows.delete(start));
     for (const row of rows) {
-      if (this.over) Object.assign(row, { window: null, slidesFrom: Math.max(row.window, this.since) });
+      if (this.over) {
+        const partialSince = row.window < this.since ? this.since : null;
+        // Until its first window starts, it covers no time at all.
+        if (row.window + this.over <= this.since) Object.assign(row, { value: null, low: null, high: null });
+        Object.assign(row, { window: null, slidesFrom: partialSince ?? row.window, partialSince });
+      }
       if (!this.windows.has(row.window)) this.windows.set(row.window, new Map());
       this.windows.get(row.window).set(groupKey(row.group), row);
     }
@@ -57,8 +64,10 @@ class Store {
   /** How many excursions need attention, and the newest of each sort while they are on show. */
   counts = null;
   excursions = null;
-  /** The notes that are being written, by excursion or by list. They outlast a row's move from one list to another. */
-  drafts = new Map();
+  /** Counts the notes that this page has saved, so that lists know to ask again. */
+  notesSaved = 0;
+  /** The name and role of the token that is signed in, and that token. */
+  caller = null;
   share = new Trace();
   lag = new Trace();
   #textsAt = -Infinity;
@@ -116,14 +125,29 @@ class Store {
     this.share.add(status.time, { value: status.share * 100 }, true);
   }
 
-  setTexts(queries) {
-    [this.texts, this.#textsAt] = [new Map(queries.map((query) => [query.name, query])), performance.now()];
+  /** A list that was asked for before a save may come after it. */
+  setTexts(queries, askedAt) {
+    if (askedAt < this.#textsAt) return;
+    [this.texts, this.#textsAt] = [new Map(queries.map((query) => [query.name, query])), askedAt];
+  }
+
+  get hasTexts() {
+    return this.#textsAt > -Infinity;
+  }
+
+  get mayEdit() {
+    return this.caller?.role === "admin";
+  }
+
+  get mayAcknowledge() {
+    return this.mayEdit || this.caller?.role === "acknowledge";
   }
 
   /** A change of alarm keeps a query's id, so the texts are also fetched again now and then. */
   lacksTexts() {
     const isUnknown = ({ name, id }) => this.texts.get(name)?.id !== id;
-    return performance.now() - this.#textsAt > 10_000 || [...this.answers.values()].some(isUnknown);
+    const isOld = performance.now() - this.#textsAt > 10_000;
+    return isOld || this.texts.size !== this.answers.size || [...this.answers.values()].some(isUnknown);
   }
 }
 

@@ -36,9 +36,20 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
             }
             let Reading { time: start, value, .. } = reading;
             let (id, depot) = (format!("{rule}{name}{start}"), fleet.depots[depot].name.clone());
-            let (rule, sensor, acknowledged) = (rule.into(), name.into(), None);
-            let first =
-                Listed { id, rule, sensor, depot, start, end: None, cut: false, min: value, max: value, acknowledged };
+            let (rule, sensor, acknowledged, acknowledgements) = (rule.into(), name.into(), None, Vec::new());
+            let first = Listed {
+                id,
+                rule,
+                sensor,
+                depot,
+                start,
+                end: None,
+                cut: false,
+                min: value,
+                max: value,
+                acknowledged,
+                acknowledgements,
+            };
             let (listed, last, _) = open.get_or_insert((first, start, is_current));
             (listed.min, listed.max, *last) = (listed.min.min(value), listed.max.max(value), start);
         }
@@ -110,7 +121,7 @@ fn rejects_a_list_that_lags_its_coverage_a_lost_acknowledgement_and_a_missing_al
     let lagging = |second, shown: &mut Vec<Listed>| *shown = list(&HONEST, second - Ms::from(second == 80) * 5);
     assert_eq!(found(|run| run.excursions = record(run, lagging)), [Excursion]);
     let noted_once = |second, list: &mut Vec<Listed>| {
-        list.last_mut().unwrap().acknowledged = (second == 80).then(|| Acknowledged { note: "seen".into() });
+        note(list, if second == 80 { &["seen"] } else { &[] });
     };
     assert_eq!(found(|run| run.excursions = record(run, noted_once)), [Excursion]);
     let unpaged = |run: &mut Run| {
@@ -118,4 +129,27 @@ fn rejects_a_list_that_lags_its_coverage_a_lost_acknowledgement_and_a_missing_al
         run.excursions.alerts.as_mut().unwrap().remove(&list(&HONEST, 150)[0].id);
     };
     assert_eq!(found(unpaged), [Alarm]);
+}
+
+/// Gives the oldest excursion these notes.
+fn note(list: &mut [Listed], notes: &[&str]) {
+    let Some(oldest) = list.last_mut() else { return };
+    oldest.acknowledgements = notes.iter().map(|&note| Acknowledged { note: note.into() }).collect();
+    oldest.acknowledged = oldest.acknowledgements.last().cloned();
+}
+
+#[test]
+fn rejects_a_note_that_is_replaced_doubled_or_moved() {
+    let found_with = |later: &'static [&str]| {
+        let noted = |second, list: &mut Vec<Listed>| match second {
+            ..80 => {}
+            80 => note(list, &["seen"]),
+            _ => note(list, later),
+        };
+        found(|run| run.excursions = record(run, noted))
+    };
+    assert_eq!(found_with(&["seen", "mended"]), []);
+    for wrong in [&["mended"][..], &["seen", "mended", "seen"], &["mended", "seen"]] {
+        assert_eq!(found_with(wrong), [Excursion], "{wrong:?}");
+    }
 }

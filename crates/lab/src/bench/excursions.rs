@@ -159,14 +159,20 @@ impl Lister {
         }
         let covered = before.into_iter().zip(self.coverage(root).await?).collect();
         ensure!(watcher.restores.load(SeqCst) == restores, "the roots were restored meanwhile");
-        let unanswered = list.iter().find(|listed| listed.acknowledged.is_none()).map(|listed| listed.id.clone());
+        let with_notes =
+            |count| list.iter().find(|listed| listed.acknowledgements.len() == count).map(|it| it.id.clone());
+        let (unanswered, answered) = (with_notes(0), with_notes(1));
         block_in_place(|| self.record.observe(Listing::new(now(), restores, covered), list));
 
-        // The note depends only on the excursion, because a request that got no reply may yet take effect.
-        let Some(id) = unanswered else { return Ok(()) };
-        let (path, note) = (format!("/api/v1/excursions/{id}/acknowledge"), format!("moved the stock of {id}"));
-        root.call(Method::POST, &path).json(&json!({"note": note})).send().await?.error_for_status()?;
-        self.record.acknowledged(id, note);
+        // A note depends only on the excursion, because a request that got no reply may yet take effect. After the second,
+        // the first is sent again.
+        let (first, second) = ("moved the stock of", "repaired");
+        for (id, deed) in [(&unanswered, first), (&answered, second), (&answered, first)] {
+            let Some(id) = id else { continue };
+            let (path, note) = (format!("/api/v1/excursions/{id}/acknowledge"), format!("{deed} {id}"));
+            root.call(Method::POST, &path).json(&json!({"note": note})).send().await?.error_for_status()?;
+            self.record.acknowledged(id.clone(), note);
+        }
         Ok(())
     }
 

@@ -4,6 +4,8 @@
 //! is listed by the very command that covers what confirms it. Whatever ends a run from outside is decided here, since the
 //! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
 
+mod acknowledgements;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 use std::sync::Arc;
@@ -14,14 +16,14 @@ use tiertrack_query::{
     Shared, Stage, Time, Version,
 };
 
+pub use self::acknowledgements::Acknowledgement;
 use super::fair_shares::Excess;
 use super::offers::ClocksAtEnd;
 use super::overlaps::Repeat;
 use super::paging::Outbox;
 use super::rule_starts::LateStart;
-use crate::{Outcome, State};
+use crate::State;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::CLOCKS_AGREE;
 
@@ -48,18 +50,11 @@ pub struct Excursion {
     pub limit: Option<Limit>,
     /// When the roots learned of it.
     pub listed_at: Time,
-    pub acknowledged: Option<Arc<Acknowledgement>>,
+    /// Oldest first.
+    pub acknowledgements: Box<[Arc<Acknowledgement>]>,
     /// How often its run had been listed before, under rules of the same name.
     #[serde(with = "tiertrack_query::format::added")]
     pub(super) ordinal: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct Acknowledgement {
-    /// The name of the token that was used.
-    pub by: String,
-    pub at: i64,
-    pub note: String,
 }
 
 /// What is shown of a rule, for as long as its excursions are.
@@ -126,7 +121,7 @@ impl ExcursionRecord {
         let pages = pages.filter(move |(_, page)| !only_unacknowledged || page.unacknowledged > 0);
         let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded));
         let all = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev()).map(|(&id, it)| (id, it));
-        all.filter(move |(_, it)| !only_unacknowledged || it.acknowledged.is_none())
+        all.filter(move |(_, it)| !only_unacknowledged || it.acknowledgements.is_empty())
     }
 
     /// In order of depot.
@@ -179,27 +174,14 @@ impl ExcursionRecord {
         self.outbox.ended(id, now);
     }
 
-    /// Returns those of `ids` that this changes.
-    fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Vec<ExcursionId> {
-        let (given, mut changed) = (Arc::new(given), Vec::new());
-        for &id in ids {
-            let Some(earlier) = self.get(id).map(|it| it.acknowledged.clone()) else { continue };
-            if earlier.as_ref().is_none_or(|earlier| (&earlier.by, &earlier.note) != (&given.by, &given.note)) {
-                self.page(id).unacknowledged -= usize::from(earlier.is_none());
-                self.amend(id).acknowledged = Some(given.clone());
-                changed.push(id);
-            }
-        }
-        changed
-    }
-
     fn keep_newest(&mut self, most: usize, is_fair: bool) {
         let all = || self.pages.values().flat_map(|page| &page.excursions);
         let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most, is_fair);
         let oldest = all().take(self.count.saturating_sub(most)).filter(|(id, _)| excess.take_one(id.depot));
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let page = self.page(id);
-            page.unacknowledged -= usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledged.is_none()));
+            page.unacknowledged -=
+                usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledgements.is_empty()));
             self.outbox.forget(id);
             self.count -= 1;
         }
@@ -317,8 +299,8 @@ impl State {
         let stem = record.stem_for(rule).filter(|_| !self.is_replaying_older);
         let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
         record.rules.entry(id.rule).or_insert_with(caption);
-        let (end, acknowledged, ordinal) = (None, None, record.next_ordinal(id));
-        record.begin(id, Excursion { end, is_cut: false, extremes, limit, listed_at, acknowledged, ordinal });
+        let (end, acknowledgements, ordinal) = (None, Box::default(), record.next_ordinal(id));
+        record.begin(id, Excursion { end, is_cut: false, extremes, limit, listed_at, acknowledgements, ordinal });
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
     }
 
@@ -402,28 +384,6 @@ impl State {
         )]))
     }
 
-    pub(super) fn acknowledge(&mut self, ids: &[ExcursionId], given: Acknowledgement) -> Outcome {
-        let Some(&first) = ids.first().filter(|_| ids.iter().all(|&id| self.excursions.get(id).is_some())) else {
-            return Outcome::NotFound;
-        };
-        let changed = self.excursions.acknowledge(ids, given.clone());
-        let name = |id: &ExcursionId| {
-            let sensor = &self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].name;
-            format!(
-                "{} ({} of {sensor})",
-                self.excursions.text_of(&self.catalog, *id),
-                self.excursions.rule(id.rule).name
-            )
-        };
-        if !changed.is_empty() {
-            let what = format!("acknowledged {}: {}", Vec::from_iter(changed.iter().map(name)).join(", "), given.note);
-            self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
-        }
-        Outcome::Acknowledged(
-            self.excursions.get(first).and_then(|it| it.acknowledged.as_deref().cloned()).unwrap_or(given),
-        )
-    }
-
     pub(super) fn tidy_excursions(&mut self, now: Time) {
         if self.excursions.count > MOST_KEPT {
             self.excursions.keep_newest(MOST_KEPT, !self.is_replaying_older);
@@ -461,7 +421,7 @@ mod tests {
                     extremes,
                     limit: None,
                     listed_at: 0,
-                    acknowledged: None,
+                    acknowledgements: Box::default(),
                     ordinal: 0,
                 },
             );
@@ -480,14 +440,23 @@ mod tests {
             rule: 3,
         });
         for no in 0..6 {
-            let (extremes, acknowledged) = (Extremes::of(9), None);
+            let (extremes, acknowledgements) = (Extremes::of(9), Box::default());
             record.begin(
                 id(no),
-                Excursion { end: None, is_cut: false, extremes, limit: None, listed_at: 0, acknowledged, ordinal: 0 },
+                Excursion {
+                    end: None,
+                    is_cut: false,
+                    extremes,
+                    limit: None,
+                    listed_at: 0,
+                    acknowledgements,
+                    ordinal: 0,
+                },
             );
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
-        record.acknowledge(&[id(1), id(4)], Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
+        let note = Arc::new(Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
+        [1, 4, 4].into_iter().for_each(|no| record.add_note(id(no), note.clone()));
         record.keep_newest(3, true);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));

@@ -3,12 +3,12 @@
 import { duration, groupName, moment } from "../format.js";
 import { link } from "../live.js";
 import { href } from "../route.js";
-import { groupKey, isCurrent, store } from "../store.js";
+import { groupKey, isUpToDate, store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Badge, Card, More, Table } from "./parts.js";
 
 const MOST_LISTED = 200;
-const WARNINGS = ["possibly_breached", "silent", "rejecting", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind"];
+const WARNINGS = ["possibly_breached", "silent", "rejecting", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind", "clock"];
 
 const tone = ({ kind }) => (WARNINGS.includes(kind) ? "warn" : "bad");
 const title = ({ kind }) => (kind === "possibly_breached" ? "possibly" : kind.replaceAll("_", " "));
@@ -24,7 +24,7 @@ function subject({ depot, hub, root, query, group }) {
 function lacksData({ query, group }) {
   const answer = store.answers.get(query);
   const row = answer?.windows.get(answer.starts()[0])?.get(groupKey(group));
-  return row !== undefined && !isCurrent(row);
+  return row !== undefined && !isUpToDate(row);
 }
 
 export function AlarmList() {

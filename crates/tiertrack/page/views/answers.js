@@ -1,23 +1,32 @@
 // Finding a query among hundreds, and reading one.
 
 import { byName, groupName, interval, limits, moment, plural, rate } from "../format.js";
+import { queryDrafts } from "../query-draft.js";
 import { amended, href } from "../route.js";
+import { matcher } from "../search.js";
 import { groupKey, isCurrent, store } from "../store.js";
-import { html, useState } from "../vendor/htm-preact.js";
+import { html } from "../vendor/htm-preact.js";
 import { History, Units } from "./drill.js";
 import { Editor } from "./editor.js";
-import { Badge, Card, Reach, RowState, Value, staleShare, useFetch } from "./parts.js";
+import { Badge, Card, Reach, RowState, Trouble, Value, staleShare, useFetch } from "./parts.js";
 import { pins } from "./pins.js";
 import { Ranking } from "./ranking.js";
 import { RowChart, RowTable, sorted } from "./rows.js";
+import { SearchBox } from "./search-box.js";
+
+/** How often a window that has left the stream is asked for. */
+const REFETCH_MS = 5000;
 
 export function Answers({ at }) {
   const name = at.query ?? pins.answers()[0]?.name;
   const [answer, text] = [store.answers.get(name), store.texts.get(name)];
   let shown = html`<p class="empty">${name ? `There is no query named ${name}.` : "Choose a query, or add one."}</p>`;
-  if (at.edit === "new") shown = html`<${Editor} key="" />`;
-  else if (at.edit && text) shown = html`<${Editor} key=${name} text=${text} />`;
-  else if (answer) shown = html`<${Answer} key=${name} answer=${answer} text=${text} at=${at} />`;
+  if (at.edit && !store.mayEdit) shown = html`<p class="empty">Only a token with the role admin can change queries.</p>`;
+  else if (at.edit === "new") shown = html`<${Editor} key="" name="" />`;
+  else if (at.edit && (text || queryDrafts.get(name))) shown = html`<${Editor} key=${name} name=${name} text=${text} />`;
+  // What has just been saved reaches the stream a moment later. Until then, the rows are those of the old text.
+  else if (text && !(answer?.id >= text.id)) shown = html`<p class="empty">Waiting for the first answer to ${name}…</p>`;
+  else if (answer) shown = html`<${Answer} key=${answer.id} answer=${answer} text=${text?.id === answer.id ? text : undefined} at=${at} />`;
   return html`
     <div class="browse ${at.query || at.edit ? "chosen" : ""}">
       <${Finder} chosen=${name} search=${at.search ?? ""} />
@@ -30,15 +39,13 @@ export function Answers({ at }) {
 function doubt(rows) {
   const worst = rows.reduce((a, b) => (staleShare(b) > staleShare(a) ? b : a), rows[0]);
   if (worst?.stale_sources) return html`<${Reach} row=${worst} />`;
-  return rows.some((row) => row.held) && html`<${Badge} tone="warn">held<//>`;
+  const state = rows.some((row) => row.held) ? "held" : rows[0]?.partialSince && "partial";
+  return state && html`<${Badge} tone="warn">${state}<//>`;
 }
 
 function Finder({ chosen, search }) {
-  const words = search.toLowerCase().split(/\s+/);
-  const matches = ({ name }) => {
-    const text = `${name} ${store.texts.get(name)?.sql}`.toLowerCase();
-    return words.every((word) => text.includes(word));
-  };
+  const isFound = matcher(search);
+  const matches = ({ name }) => isFound({ name, sql: store.texts.get(name)?.sql ?? "" });
   const found = [...store.answers.values()].filter(matches).sort((a, b) => byName(a.name, b.name));
   const alarmed = new Set(store.alarms?.active.map(({ query }) => query));
   const entry = (answer) => html`
@@ -49,47 +56,61 @@ function Finder({ chosen, search }) {
       ${doubt(answer.rows())}
     </a>
   `;
-  const type = ({ target }) => location.replace(amended({ search: target.value || null }));
-  const add = html`<a class="button" href=${href({ view: "answers", edit: "new" })}>New query</a>`;
+  const draft = ([name]) => html`
+    <a class="draft" href=${href({ view: "answers", ...(name ? { query: name, edit: "yes" } : { edit: "new" }) })}>
+      <span>${name || "A new query"}</span><${Badge} tone="open">unsaved<//>
+    </a>
+  `;
+  const add = store.mayEdit && html`<a class="button" href=${href({ view: "answers", edit: "new" })}>New query</a>`;
   return html`
     <${Card} class="finder" title="${found.length} of ${plural(store.answers.size, "query", "queries")}" aside=${add}>
-      <input type="search" placeholder="Search names and SQL" value=${search} onInput=${type} />
-      <nav class="scroll">${found.map(entry)}</nav>
+      <${SearchBox} name="search" placeholder="Search names and SQL" />
+      <nav class="scroll">${queryDrafts.entries().map(draft)}${found.map(entry)}</nav>
     <//>
   `;
 }
 
 function Answer({ answer, text, at }) {
-  const [filter, setFilter] = useState("");
   const starts = answer.starts();
-  const start = starts.find((start) => String(start) === at.window) ?? starts[0];
-  const all = sorted(answer.rows(start), at.order);
-  const rows = all.filter(({ group }) => groupName(group).includes(filter));
-  const row = all.find(({ group }) => groupKey(group) === at.group) ?? all[0];
+  const hasWindows = starts[0] != null;
+  const chosen = hasWindows && /^\d{1,14}$/.test(at.window) ? Number(at.window) : null;
+  // The stream has only the newest three. One that was chosen stays on show when it leaves them.
+  const isPast = chosen !== null && !starts.includes(chosen);
+  const wanted = { query: answer.name, from: chosen, to: chosen };
+  const past = useFetch(isPast ? "answers" : null, wanted, Math.floor(store.time / REFETCH_MS));
+  const all = sorted(isPast ? (past.data?.answers[0].rows ?? []) : answer.rows(chosen ?? starts[0]), at.order);
+  const isFound = matcher(at.filter ?? "");
+  const rows = all.filter(({ group }) => isFound(group));
+  const row = at.group ? all.find(({ group }) => groupKey(group) === at.group) : all[0];
+  const gone = `The row that was chosen, ${at.group}, is not ${answer.ranked ? "on the list" : "in this answer"} now.`;
   const top = html`
     <${Heading} answer=${answer} text=${text} />
     ${row && html`<${Focus} answer=${answer} row=${row} at=${at} />`}
+    ${!row && all.length > 0 && html`<p class="card warning">${gone}</p>`}
   `;
   if (answer.ranked) return html`${top}<${Ranking} answer=${answer} chosen=${row} />`;
   const tab = (parts, isChosen, label) => html`
     <a href=${amended(parts)} aria-current=${isChosen ? "true" : null}>${label}</a>
   `;
-  const windowTab = (window) => tab({ window }, window === start, moment(window).slice(5));
+  const windowTab = (window) => tab({ window }, window === chosen, moment(window).slice(5));
+  const windows = [tab({ window: null }, chosen === null, "newest"), [...starts, ...(isPast ? [chosen] : [])].map(windowTab)];
   const controls = html`
     <div class="controls">
-      ${start != null && html`<nav class="tabs">${starts.map(windowTab)}</nav>`}
+      ${hasWindows && html`<nav class="tabs windows">${windows}</nav>`}
       <nav class="tabs">
         ${tab({ order: null }, !at.order, "by name")}${tab({ order: "value" }, at.order, "by value")}
       </nav>
-      <input type="search" placeholder="Filter groups" onInput=${({ target }) => setFilter(target.value)} />
+      <${SearchBox} name="filter" placeholder="Filter groups" />
     </div>
   `;
   const doubtful = all.filter((row) => !isCurrent(row)).length;
   return html`
     ${top}
     <${Card} class="rows" aside=${controls}
-      title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} not current` : ""}">
+      title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} ${all[0].partialSince ? "partial" : "not current"}` : ""}">
       ${rows.length > 0 && html`<${RowTable} answer=${answer} rows=${rows} chosen=${row} />`}
+      <${Trouble} fetched=${past} />
+      ${past.data && all.length === 0 && html`<p class="empty">The root has no such window of this answer.</p>`}
       ${answer.since > store.time && html`<p class="empty">Its first window starts at ${moment(answer.since)} UTC.</p>`}
     <//>
   `;
@@ -99,10 +120,10 @@ function Heading({ answer: { name }, text }) {
   const actions = html`
     <div class="controls">
       <button onClick=${() => pins.toggle(name)}>${pins.has(name) ? "Unpin" : "Pin to overview"}</button>
-      <a class="button" href=${href({ view: "answers", query: name, edit: "yes" })}>Edit</a>
+      ${store.mayEdit && html`<a class="button" href=${href({ view: "answers", query: name, edit: "yes" })}>Edit</a>`}
     </div>
   `;
-  const warnings = useFetch(`queries/${encodeURIComponent(name)}`, null, text?.id).data?.warnings;
+  const warnings = useFetch(`queries/${encodeURIComponent(name)}`, null, text?.revision).data?.warnings;
   const cost = store.status?.query_bytes_per_s[name];
   const facts = [
     ["within", text?.within === 0 ? "exact" : text && `±${text.within}`],
@@ -137,7 +158,7 @@ function Focus({ answer, row, at }) {
       <a class="button" href=${drill}>${isDrilling ? "Hide units" : "Which units?"}</a>
     </div>`;
   return html`
-    <${Card} title=${groupName(row.group)} class="named focus" aside=${aside}>
+    <${Card} title="${groupName(row.group)}${row.window === null ? "" : `, from ${moment(row.window)} UTC`}" class="named focus" aside=${aside}>
       <div class="figure"><${Value} row=${row} /> <small>${interval(row)}</small> <${RowState} answer=${answer} row=${row} /></div>
       <${RowChart} answer=${answer} row=${row} height=${210} isRecent=${row.window === null && at.recent} />
     <//>

@@ -3,39 +3,27 @@
 import { request } from "../api.js";
 import { number, rate } from "../format.js";
 import { loadQueries } from "../live.js";
+import { edited, precondition, queryDrafts, rebased, shown, toText } from "../query-draft.js";
 import { go, href } from "../route.js";
 import { store } from "../store.js";
 import { html, useEffect, useState } from "../vendor/htm-preact.js";
 import { Card } from "./parts.js";
+import { pins } from "./pins.js";
 
 const EXAMPLE = "SELECT region, count(*) FROM latest WHERE kind = 'temperature' AND value > 8 GROUP BY region";
-const FIELDS = ["sql", "within", "every", "over", "for", "above", "below"];
 const PAUSE_MS = 400;
 
 /** The field that the root's message names. */
 function blame(message) {
   const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|over|for|alarm)`/)?.[1];
-  return named ?? (/\bquery name\b/.test(message) ? "name" : "sql");
-}
-
-function toText({ sql, within, every, over, for: held, above, below }) {
-  const limit = (typed) => (typed === "" ? undefined : Number(typed));
-  return {
-    sql,
-    within: Number.isFinite(Number(within)) ? Number(within) : within,
-    every: every || undefined,
-    over: over || undefined,
-    for: held || undefined,
-    alarm: above || below ? { above: limit(above), below: limit(below) } : undefined,
-  };
+  return named ?? (/cannot name a query/.test(message) ? "name" : "sql");
 }
 
 /** What the draft would cost, asked for once its author pauses. One that the root would refuse shows nothing. */
 function Cost({ draft }) {
   const [cost, setCost] = useState(null);
-  const typed = (key) => String(draft[key] ?? "").trim();
-  const body = toText(Object.fromEntries(FIELDS.map((key) => [key, typed(key)])));
-  const name = typed("name") || "unnamed";
+  const typed = (key) => shown(draft, key).trim();
+  const [body, name] = [toText(draft), typed("name") || "unnamed"];
   useEffect(() => {
     setCost(null);
     if (!typed("sql") || !typed("within")) return;
@@ -65,47 +53,67 @@ function Cost({ draft }) {
   `;
 }
 
-export function Editor({ text }) {
-  const [draft, setDraft] = useState({ name: "", sql: "", within: "", every: "", for: "", ...text, ...text?.alarm });
+/** `name` is empty for a new query. `text` is what the root has under it. */
+export function Editor({ name: key, text = null }) {
+  const current = () => queryDrafts.get(key) ?? { base: text, edits: {} };
+  const draft = current();
   const [{ problem, isBusy }, setProgress] = useState({});
-  const back = href({ view: "answers", query: text?.name });
+  const name = key || shown(draft, "name").trim();
+  const refuse = (field, message) => setProgress({ problem: { field, message } });
 
-  const send = async (name, options, next) => {
+  const send = async (method, body, done) => {
     setProgress({ isBusy: true });
     try {
-      await request(`queries/${encodeURIComponent(name)}`, options);
-      await loadQueries();
-      go(next);
+      const reply = await request(`queries/${encodeURIComponent(name)}`, { method, body, headers: precondition(draft) });
+      const others = [...store.texts.values()].filter((other) => other.name !== name);
+      store.setTexts(body ? [...others, await reply.json()] : others, performance.now());
+      done();
+      queryDrafts.set(key, null);
     } catch ({ status, message }) {
-      setProgress({ problem: { field: status === 400 ? blame(message) : "form", message } });
+      if (status === 400) return refuse(blame(message), message);
+      if (status === 412 && !key) return refuse("name", "That name is taken.");
+      if (status === 412 && (await loadQueries().then(() => true, () => false))) {
+        queryDrafts.set(key, rebased(current(), store.texts.get(name) ?? null));
+      } else if (!status || status >= 500) {
+        const notice = `${name} may not have been ${body ? "saved" : "deleted"}: ${message}. Your draft is kept, and it is safe to try again.`;
+        queryDrafts.set(key, { ...current(), notice, isUnanswered: true });
+      } else return refuse("form", message);
+      setProgress({});
     }
   };
   const save = (event) => {
     event.preventDefault();
-    const typed = Object.fromEntries([...new FormData(event.target)].map(([key, value]) => [key, value.trim()]));
-    const { name } = typed;
-    if (!text && store.answers.has(name)) setProgress({ problem: { field: "name", message: "That name is taken." } });
-    else send(name, { method: "PUT", body: toText(typed) }, href({ view: "answers", query: name }));
+    if (/^\.{0,2}$/.test(name)) refuse("name", `“${name}” cannot be a name, since it cannot be part of a URL.`);
+    else send("PUT", toText(draft), () => go(href({ view: "answers", query: name })));
   };
   const remove = () => {
-    if (confirm(`Delete ${text.name} and all its windows?`)) send(text.name, { method: "DELETE" }, "#/answers");
+    const leave = () => {
+      if (pins.has(name)) pins.toggle(name);
+      go("#/answers");
+    };
+    if (confirm(`Delete ${name} and all its windows?`)) send("DELETE", undefined, leave);
+  };
+  const cancel = () => {
+    go(href({ view: "answers", query: text?.name }));
+    queryDrafts.set(key, null);
   };
 
   const problemOf = (field) => problem?.field === field && html`<p class="problem" role="alert">${problem.message}</p>`;
   const field = (name, label, hint, { tag = "input", ...rest } = {}) => html`
     <label data-field=${name}>
       ${label}
-      <${tag} name=${name} value=${draft[name] ?? ""} spellcheck=${false} ...${rest}
-        aria-invalid=${problem?.field === name} onInput=${({ target }) => setDraft({ ...draft, [name]: target.value })} />
+      <${tag} name=${name} value=${shown(draft, name)} spellcheck=${false} readonly=${isBusy} ...${rest}
+        aria-invalid=${problem?.field === name}
+        onInput=${({ target }) => queryDrafts.set(key, edited(current(), name, target.value))} />
       ${problemOf(name) || html`<small>${hint}</small>`}
     </label>
   `;
   const sql = { tag: "textarea", rows: 4, required: true, placeholder: EXAMPLE };
   const limit = { type: "number", step: "any" };
   return html`
-    <${Card} title=${text ? `Edit ${text.name}` : "New query"} class="named">
+    <${Card} title=${key ? `Edit ${key}` : "New query"} class="named">
       <form class="editor" onSubmit=${save}>
-        ${field("name", "Name", "", { required: true, readonly: Boolean(text) })}
+        ${field("name", "Name", "", { required: true, readonly: Boolean(key) || isBusy })}
         ${field("sql", "SQL", "One aggregate, from latest or readings. ORDER BY it with a LIMIT to rank.", sql)}
         <div class="fields">
           ${field("within", "Within", "The error allowed: 2, 0.5%, or 0 for exact.", { required: true })}
@@ -116,12 +124,13 @@ export function Editor({ text }) {
           ${field("below", "Alarm below", "Optional.", limit)}
         </div>
         ${problemOf("alarm")}${problemOf("form")}
+        ${draft.notice && html`<p class="problem notice" role="alert">${draft.notice}</p>`}
         <${Cost} draft=${draft} />
         ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past.</p>`}
         <div class="controls">
           <button class="primary" disabled=${isBusy}>Save</button>
-          <a class="button" href=${back}>Cancel</a>
-          ${text && html`<button type="button" class="danger" disabled=${isBusy} onClick=${remove}>Delete</button>`}
+          <button type="button" onClick=${cancel}>Cancel</button>
+          ${draft.base && html`<button type="button" class="danger" disabled=${isBusy} onClick=${remove}>Delete</button>`}
         </div>
       </form>
     <//>

@@ -1,21 +1,30 @@
 // The first screen: which units are out of range, how far, since when, and who has it.
 
-import { request } from "../api.js";
-import { duration, moment, number, plural, withUnit } from "../format.js";
-import { link, pollExcursions } from "../live.js";
+import { duration, labelled, moment, number, plural, withUnit } from "../format.js";
+import { link } from "../live.js";
 import { amended, href } from "../route.js";
 import { store } from "../store.js";
-import { html, useEffect, useRef, useState } from "../vendor/htm-preact.js";
-import { Badge, Card, useFetch } from "./parts.js";
+import { html } from "../vendor/htm-preact.js";
+import { NoteForm, Notes, beginNote, noteDrafts } from "./notes.js";
+import { Badge, Card, Trouble, useFetch } from "./parts.js";
 
 const RULES_REFETCH_MS = 30_000;
 const HISTORY_REFETCH_MS = 10_000;
 /** One that the roots learned of this long after it ended was over before anyone could have known. */
 const LATE_MS = 10_000;
+/** Whatever is still out of range comes before whatever is over. */
+const SECTIONS = [
+  ["open", "Out of range, and nobody has it", { open: true, acknowledged: false }],
+  ["answered", "Out of range, and in hand", { open: true, acknowledged: true }],
+  ["over", "Over, but not yet acknowledged", { open: false, acknowledged: false }],
+];
+
+/** The history, narrowed. */
+const listHref = (filter) => href({ view: "excursions", history: "yes", ...filter });
 
 export function Excursions({ at }) {
   const tab = (history, label) => html`
-    <a href=${amended({ history, after: null })} aria-current=${at.history == history ? "true" : null}>${label}</a>
+    <a href=${href({ view: "excursions", history, rule: at.rule })} aria-current=${at.history == history ? "true" : null}>${label}</a>
   `;
   if (store.counts === null) return html`<p class="empty">Waiting for the root…</p>`;
   return html`
@@ -23,7 +32,7 @@ export function Excursions({ at }) {
       <${Headline} rule=${at.rule} />
       <nav class="tabs">${tab(null, "Now")}${tab("yes", "History")}</nav>
     </section>
-    ${at.history ? html`<${Past} at=${at} />` : html`<${Now} />`}
+    ${at.history ? html`<${Past} at=${at} />` : html`<${Now} rule=${at.rule} />`}
     <${Rules} />
   `;
 }
@@ -34,6 +43,7 @@ function Headline({ rule: chosen }) {
   const stale = sources.filter((source) => source.stale).length;
   const silent = sources.reduce((sum, source) => sum + (source.stale ? 0 : Object.keys(source.silent).length), 0);
   const waiting = open_unacknowledged + ended_unacknowledged;
+  const inHand = open - open_unacknowledged;
   const chip = ([rule, count]) => html`
     <a class="button" href=${amended({ rule: rule === chosen ? null : rule, after: null })}
       aria-current=${rule === chosen ? "true" : null}>${rule} <b>${number(count)}</b></a>
@@ -50,6 +60,7 @@ function Headline({ rule: chosen }) {
         <//>
         ${silent > 0 && html`<${Badge} tone="warn">${plural(silent, "silent sensor")}<//>`}
       </a>
+      ${inHand > 0 && html`<a href=${listHref(SECTIONS[1][2])}><${Badge} tone="warn">${number(inHand)} in hand, still out of range<//></a>`}
       ${stale + silent > 0 && html`<span class="dim">The rest may be out of range unseen.</span>`}
       ${!link.hasExcursions() && html`<p class="problem">This list is not current.</p>`}
     </div>
@@ -57,68 +68,75 @@ function Headline({ rule: chosen }) {
   `;
 }
 
-function Now() {
-  const { open, over, answered } = store.excursions ?? {};
-  if (!open) return null;
-  const section = (title, list) =>
-    (list.excursions.length > 0 || store.drafts.has(title)) && html`<${List} key=${title} title=${title} list=${list} />`;
-  const listed = new Set([open, over, answered].flatMap((list) => list.excursions.map(({ id }) => id)));
-  const unlisted = [...store.drafts].filter(([id, draft]) => draft.subject && !listed.has(id));
-  const stray = ([id, { subject }]) => html`
-    <${Card} key=${id} title="Your note for ${subject}, which is not in these lists now" class="excursions">
-      <${NoteForm} of=${id} />
-    <//>
+function Now({ rule }) {
+  if (!store.excursions?.open || store.excursions.rule !== rule) return null;
+  const sections = SECTIONS.map(([name, title, filter]) => ({ name, title, list: store.excursions[name], filter: { ...filter, rule } }));
+  const shown = sections.filter(({ list }) => list.excursions.length > 0);
+  const onShow = new Set(shown.flatMap(({ name, list }) => [name, ...list.excursions.map(({ id }) => id)]));
+  const strays = noteDrafts.entries().filter(([key]) => !onShow.has(key));
+  const stray = ([key, { subject }]) => html`
+    <${Card} key=${key} title="Your unsaved note for ${subject}" class="excursions named"><${NoteForm} of=${key} /><//>
   `;
-  return [
-    unlisted.map(stray),
-    section("Out of range, and nobody has it", open),
-    section("Over, but not yet acknowledged", over),
-    section("Out of range, and in hand", answered),
-  ];
+  return [strays.map(stray), shown.map((section) => html`<${List} key=${section.name} ...${section} />`)];
 }
 
-function Past({ at: { rule, after } }) {
-  const wanted = { limit: 100, ...(rule && { rule }), ...(after && { after }) };
-  const turn = JSON.stringify([store.counts, Math.floor(store.time / HISTORY_REFETCH_MS)]);
-  const { data, error } = useFetch("excursions", wanted, turn);
-  if (error) return html`<p class="problem" role="alert">${error.message}</p>`;
+function Past({ at: { rule, sensor, open, acknowledged, after } }) {
+  const given = Object.entries({ rule, sensor, open, acknowledged, after }).filter(([, value]) => value);
+  const turn = JSON.stringify([store.counts, store.notesSaved, Math.floor(store.time / HISTORY_REFETCH_MS)]);
+  const fetched = useFetch("excursions", { limit: 100, ...Object.fromEntries(given) }, turn);
+  const { data } = fetched;
   const older = data?.next && html`<a class="button" href=${amended({ after: data.next })}>Older</a>`;
-  return data && html`<${List} title="Every excursion, newest first" list=${data} aside=${older} />`;
+  const section = SECTIONS.find(([, , it]) => `${it.open}` === open && `${it.acknowledged}` === acknowledged);
+  const title = `${section?.[1] ?? "Every excursion"}${sensor ? ` of ${sensor}` : ""}, newest first`;
+  return html`
+    <${Trouble} fetched=${fetched} />
+    ${data && html`<${List} title=${title} name="history" list=${data} aside=${older} />`}
+  `;
 }
 
-/** `chosen` is the id of one to pick out. */
-export function List({ title, list: { excursions, next }, aside, chosen }) {
-  // Those that arrive while a note is being written must not be acknowledged unseen, so the ids are fixed first.
-  const ids = store.drafts.get(title)?.ids;
-  const waiting = excursions.filter((it) => !it.acknowledged).map(({ id }) => id);
-  const all = html`<button onClick=${() => setDraft(title, { ids: waiting })}>Acknowledge these ${waiting.length}</button>`;
+/** `name` keeps a note for the whole list. `chosen` is the id of one to pick out, and `filter` finds any that do not fit. */
+export function List({ title, name, list: { excursions, next }, aside, chosen, filter }) {
+  const isAnswering = noteDrafts.get(name) !== null;
+  const waiting = excursions.filter((it) => !it.acknowledged);
+  const subject = `${waiting[0]?.sensor} and ${plural(waiting.length - 1, "other excursion")}`;
+  const answer = () => beginNote(name, waiting.map(({ id }) => id), subject);
+  const offersAll = store.mayAcknowledge && !isAnswering && waiting.length > 1;
+  const all = offersAll && html`<button onClick=${answer}>Acknowledge these ${waiting.length}</button>`;
   return html`
-    <${Card} title=${title} class="excursions" aside=${aside || (!ids && waiting.length > 1 && all)}>
-      ${ids && html`<${NoteForm} of=${title} />`}
+    <${Card} title=${title} class="excursions" aside=${aside || all}>
+      ${isAnswering && html`<${NoteForm} of=${name} />`}
       ${excursions.map((it) => html`<${Line} key=${it.id} it=${it} isChosen=${it.id === chosen} />`)}
       ${excursions.length === 0 && html`<p class="empty">None.</p>`}
-      ${next && !aside && html`<p class="note">These are the newest ${excursions.length}. There are more.</p>`}
+      ${next && filter && html`<p class="note">These are the newest ${excursions.length}. <a href=${listHref({ ...filter, after: next })}>There are more.</a></p>`}
     <//>
   `;
+}
+
+/** What it read, in large and in small. */
+function reading({ rule, min, max, above, below, unit }) {
+  // A 0 or a 1 with no unit is a state, such as an open door, and has no worse or better.
+  if (min === max && !unit && (max === 0 || max === 1)) return [rule.replaceAll("_", " "), `its sensor read ${max}`];
+  const limit = below ?? above;
+  if (limit === null && min === max) return [withUnit(max, unit), "its only value"];
+  // With no limit, or on both sides of it, either extreme may be the worse.
+  if (limit === null || (min < limit && limit < max)) return [`${number(min)} to ${withUnit(max, unit)}`, "lowest to highest"];
+  const [worst, side] = below === null ? [max, "above"] : [min, "below"];
+  return [withUnit(worst, unit), `at worst, ${number(Math.abs(worst - limit))} ${side} its limit of ${number(limit)}`];
 }
 
 function Line({ it, isChosen }) {
-  const isAnswering = store.drafts.has(it.id);
-  const answer = () => setDraft(it.id, { ids: [it.id], subject: `${it.sensor} at ${it.depot}` });
-  const limit = it.below ?? it.above;
-  // With no limit, or on both sides of it, either extreme may be the worse.
-  const isRange = limit === null ? it.min !== it.max : it.min < limit && limit < it.max;
-  const worst = it.below === null || isRange ? it.max : it.min;
-  const excess = limit !== null && !isRange && `${number(Math.abs(worst - limit))} ${it.below === null ? "above" : "below"}`;
+  const isAnswering = noteDrafts.get(it.id) !== null;
+  const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`);
+  const [large, small] = reading(it);
   const isBlind = it.end === null && (store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
   return html`
     <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged ? "answered" : ""}" aria-selected=${isChosen}>
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>
         <b>${it.sensor} <small>at</small> ${it.depot}</b>
-        <span class="dim">${[it.rule, ...Object.values(it.labels)].filter(Boolean).join(" · ")}</span>
-        <b class="worst">${isRange && `${number(it.min)} to `}${withUnit(worst, it.unit)}</b>
-        <span class="dim">${isRange ? "lowest to highest" : "at worst"}${excess && `, ${excess} its limit of ${number(limit)}`}</span>
+        <span class="dim">${[it.rule, ...labelled(it.labels)].join(" · ")}</span>
+        <b class="worst">${large}</b>
+        <span class="dim">${small}</span>
         <b>
           ${it.end === null ? "for" : "lasted"} ${duration((it.end ?? store.time) - it.start)}${" "}
           ${isBlind && html`<${Badge} tone="warn" title="It may have got worse, or ended">no recent readings<//>`}
@@ -128,48 +146,12 @@ function Line({ it, isChosen }) {
         <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)} UTC</span>
       </a>
       <div class="owner">
-        ${acknowledged && html`<b>${acknowledged.by} <small>${duration(store.time - acknowledged.at)} ago</small></b>`}
-        ${acknowledged && html`<span class="dim">${acknowledged.note}</span>`}
-        ${!acknowledged && !isAnswering && html`<button onClick=${answer}>Acknowledge</button>`}
+        ${acknowledged ? html`<b>${acknowledged.by}</b>` : !store.mayAcknowledge && html`<span class="dim">nobody yet</span>`}
+        ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged ? "Add a note" : "Acknowledge"}</button>`}
       </div>
+      <${Notes} notes=${it.acknowledgements} />
       ${isAnswering && html`<${NoteForm} of=${it.id} />`}
     </div>
-  `;
-}
-
-function setDraft(key, draft) {
-  if (draft) store.drafts.set(key, { note: "", ...draft });
-  else store.drafts.delete(key);
-  dispatchEvent(new Event("redraw"));
-}
-
-function NoteForm({ of }) {
-  const [draft, close] = [store.drafts.get(of), () => setDraft(of, null)];
-  const [{ problem, isBusy }, setProgress] = useState({});
-  const input = useRef();
-  // A form that moves with its row must not take the keys from another note.
-  useEffect(() => void (document.activeElement?.name === "note" || input.current?.focus()), []);
-  if (!draft) return null;
-  const { ids } = draft;
-  const submit = async (event) => {
-    event.preventDefault();
-    setProgress({ isBusy: true });
-    try {
-      await request("excursions/acknowledge", { method: "POST", body: { ids, note: event.target.elements.note.value } });
-      await pollExcursions();
-      close();
-    } catch ({ message }) {
-      setProgress({ problem: message });
-    }
-  };
-  return html`
-    <form class="controls answer" onSubmit=${submit}>
-      <input name="note" required maxlength="1000" placeholder="What was found, and what was done?" aria-label="Note"
-        ref=${input} value=${draft.note} onInput=${({ target }) => (draft.note = target.value)} />
-      <button class="primary" disabled=${isBusy}>Save${ids.length > 1 && ` for ${ids.length}`}</button>
-      <button type="button" onClick=${close}>Cancel</button>
-      ${problem && html`<p class="problem" role="alert">${problem}</p>`}
-    </form>
   `;
 }
 

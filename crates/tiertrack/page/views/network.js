@@ -2,13 +2,15 @@
 
 import { duration, moment, number, rate } from "../format.js";
 import { href } from "../route.js";
+import { matcher } from "../search.js";
 import { store } from "../store.js";
-import { html, useState } from "../vendor/htm-preact.js";
+import { html } from "../vendor/htm-preact.js";
 import { Latest } from "./drill.js";
 import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
 import { Rejections } from "./rejections.js";
+import { SearchBox } from "./search-box.js";
 import { sensorHref } from "./sensors.js";
 
 const MOST_DEPOTS_LISTED = 100;
@@ -18,15 +20,16 @@ export function Network({ at }) {
   const source = store.sources.get(at.depot);
   return html`
     <${Vitals} />
-    <div class="split ${source ? "chosen" : ""}">
+    <div class="split ${at.depot ? "chosen" : ""}">
       <div class="stack">
         <${Card} title="Depots by home hub" aside=${html`<${Legend} />`}><${NetworkMap} chosen=${at.depot} /><//>
         ${store.status && html`<${Hubs} status=${store.status} />`}
       </div>
       <div class="stack">
+        ${at.depot && !source && html`<p class="card problem">There is no depot named ${at.depot} in the fleet.</p>`}
         ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
         ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
-        <${Depots} />
+        <${Depots} search=${at.search?.trim() ?? ""} />
         <${Releases} />
       </div>
     </div>
@@ -82,26 +85,25 @@ function Depot({ source }) {
   `;
 }
 
-function Depots() {
-  const [search, setSearch] = useState("");
-  const matches = (source) => [source.depot, source.hub, source.home].some((name) => name.includes(search));
+function Depots({ search }) {
+  const isFound = matcher(search);
+  const matches = ({ depot, hub, home }) => isFound({ depot, hub, home });
   const severity = (source) => Object.keys(STATES).indexOf(stateOf(source));
   const found = [...store.sources.values()]
     .filter(search ? matches : severity)
     .sort((a, b) => severity(b) - severity(a));
   const line = (source) => html`
     <tr key=${source.depot}>
-      <td><a href=${href({ view: "network", depot: source.depot })}>${source.depot}</a></td>
+      <td><a href=${href({ view: "network", depot: source.depot, search: search || null })}>${source.depot}</a></td>
       <td>${source.hub === source.home ? source.hub : `${source.home} → ${source.hub}`}</td>
       <td class="num">${duration(store.age(source))}</td>
       <td><${DepotState} source=${source} /></td>
     </tr>
   `;
   const lines = found.slice(0, MOST_DEPOTS_LISTED).map(line);
-  const type = ({ target }) => setSearch(target.value.trim());
   return html`
     <${Card} title=${search ? "Depots found" : "Depots to watch"}>
-      <input type="search" placeholder="Find a depot or hub" onInput=${type} />
+      <${SearchBox} name="search" placeholder="Find a depot or hub" />
       ${found.length === 0 && html`<p class="empty">${search ? "None." : "Every depot is current and at home."}</p>`}
       ${found.length > 0 && html`<${Table} headings=${["Depot", "Hub", ">Behind", "State"]}>${lines}<//>`}
       <${More} count=${found.length - MOST_DEPOTS_LISTED} noun="depot" />

@@ -2,6 +2,7 @@
 
 import { Chart } from "../chart.js";
 import { duration, groupName, interval, number, plural, rate } from "../format.js";
+import { link } from "../live.js";
 import { href } from "../route.js";
 import { groupKey, store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
@@ -22,6 +23,7 @@ export function Overview() {
     <${Vitals} />
     <div class="watched">
       ${pins.answers().map((answer) => html`<${Watched} key=${answer.name} answer=${answer} />`)}
+      ${pins.missing().map((name) => html`<${Deleted} key=${name} name=${name} />`)}
     </div>
     <div class="split rest">
       <${Card} title="Network" aside=${html`<${Legend} />`}><${NetworkMap} /><//>
@@ -68,6 +70,7 @@ function Traffic({ status }) {
   return html`
     <${Vital} title="Traffic to the root" figure=${figure} unit=${unit}>
       <p>
+        ${!link.hasStatus() && html`<${Badge} tone="warn">not current<//>`}
         ${status.share > status.limit && html`<${Badge} tone="bad">over<//>`}
         ${store.throttled.length > 0 && html`<${Badge} tone="warn">${store.throttled.length} throttled<//>`}
         ${isSmall ? `limit ${allowed}` : `${ingress} · limit ${number(limit, 1)}%`}
@@ -87,6 +90,11 @@ function Vital({ title, figure, unit, children }) {
   `;
 }
 
+function Deleted({ name }) {
+  const unpin = html`<button onClick=${() => pins.toggle(name)}>Unpin</button>`;
+  return html`<${Card} title=${name} class="named" aside=${unpin}><p class="empty">This query has been deleted.</p><//>`;
+}
+
 function Watched({ answer }) {
   const rows = sorted(answer.rows(), "value");
   const at = (row) => href({ view: "answers", query: answer.name, group: row && groupKey(row.group) });
@@ -103,7 +111,7 @@ function Watched({ answer }) {
     rows.length > 1 && html`<span class="dim">${answer.ranked ? "first" : "highest"} of ${rows.length}: ${groupName(rows[0].group)}</span>`;
   return html`
     <${Card} title=${html`<a href=${at()}>${answer.name}</a>`} aside=${aside} class="named">
-      ${rows.length > 0 && html`<${RowChart} answer=${answer} row=${rows[0]} height=${CARD_PX - LINE_PX * lines.length} />`}
+      ${rows.length > 0 && html`<${RowChart} key=${answer.id} answer=${answer} row=${rows[0]} height=${CARD_PX - LINE_PX * lines.length} />`}
       ${lines}
     <//>
   `;

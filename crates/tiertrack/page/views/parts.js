@@ -1,7 +1,7 @@
 // Small pieces that several views share.
 
 import { get } from "../api.js";
-import { estimate, moment, number, plural } from "../format.js";
+import { clock, estimate, moment, number, plural } from "../format.js";
 import { isCurrent, store } from "../store.js";
 import { html, useEffect, useState } from "../vendor/htm-preact.js";
 
@@ -34,7 +34,7 @@ export const More = ({ count, noun }) => count > 0 && html`<p class="note">And $
 
 /** A row's value, hatched unless it is current, and marked as partial until its window settles. */
 export function Value({ row }) {
-  const isOpen = row.window !== null && !row.settled;
+  const isOpen = (row.window !== null && !row.settled) || (row.partialSince && row.value !== null);
   return html`<span class="value ${isCurrent(row) ? "" : "doubtful"} ${isOpen ? "open" : ""}">${estimate(row)}</span>`;
 }
 
@@ -51,10 +51,16 @@ export function Reach({ row, noun = "" }) {
 }
 
 /** Whether the whole of a row's interval is past its query's alarm limit, or only some of it. */
-function breach(answer, { low, high }) {
+function breach(answer, { low, high, partialSince }) {
   const { above = Infinity, below = -Infinity } = store.texts.get(answer.name)?.alarm ?? {};
   if (low === null || !(high > above || low < below)) return null;
-  return low > above || high < below ? ["bad", "past limit"] : ["warn", "maybe past limit"];
+  return low > above || (high < below && !partialSince) ? ["bad", "past limit"] : ["warn", "maybe past limit"];
+}
+
+function partial(since) {
+  const isToday = moment(since).startsWith(moment(store.time).slice(0, 10));
+  const time = (isToday ? clock(since) : moment(since).slice(5)).replace(/:00$/, "");
+  return `${since > store.time ? "starts" : "only since"} ${time} UTC`;
 }
 
 /** A row that is past its limit shows no green, however current its data is. */
@@ -73,22 +79,44 @@ export function RowState({ answer, row }) {
     row.stale_sources > 0 && html`<${Reach} row=${row} noun="depots" />`,
     row.window !== null && badge("open", "unsettled", "The window is still being counted"),
     row.window === null && isCurrent(row) && !past && badge("good", "current"),
-    row.slidesFrom && badge("open", "sliding", `It covers readings from ${moment(row.slidesFrom)} UTC`),
+    row.slidesFrom && !row.partialSince && badge("open", "sliding", `It covers readings from ${moment(row.slidesFrom)} UTC`),
+    row.partialSince && badge("warn", partial(row.partialSince), "Its query is too new for it to cover its whole length"),
     lacks,
   ];
 }
 
-/** Fetches whenever the request or `turn` changes. `{data}` or `{error}`, and neither while a new request waits. */
+const RETRY_MS = 2000;
+/** No answer, a proxy with no root behind it, and a root that is not sure. */
+const PASSING = [0, 502, 503];
+
+/**
+ * Fetches whenever the request or `turn` changes, and again while the root is away. A null `path` fetches nothing.
+ * It gives the last `data` for this request, with the root's time `at` which that was asked for, and any `error` since.
+ */
 export function useFetch(path, parameters, turn) {
   const key = JSON.stringify([path, parameters]);
   const [outcome, setOutcome] = useState({});
   useEffect(() => {
+    if (path === null) return;
     const attempt = new AbortController();
-    get(path, parameters, attempt.signal).then(
-      (data) => setOutcome({ key, turn, data }),
-      (error) => attempt.signal.aborted || setOutcome({ key, turn, error }),
-    );
+    const ask = async () => {
+      const at = store.time;
+      try {
+        setOutcome({ key, turn, at, data: await get(path, parameters, attempt.signal) });
+      } catch (error) {
+        if (attempt.signal.aborted) return;
+        setOutcome((last) => ({ ...(last.key === key && last), key, turn, error }));
+        if (PASSING.includes(error.status)) setTimeout(ask, RETRY_MS);
+      }
+    };
+    ask();
     return () => attempt.abort();
   }, [key, turn]);
   return { ...(outcome.key === key && outcome), isWaiting: outcome.key !== key || outcome.turn !== turn };
+}
+
+/** Why something that was fetched is missing, or is as it was. */
+export function Trouble({ fetched: { error, data, at } }) {
+  const age = data !== undefined && `This is as it was at ${clock(at)} UTC: `;
+  return error && html`<p class="problem" role="alert">${age}${error.message}</p>`;
 }

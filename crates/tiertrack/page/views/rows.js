@@ -4,6 +4,7 @@ import { Chart } from "../chart.js";
 import { byName, duration, groupName, interval } from "../format.js";
 import { amended, go } from "../route.js";
 import { groupKey, isCurrent, store } from "../store.js";
+import { trendPoints } from "../trend.js";
 import { html } from "../vendor/htm-preact.js";
 import { More, RowState, Table, Value, useFetch } from "./parts.js";
 
@@ -12,8 +13,6 @@ const DAY_MS = 86_400_000;
 /** A windowed query's chart goes back a day, or less if that would fetch more rows than this. */
 const MOST_PAST_ROWS = 10_000;
 const REFETCH_MS = 30_000;
-/** The root samples each row this often. */
-const TREND_STEP_MS = 600_000;
 
 export function sorted(rows, order) {
   // A ranking comes in its own order.
@@ -29,22 +28,16 @@ const alarmLevels = (answer) => Object.values(store.texts.get(answer.name)?.alar
 export function RowChart({ answer, row, height, isRecent }) {
   const key = groupKey(row.group);
   const shown = { height, marks: alarmLevels(answer), label: `${answer.name} for ${groupName(row.group)}` };
-  const trend = useFetch("trend", { query: answer.name, group: key }, Math.floor(store.time / TREND_STEP_MS)).data;
-  const draw = (points) => html`<${Chart} ...${shown} points=${isRecent ? points : [...before(points, trend), ...points]} />`;
-  if (row.window !== null) return html`<${Windows} answer=${answer} group=${key} draw=${draw} />`;
-  const points = answer.trace(key).points(store.time);
-  const first = points.findIndex(({ value }) => value !== null);
-  return draw(isRecent || !trend?.length ? points : points.slice(Math.max(0, first)));
-}
-
-/** The root's samples from before `points`. A line must not bridge the time that the root was not running. */
-function before(points, trend = []) {
-  const earlier = trend.filter(({ time }) => time < (points[0]?.time ?? Infinity));
-  return earlier.flatMap(({ time, low, high, current }, at) => {
-    const isLastBeforeGap = (earlier[at + 1] ?? points[0])?.time - time > 2 * TREND_STEP_MS;
-    const point = { time, low, high, value: (low + high) / 2, isCurrent: current };
-    return isLastBeforeGap ? [point, { time: time + 1, value: null }] : [point];
-  });
+  const isTumbling = row.window !== null;
+  const wanted = { query: answer.name, group: key };
+  const trend = useFetch(isTumbling || isRecent ? null : "trend", wanted, Math.floor(store.time / REFETCH_MS)).data;
+  const draw = (points) => html`<${Chart} ...${shown} points=${points} />`;
+  // A late reading amends a window, and not the root's record of what that showed at the time.
+  if (isTumbling) return html`<${Windows} answer=${answer} group=${key} draw=${draw} />`;
+  const recent = answer.trace(key).points(store.time);
+  const first = recent.find(({ value }) => value !== null)?.time ?? store.time;
+  const earlier = trendPoints(trend ?? [], first);
+  return draw(earlier.length ? [...earlier, ...recent.filter(({ time }) => time >= first)] : recent);
 }
 
 /** Past windows come from the root on request, and the newest from the stream. */
@@ -61,11 +54,14 @@ function Windows({ answer, group, draw }) {
   const all = [...byWindow.keys()].sort((a, b) => a - b);
   // Windows from before there were any readings would crowd out the rest.
   const starts = all.slice(Math.max(0, all.findIndex((start) => byWindow.get(start).value) - 1));
-  // Each window is a level stretch, up to the next one or the present.
+  // Each window is a level stretch. One that has not been fetched, or had no readings, is a gap.
+  const every = newest - previous || Infinity;
   const points = starts.flatMap((start, at) => {
     const row = byWindow.get(start);
-    const end = Math.max(start + 1, (starts[at + 1] ?? store.time) - 1);
-    return [start, end].map((time) => ({ ...row, time, isCurrent: row.settled }));
+    const end = Math.max(start + 1, Math.min(start + every, store.time) - 1);
+    const level = row.no_readings ? { value: null } : { ...row, isCurrent: row.settled && !row.lacks };
+    const gap = starts[at + 1] > start + every ? [{ time: end + 1, value: null }] : [];
+    return [{ ...level, time: start }, { ...level, time: end }, ...gap];
   });
   return draw(points);
 }

@@ -1,14 +1,17 @@
 // Finding a sensor, and looking at one.
 
-import { limits, plural } from "../format.js";
-import { amended, href } from "../route.js";
+import { labelled, limits, plural } from "../format.js";
+import { href } from "../route.js";
 import { store } from "../store.js";
-import { html } from "../vendor/htm-preact.js";
+import { html, useEffect, useRef, useState } from "../vendor/htm-preact.js";
 import { History, unitOf } from "./drill.js";
 import { List } from "./excursions.js";
-import { Card, More, useFetch } from "./parts.js";
+import { Card, More, Trouble, useFetch } from "./parts.js";
+import { SearchBox } from "./search-box.js";
 
 const REFETCH_MS = 10_000;
+/** A search goes through the whole fleet, so it waits for a pause in the typing. */
+const PAUSE_MS = 200;
 
 export const sensorHref = (sensor) => href({ view: "sensors", sensor });
 
@@ -24,18 +27,24 @@ export function Sensors({ at }) {
 }
 
 function Finder({ chosen, search }) {
-  const { data, error } = useFetch("sensors", { search });
+  const [asked, ask] = useState(search);
+  useEffect(() => {
+    const timer = setTimeout(() => ask(search), PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, [search]);
+  // The last results stay until the next come, so that the list does not blink at each key.
+  const [fetched, last] = [useFetch("sensors", { search: asked }), useRef()];
+  const data = (last.current = fetched.isWaiting ? last.current : fetched.data);
   const entry = ({ sensor, depot, labels }) => html`
     <a key=${sensor} href=${href({ view: "sensors", sensor, search: search || null })}
-      aria-current=${sensor === chosen ? "true" : null}>
-      <b>${sensor}</b><span>${[depot, ...Object.values(labels)].filter(Boolean).join(" · ")}</span>
+      title=${labelled(labels).join(" · ")} aria-current=${sensor === chosen ? "true" : null}>
+      <b>${sensor}</b><span>${[depot, ...labelled(labels)].join(" · ")}</span>
     </a>
   `;
-  const type = ({ target }) => location.replace(amended({ search: target.value || null }));
   return html`
     <${Card} class="finder sensors" title=${data ? plural(data.total, "sensor") : "Sensors"}>
-      <input type="search" placeholder="Search names, depots and labels" value=${search} onInput=${type} />
-      ${error && html`<p class="problem" role="alert">${error.message}</p>`}
+      <${SearchBox} name="search" placeholder="Search names, depots or label=value" />
+      <${Trouble} fetched=${fetched} />
       <nav class="scroll">
         ${data?.sensors.map(entry)}
         ${data && html`<${More} count=${data.total - data.sensors.length} noun="sensor" />`}
@@ -46,17 +55,22 @@ function Finder({ chosen, search }) {
 
 function Sensor({ at: { sensor, excursion: chosen } }) {
   const found = useFetch("sensors", { sensor }).data?.sensors[0];
-  const turn = JSON.stringify([store.counts, Math.floor(store.time / REFETCH_MS)]);
-  const { data: list, error } = useFetch("excursions", { sensor, limit: 50 }, turn);
-  if (list === undefined) return error && html`<p class="problem" role="alert">${error.message}</p>`;
-  const [rules, [newest]] = [found?.rules ?? [], list.excursions];
-  const excursion = list.excursions.find(({ id }) => id === chosen);
+  const turn = JSON.stringify([store.counts, store.notesSaved, Math.floor(store.time / REFETCH_MS)]);
+  const newest = useFetch("excursions", { sensor, limit: 50 }, turn);
+  // An alert's link may be to one that is older than those.
+  const named = useFetch(chosen ? "excursions" : null, { sensor, id: chosen }, turn);
+  if (newest.data === undefined || (chosen && named.data === undefined)) {
+    return html`<${Trouble} fetched=${newest.error ? newest : named} />`;
+  }
+  const [rules, excursion] = [found?.rules ?? [], named.data?.excursions[0]];
+  const isOlder = excursion && !newest.data.excursions.some(({ id }) => id === excursion.id);
+  const list = { ...newest.data, excursions: [...(isOlder ? [excursion] : []), ...newest.data.excursions] };
   const levels = [...rules, excursion ?? {}].flatMap(({ above, below }) => [above, below]);
   const fact = ([name, text]) => text && html`<span>${name} <b>${text}</b></span>`;
   const limit = (it) => fact([it.rule, limits(it) && `${limits(it)} ${it.unit ?? ""}`]);
   return html`
     <${History} key=${chosen} sensor=${sensor} excursion=${excursion} limits=${[...new Set(levels)]}
-      unit=${excursion?.unit ?? unitOf(rules)} turn=${newest && [newest.id, newest.end, newest.min, newest.max].join()}>
+      unit=${excursion?.unit ?? unitOf(rules)}>
       ${
         found &&
         html`<p class="facts">
@@ -65,6 +79,8 @@ function Sensor({ at: { sensor, excursion: chosen } }) {
       </p>`
       }
     <//>
-    <${List} title="Its excursions" list=${list} chosen=${chosen} />
+    ${chosen && !excursion && html`<p class="card warning">The excursion that this link names is not listed.</p>`}
+    <${Trouble} fetched=${newest} />
+    <${List} title="Its excursions" name="sensor ${sensor}" list=${list} chosen=${chosen} filter=${{ sensor }} />
   `;
 }

@@ -80,9 +80,10 @@ fn the_commands_read_from_s3_with_rclone() {
 fn root_with_excursions() -> String {
     let list = async |Query(asked): Query<Value>| {
         let (start, page) = (START + 900 * MINUTE, asked["after"].as_str());
-        let seen = page.map(|_| json!({"by": "ana", "at": start + 5 * MINUTE, "note": "<b>Door</b> left open"}));
+        let seen = ["<b>Door</b> left open", "Stock destroyed"]
+            .map(|note| json!({"by": "ana", "at": start + 5 * MINUTE, "note": note}));
         let excursion = json!({"id": "1", "rule": "heat", "start": start, "end": start + 60 * MINUTE, "cut": false,
-                               "min": 12, "max": 12, "acknowledged": seen});
+                               "min": 12, "max": 12, "acknowledgements": page.map_or(&[][..], |_| &seen)});
         match asked["sensor"] == "t1" && asked["depot"] != "d1" {
             true => Json(json!({"excursions": [excursion], "next": page.is_none().then_some("a b")})),
             false => Json(json!({"excursions": [], "next": null})),
@@ -115,7 +116,7 @@ fn a_report_shows_every_gap_and_excursion_with_chromium() {
         "t2|0|–|–|–|–|unknown|1 d 0 h|unknown|",
         "2026-12-01 02:00:00|2026-12-01 03:00:00|1 h 0 min|The depot logged nothing",
         "2026-12-01 10:00:00|2026-12-01 12:00:00|2 h 0 min|The depot's log was lost",
-        "ana, 2026-12-01 15:05:00|<b>Door</b> left open",
+        "ana, 2026-12-01 15:05:00|<b>Door</b> left open|ana, 2026-12-01 15:05:00|Stock destroyed",
         "By nobody",
         "No readings in this period",
     ] {

@@ -95,3 +95,19 @@ fn a_name_that_no_url_can_hold_is_refused() {
         assert!(String::from_utf8(network.cli("r1", &args).stderr).unwrap().contains("cannot be part of a URL"));
     }
 }
+
+#[test]
+fn what_always_holds_is_warned_of() {
+    let network = Network::start();
+    let root = network.api("r1");
+    let warnings = |path, text| root.put(path, &text).unwrap()["warnings"].to_string();
+    let alarm = |above, below| json!({"sql": "SELECT max(value) FROM latest", "within": 0, "alarm": {"above": above, "below": below}});
+    assert!(warnings("/api/v1/queries/q", alarm(1, 5)).contains("always holds"));
+    assert_eq!(warnings("/api/v1/queries/q", alarm(5, 1)), "[]");
+    let rule = |when| json!({"when": when, "for": "5s"});
+    assert!(
+        warnings("/api/v1/rules/r", rule("kind = 'door' AND (value > 1 OR value < 5)"))
+            .contains("whatever a sensor reads")
+    );
+    assert_eq!(warnings("/api/v1/rules/r", rule("value > 5 OR value < 1")), "[]");
+}

@@ -191,7 +191,41 @@ fn an_acknowledgement_needs_its_role_and_outlasts_a_failover_and_a_restore() {
     assert!(succeeded(network.cli("r1", &["excursions", "--open"])).contains("12 °C   8 °C"));
     let csv = succeeded(network.cli("r1", &["excursions", "export"]));
     let row = csv.lines().nth(1).unwrap();
-    assert!(row.starts_with(&format!("{id},warm,t1,d1,")) && row.ends_with(",\"repaired, and restocked\""), "{csv}");
+    assert!(row.starts_with(&format!("{id},warm,t1,d1,")) && row.contains(",\"repaired, and restocked\","), "{csv}");
+    assert!(row.ends_with(" ann: moved the stock, \"\"all\"\" of it\""), "{csv}");
+}
+
+#[test]
+fn every_note_is_kept_once_and_in_order_until_there_is_no_room() {
+    let network = Network::start_with(fleet_with_rule, &["--no-sensors"]);
+    ["t1", "t2"].into_iter().for_each(|sensor| _ = log_series(&network, sensor, now() - 20_000, &[12.0; 8]));
+    let root = network.api("r1");
+    let ids = Vec::from_iter(await_list(&root, "", 2).iter().map(|it| it["id"].as_str().unwrap().to_owned()));
+    let [ann, bob] = ["ann", "bob"].map(|name| {
+        Client::new(
+            root.url(),
+            succeeded(network.cli("r1", &["token", "create", name, "--role", "acknowledge"])).trim(),
+        )
+    });
+    let note = |who: &Client, note: &str| {
+        who.post(&format!("/api/v1/excursions/{}/acknowledge", ids[0]), &json!({"note": note}))
+    };
+    let listed = |no: usize| root.get(&format!("/api/v1/excursions?id={}", ids[no])).unwrap()["excursions"][0].take();
+
+    let given = [note(&ann, "door ajar"), note(&bob, "door ajar"), note(&bob, "stock moved")].map(Result::unwrap);
+    // Ann's reply was lost, and she sends hers again after Bob's.
+    assert_eq!(note(&ann, "door ajar").unwrap(), given[0]);
+    assert_eq!((&listed(0)["acknowledgements"], &listed(0)["acknowledged"]), (&json!(given), &given[2]));
+    assert!(succeeded(network.cli("r1", &["excursions"])).contains("ann: door ajar; bob: door ajar; bob: stock moved"));
+
+    (1..100).for_each(|no| drop(note(&ann, &format!("check {no}")).unwrap()));
+    let both = ann.post("/api/v1/excursions/acknowledge", &json!({"ids": [ids[1], ids[0]], "note": "one more"}));
+    assert!(both.unwrap_err().to_string().contains("already has 100 notes from ann"));
+    assert_eq!((&listed(1)["acknowledgements"], &listed(1)["acknowledged"]), (&json!([]), &Value::Null));
+    (2..100).for_each(|no| drop(note(&bob, &format!("check {no}")).unwrap()));
+    assert!(note(&root, "and mine").unwrap_err().to_string().contains("already has 200 notes"));
+    assert_eq!(note(&ann, "door ajar").unwrap(), given[0]);
+    assert_eq!(listed(0)["acknowledgements"].as_array().unwrap().len(), 200);
 }
 
 #[test]

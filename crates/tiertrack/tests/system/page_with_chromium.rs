@@ -1,5 +1,9 @@
 //! The control-room page in a real browser, against a real network.
 
+mod drafts;
+mod finding;
+mod truth;
+
 use crate::common::{Browser, Network, Sensors, succeeded, until};
 
 const NORTH: &str = r#"#/answers?query=warm_units&group={"region":"north"}"#;
@@ -7,13 +11,19 @@ const NORTH: &str = r#"#/answers?query=warm_units&group={"region":"north"}"#;
 /// `t1` is warm, and the page is live on the overview.
 fn open() -> (Network, Sensors, Browser) {
     let network = Network::start();
-    let (sensors, mut page) = (Sensors::start(&network), Browser::start());
+    let sensors = Sensors::start(&network);
     sensors.set("t1", 9.5);
-    page.open(&format!("{}/#token={}", network.node("r1").http, network.token));
-    page.see(".live", "Live");
+    let mut page = sign_in(&network, &network.token);
     page.click("nav a", "Overview");
     page.see(".vital", "3 of 3");
     (network, sensors, page)
+}
+
+fn sign_in(network: &Network, token: &str) -> Browser {
+    let mut page = Browser::start();
+    page.open(&format!("{}/#token={token}", network.node("r1").http));
+    page.see(".live", "Live");
+    page
 }
 
 fn go(page: &mut Browser, address: &str) {
@@ -173,15 +183,19 @@ fn a_sensor_is_found_by_its_labels_and_every_view_fits_a_phone() {
     page.click(".finder a", "t1");
     page.see(".history .facts", "region north");
     page.see(".history canvas", "");
-    for (screen, width, height) in [("desktop", 1440, 900), ("phone", 360, 740)] {
-        page.resize(width, height);
-        for view in ["sensors?sensor=t1", "overview", "answers?query=warm_units", "network?depot=d1", "alarms"] {
-            go(&mut page, &format!("#/{view}"));
-            page.check_layout(&format!("{screen}-{}", view.split('?').next().unwrap()));
-        }
+    for (view, last_part) in [
+        ("sensors?sensor=t1", ".history canvas"),
+        ("overview", ".watched canvas"),
+        ("answers?query=warm_units", ".rows tbody tr"),
+        ("network?depot=d1", ".units tbody tr"),
+        ("alarms", ".split.tall"),
+    ] {
+        go(&mut page, &format!("#/{view}"));
+        page.see(last_part, "");
+        page.check_layouts(view.split('?').next().unwrap());
     }
     go(&mut page, "#/network?depot=d1");
-    page.see(".units tbody tr", "t1 temperature 9.5");
+    page.see(".units tbody tr", "t1 kind=temperature 9.5");
     assert_eq!(page.errors, [""; 0]);
 }
 
@@ -193,35 +207,32 @@ fn a_freezer_is_followed_from_failing_to_acknowledged() {
     page.open(&format!("{}/#token={}", network.node("r1").http, token.trim()));
     page.see(".headline", "No open excursions 3 of 3 depots reporting");
     assert_eq!(page.evaluate("location.hash"), "#/");
-    let look = |page: &mut Browser, name: &str| {
-        for (screen, width, height) in [("phone", 360, 740), ("desktop", 1440, 900)] {
-            page.resize(width, height);
-            page.check_layout(&format!("{screen}-{name}"));
-        }
-    };
 
     sensors.set("t1", 11.4);
     sensors.set("t3", 9.0);
     page.see(".headline.bad", "2 open excursions 2 to acknowledge");
-    page.see(".excursion.open", "t1 at d1 warm · temperature · north 11.4 °C at worst, 3.4 above its limit of 8 for");
+    page.see(
+        ".excursion.open",
+        "t1 at d1 warm · kind=temperature · region=north 11.4 °C at worst, 3.4 above its limit of 8 for",
+    );
     sensors.set("t3", 4.0);
     page.see(".excursion:not(.open)", "t3 at d3");
-    look(&mut page, "failing");
+    page.check_layouts("failing");
 
     page.click(".excursion a", "t1");
     page.see(".history .facts", "warm above 8 °C");
     page.see(".history canvas", "");
-    ["day", "week", "month", "10 min"].into_iter().for_each(|span| page.click(".history button", span));
+    ["day", "week", "month", "10 min"].into_iter().for_each(|span| page.click(".history .tabs a", span));
     page.click("button", "Acknowledge");
     page.fill("[name=note]", "Compressor tripped. Stock moved to <b>t2</b>.");
     page.see(".history canvas", "");
-    look(&mut page, "answering");
+    page.check_layouts("answering");
     page.click("button", "Save");
     page.see(".excursion.answered", "Stock moved to <b>t2</b>.");
 
     page.click("nav a", "Excursions");
     page.see(".excursion.open .owner", "ann");
-    look(&mut page, "in-hand");
+    page.check_layouts("in-hand");
     sensors.set("t1", 4.0);
     page.see(".headline", "No open excursions 1 to acknowledge");
     page.click("a", "History");
@@ -246,14 +257,14 @@ fn a_ranking_marks_its_certain_places_and_a_sliding_row_says_that_it_slides() {
 
     page.click("a", "New query");
     let sql = "SELECT max(value) FROM readings WHERE value < kind";
-    for (field, text) in [("name", "peak"), ("sql", sql), ("within", "0"), ("every", "10s"), ("over", "1m")] {
+    for (field, text) in [("name", "peak"), ("sql", sql), ("within", "0"), ("every", "10s"), ("over", "20s")] {
         page.fill(&format!("[name={field}]"), text);
     }
     page.click("button", "Save");
     page.see(".warning", "label `kind` is 'door'");
     page.see(".focus .figure", "20 exact current");
     page.see(".focus .badge", "sliding");
-    page.see(".facts", "over 1m");
+    page.see(".facts", "over 20s");
     assert_eq!(page.errors, [""; 0]);
 }
 

@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
 use crate::utc::{self, rfc3339};
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 14] = [
     "id",
     "rule",
     "sensor",
@@ -25,6 +25,7 @@ const COLUMNS: [&str; 13] = [
     "acknowledged_by",
     "acknowledged_at",
     "note",
+    "earlier_notes",
 ];
 
 #[derive(clap::Args)]
@@ -129,7 +130,8 @@ fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
     let line = |it: ListedExcursion| {
         let (worst, limit) = (it.with_unit(it.worst()), it.above.or(it.below).map(|limit| it.with_unit(limit)));
         let end = it.end.map_or("open".into(), |end| rfc3339(end) + if it.cut { " (cut)" } else { "" });
-        let answer = it.acknowledged.map_or("-".into(), |it| format!("{}: {}", it.by, it.note));
+        let notes = Vec::from_iter(it.acknowledgements.iter().map(|it| format!("{}: {}", it.by, it.note)));
+        let answer = if notes.is_empty() { "-".into() } else { notes.join("; ") };
         [it.id, it.sensor, it.depot, it.rule, worst, limit.unwrap_or("-".into()), rfc3339(it.start), end, answer]
     };
     let headings = ["id", "sensor", "depot", "rule", ">worst", ">limit", "start", "end", "acknowledged"];
@@ -144,8 +146,11 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
         let ExcursionList { excursions, next } = from_value(filter.page(client, after)?)?;
         for it in excursions {
             let answer = it.acknowledged.map(|it| [it.by, rfc3339(it.at), it.note]).unwrap_or_default();
+            let earlier = it.acknowledgements.split_last().map_or(&[][..], |(_, earlier)| earlier).iter();
+            let earlier =
+                Vec::from_iter(earlier.map(|it| format!("{} {}: {}", rfc3339(it.at), it.by, it.note))).join("\n");
             let (times, cut) = ((rfc3339(it.start), it.end.map(rfc3339)), it.cut);
-            csv.serialize((it.id, it.rule, it.sensor, it.depot, times, cut, it.min, it.max, it.unit, answer))?;
+            csv.serialize((it.id, it.rule, it.sensor, it.depot, times, cut, it.min, it.max, it.unit, answer, earlier))?;
         }
         if next.is_none() {
             return Ok(csv.flush()?);

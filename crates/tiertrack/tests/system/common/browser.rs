@@ -16,7 +16,7 @@ pub struct Browser {
     input: ChildStdin,
     output: BufReader<ChildStdout>,
     session: Option<Value>,
-    _process: Group,
+    process: Group,
     _profile: TempDir,
 }
 
@@ -34,7 +34,7 @@ impl Browser {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).spawn().unwrap();
         let (input, output) = (child.stdin.take().unwrap(), BufReader::new(child.stdout.take().unwrap()));
         let mut browser =
-            Self { errors: Vec::new(), input, output, session: None, _process: Group::adopt(child), _profile: profile };
+            Self { errors: Vec::new(), input, output, session: None, process: Group::adopt(child), _profile: profile };
         let tab = browser.call("Target.createTarget", json!({"url": "about:blank"}))["targetId"].take();
         let attached = browser.call("Target.attachToTarget", json!({"targetId": tab, "flatten": true}));
         browser.session = Some(attached["sessionId"].clone());
@@ -47,9 +47,10 @@ impl Browser {
         self.call("Page.navigate", json!({"url": url}));
     }
 
+    /// If it gives a promise, that is waited for.
     pub fn evaluate(&mut self, expression: &str) -> Value {
-        self.call("Runtime.evaluate", json!({"expression": expression, "returnByValue": true}))["result"]["value"]
-            .take()
+        let request = json!({"expression": expression, "returnByValue": true, "awaitPromise": true});
+        self.call("Runtime.evaluate", request)["result"]["value"].take()
     }
 
     /// The text of each element that matches, with its spaces evened out.
@@ -66,6 +67,13 @@ impl Browser {
         until(&format!("{selector} says {text:?}"), || self.texts(selector).iter().any(|it| it.contains(text)));
     }
 
+    /// Waits for a field to hold just `text`.
+    #[track_caller]
+    pub fn see_value(&mut self, selector: &str, text: &str) {
+        let script = format!("document.querySelector({selector:?}).value");
+        until(&format!("{selector} holds {text:?}"), || self.evaluate(&script) == text);
+    }
+
     #[track_caller]
     pub fn see_none(&mut self, selector: &str) {
         until(&format!("there is no {selector}"), || self.texts(selector).is_empty());
@@ -73,17 +81,17 @@ impl Browser {
 
     #[track_caller]
     pub fn click(&mut self, selector: &str, text: &str) {
-        self.see(selector, text);
-        self.evaluate(&format!(
-            "[...document.querySelectorAll({selector:?})].find(it => it.innerText.includes({text:?})).click()"
-        ));
+        let all = format!("[...document.querySelectorAll({selector:?})]");
+        let script = format!("{all}.find(it => it.innerText.includes({text:?}) && !it.disabled).click(), true");
+        until(&format!("{selector} with {text:?} can be clicked"), || self.evaluate(&script) == true);
     }
 
     /// Replaces what is in a field, as typing would.
     #[track_caller]
     pub fn fill(&mut self, selector: &str, text: &str) {
-        self.see(selector, "");
-        self.evaluate(&format!("{{ const it = document.querySelector({selector:?}); it.focus(); it.select(); }}"));
+        let select =
+            format!("{{ const it = document.querySelector({selector:?}); it.focus(); it.select(); !it.readOnly }}");
+        until(&format!("{selector} can be typed in"), || self.evaluate(&select) == true);
         self.call("Input.insertText", json!({"text": text}));
     }
 
@@ -91,12 +99,27 @@ impl Browser {
     pub fn resize(&mut self, width: u32, height: u32) {
         let metrics = json!({"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 700});
         self.call("Emulation.setDeviceMetricsOverride", metrics);
+        self.await_frames();
+    }
+
+    /// One for the layout, and one for the charts, which follow their boxes.
+    fn await_frames(&mut self) {
+        self.evaluate("new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)))");
+    }
+
+    /// [`Browser::check_layout`] on a phone, and then on a desktop.
+    #[track_caller]
+    pub fn check_layouts(&mut self, name: &str) {
+        for (screen, width, height) in [("phone", 360, 740), ("desktop", 1440, 900)] {
+            self.resize(width, height);
+            self.check_layout(&format!("{screen}-{name}"));
+        }
     }
 
     /// Asserts that nothing lies beyond the window's sides, and keeps a picture if `TIERTRACK_SCREENSHOTS` names a folder.
     #[track_caller]
     pub fn check_layout(&mut self, name: &str) {
-        std::thread::sleep(std::time::Duration::from_millis(600));
+        self.await_frames();
         if let Some(folder) = std::env::var_os("TIERTRACK_SCREENSHOTS") {
             let picture = self.call("Page.captureScreenshot", json!({}))["data"].take();
             let bytes = BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap();
@@ -132,6 +155,10 @@ impl Drop for Browser {
     fn drop(&mut self) {
         if std::thread::panicking() {
             eprintln!("The page threw {:#?}", self.errors);
+            // A second panic would hide the first.
+            if self.process.0.try_wait().is_ok_and(|ended| ended.is_none()) {
+                eprintln!("It shows {:?}", self.texts("body"));
+            }
         }
     }
 }

@@ -202,7 +202,13 @@ fn alert(it: &ListedExcursion, notice: &Notice, (starts, ends): (String, String)
         Some(end) if it.cut => (" (no longer followed)", format!("It began at {start}, and was cut short at {end}.")),
         Some(end) => (" (over)", format!("It began at {start}. It is over: it ended at {end}.")),
     };
-    let answer = it.acknowledged.as_ref().map(|it| format!(" {} has acknowledged it: {}", it.by, it.note));
+    let answer = it.acknowledged.as_ref().map(|last| {
+        let earlier = match it.acknowledgements.len() {
+            1 => String::new(),
+            notes => format!(" (the last of {notes} notes)"),
+        };
+        format!(" {} has acknowledged it{earlier}: {}", last.by, last.note)
+    });
     let sensor_in_url = percent_encoding::utf8_percent_encode(sensor, percent_encoding::NON_ALPHANUMERIC);
     let link = format!("{page}/#/sensors?sensor={sensor_in_url}&excursion={id}");
     json!({

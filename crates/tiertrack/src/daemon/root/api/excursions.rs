@@ -19,6 +19,8 @@ use crate::http::ApiError;
 
 /// About 350 kB of JSON.
 const MOST_LISTED: usize = 1000;
+/// A reply ends early once its notes come to this. A thousand excursions with one note each always fit.
+const MOST_NOTE_BYTES: usize = 4 * LONGEST_NOTE * MOST_LISTED;
 const LONGEST_NOTE: usize = 1000;
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -67,7 +69,10 @@ pub(crate) struct ListedExcursion {
     /// Values that it has had. They are its extremes once it has ended uncut, and at most 30 s behind before.
     pub min: f64,
     pub max: f64,
+    /// The last of `acknowledgements`.
     pub acknowledged: Option<Acknowledgement>,
+    /// Every note, oldest first.
+    pub acknowledgements: Vec<Acknowledgement>,
     /// The limit that it is above, or below, if its rule is of that form.
     pub above: Option<f64>,
     pub below: Option<f64>,
@@ -93,7 +98,8 @@ impl ListedExcursion {
             cut: it.is_cut,
             min: units(it.extremes.min),
             max: units(it.extremes.max),
-            acknowledged: it.acknowledged.as_deref().cloned(),
+            acknowledged: it.acknowledged().cloned(),
+            acknowledgements: it.acknowledgements.iter().map(|it| Acknowledgement::clone(it)).collect(),
             above: limit(true),
             below: limit(false),
             unit: rule.unit.clone(),
@@ -142,13 +148,19 @@ fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Resul
         let depot = &catalog.depots[id.depot as usize];
         it.end.zip(filter.from).is_none_or(|(end, from)| end >= from)
             && filter.open.is_none_or(|open| open == it.end.is_none())
-            && filter.acknowledged.is_none_or(|wanted| wanted == it.acknowledged.is_some())
+            && filter.acknowledged.is_none_or(|wanted| wanted == it.acknowledged().is_some())
             && is_named(&filter.depot, &depot.name)
             && is_named(&filter.sensor, &depot.sensors[usize::from(id.sensor)].name)
             && (filter.rule.is_none() || is_named(&filter.rule, &record.rule(id.rule).name))
     });
-    let page = found.by_ref().take(filter.limit.unwrap_or(MOST_LISTED).clamp(1, MOST_LISTED));
-    let excursions: Vec<_> = page.map(|(id, it)| ListedExcursion::new(catalog, record, id, it)).collect();
+    let (mut excursions, mut note_bytes) = (Vec::new(), 0);
+    for (id, it) in found.by_ref().take(filter.limit.unwrap_or(MOST_LISTED).clamp(1, MOST_LISTED)) {
+        excursions.push(ListedExcursion::new(catalog, record, id, it));
+        note_bytes += it.acknowledgements.iter().map(|it| it.note.len()).sum::<usize>();
+        if note_bytes >= MOST_NOTE_BYTES {
+            break;
+        }
+    }
     let next = found.next().and(excursions.last()).map(|last| last.id.clone());
     Ok(ExcursionList { excursions, next })
 }
@@ -183,7 +195,7 @@ pub(super) async fn counts(State(root): State<Root>, viewer: Viewer) -> Result<J
         let (mut counts, mut by_rule) = (ExcursionCounts::default(), BTreeMap::<&str, usize>::new());
         for id in record.open() {
             counts.open += 1;
-            counts.open_unacknowledged += usize::from(record.get(id).is_some_and(|it| it.acknowledged.is_none()));
+            counts.open_unacknowledged += usize::from(record.get(id).is_some_and(|it| it.acknowledged().is_none()));
             *by_rule.entry(&record.rule(id.rule).name).or_default() += 1;
         }
         let open_by_rule = by_rule.into_iter().map(|(name, count)| (name.to_owned(), count)).collect();
@@ -208,7 +220,7 @@ pub(super) struct NoteForMany {
 
 /// Acknowledge an excursion.
 ///
-/// A later acknowledgement replaces an earlier one, and the audit log keeps both.
+/// Every note is kept, up to 100 from one token and 200 in all. The same words from the same token add nothing.
 #[utoipa::path(post, path = "/api/v1/excursions/{id}/acknowledge", operation_id = "acknowledge_excursion",
     params(("id" = String, Path)), request_body = Note,
     responses((status = 200, body = Acknowledgement), (status = "default", body = Refusal)))]
@@ -222,7 +234,7 @@ pub(super) async fn acknowledge(
     commit(&root, &who, &[id], note).await.map(Json)
 }
 
-/// Acknowledge several excursions with one note. If any is unknown, none is acknowledged.
+/// Acknowledge several excursions with one note. If any is unknown or has no room for it, none is acknowledged.
 #[utoipa::path(post, path = "/api/v1/excursions/acknowledge", operation_id = "acknowledge_excursions",
     request_body = NoteForMany, responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn acknowledge_many(

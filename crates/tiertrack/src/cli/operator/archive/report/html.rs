@@ -166,7 +166,7 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
         @if !excursions.is_empty() {
             table {
                 thead { tr { th { "Rule" } th { "From" } th { "To" } th { "In this period" } th { "Values" } th { "Acknowledged" } } }
-                @for Excursion { rule, start, end, cut, min, max, acknowledged } in excursions {
+                @for Excursion { rule, start, end, cut, min, max, acknowledgements } in excursions {
                     tr {
                         td { (rule) }
                         td.time { (when(*start)) }
@@ -175,9 +175,10 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         @let unknown = figures.time_in_gaps_within(&part);
                         td.time { (span(part.end - part.start)) @if unknown > 0 { br; (span(unknown)) " of it in gaps" } }
                         td.time { (min) " to " (max) }
-                        @match acknowledged {
-                            Some(it) => td { (it.by) ", " (when(it.at)) br; q { (it.note) } },
-                            None => td.flag { "By nobody" },
+                        @if acknowledgements.is_empty() {
+                            td.flag { "By nobody" }
+                        } @else {
+                            td { @for it in acknowledgements { div { (it.by) ", " (when(it.at)) br; q { (it.note) } } } }
                         }
                     }
                 }

@@ -86,7 +86,7 @@ struct Excursion {
     cut: bool,
     min: f64,
     max: f64,
-    acknowledged: Option<Acknowledgement>,
+    acknowledgements: Vec<Acknowledgement>,
 }
 
 #[derive(Deserialize)]

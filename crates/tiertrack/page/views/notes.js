@@ -1,0 +1,101 @@
+// Writing notes on excursions. Saving a note twice is the same as saving it once, so one that got no answer is sent again
+// until it does, from whichever view is on show.
+
+import { Refusal, request } from "../api.js";
+import { Drafts } from "../drafts.js";
+import { duration, moment } from "../format.js";
+import { link, pollExcursions } from "../live.js";
+import { store } from "../store.js";
+import { html, useEffect, useRef } from "../vendor/htm-preact.js";
+
+/**
+ * @typedef {object} Draft
+ * @property {string[]} ids They are fixed first, so that no excursion which arrives meanwhile is acknowledged unseen.
+ * @property {string} subject
+ * @property {string} note
+ * @property {boolean} [isQueued] Its author has pressed Save, and the root has not yet answered.
+ * @property {string} [problem]
+ */
+
+/** By the excursion's id, or for a whole list by its name. @type {Drafts<Draft>} */
+export const noteDrafts = new Drafts("note");
+/** The keys of those that are on their way. @type {Set<string>} */
+const sending = new Set();
+
+/** @type {(key: string, ids: string[], subject: string) => void} */
+export const beginNote = (key, ids, subject) => noteDrafts.set(key, { ids, subject, note: "" });
+
+export async function sendNotes() {
+  const due = noteDrafts.entries().filter(([key, draft]) => draft.isQueued && !sending.has(key));
+  await Promise.all(due.map(([key, draft]) => send(key, draft)));
+}
+
+/** @type {(key: string, draft: Draft) => Promise<void>} */
+async function send(key, draft) {
+  /** @type {Draft | null} */
+  let left = null;
+  sending.add(key);
+  try {
+    await request("excursions/acknowledge", { method: "POST", body: { ids: draft.ids, note: draft.note } });
+    store.notesSaved += 1;
+    // So that its row does not ask for a note again. If this fails, the list says that it is not current.
+    await pollExcursions().catch(() => {});
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw error;
+    left = { ...draft, isQueued: error.status === 0 || error.status >= 500, problem: error.message };
+  } finally {
+    sending.delete(key);
+  }
+  // Its author may have typed on meanwhile.
+  if (noteDrafts.get(key)?.note === draft.note) noteDrafts.set(key, left);
+}
+
+/** One sentence for each note that was saved and has not arrived. */
+export function unsentNotes() {
+  const stuck = noteDrafts.entries().filter(([, it]) => it.isQueued && (it.problem || !link.isLive()));
+  return stuck.map(
+    ([, { subject, problem = "the root does not answer" }]) =>
+      `Your note for ${subject} is not saved yet: ${problem}. This browser keeps it, and will go on trying.`,
+  );
+}
+
+/** @param {{of: string}} props */
+export function NoteForm({ of }) {
+  const draft = noteDrafts.get(of);
+  /** @type {{current?: HTMLInputElement}} */
+  const input = useRef();
+  // A form that moves with its row must not take the keys from another field.
+  useEffect(() => {
+    if (document.activeElement?.tagName !== "INPUT") input.current?.focus({ preventScroll: true });
+  }, []);
+  if (draft === null) return null;
+  const { ids, subject, note, isQueued, problem } = draft;
+  /** @param {{target: HTMLInputElement}} event */
+  const type = ({ target }) => noteDrafts.set(of, { ids, subject, note: target.value });
+  /** @param {Event} event */
+  const submit = (event) => {
+    event.preventDefault();
+    noteDrafts.set(of, { ids, subject, note, isQueued: true });
+    sendNotes();
+  };
+  return html`
+    <form class="controls answer" onSubmit=${submit}>
+      <input name="note" required placeholder="What was found, and what was done?" aria-label="Note" autocomplete="off"
+        ref=${input} value=${note} onInput=${type} />
+      <button class="primary" disabled=${isQueued}>${isQueued ? "Saving…" : "Save"}${ids.length > 1 && ` for ${ids.length}`}</button>
+      <button type="button" onClick=${() => noteDrafts.set(of, null)}>Cancel</button>
+      ${problem && !isQueued && html`<p class="problem" role="alert">Not saved: ${problem}.</p>`}
+    </form>
+  `;
+}
+
+/** @param {{notes: {by: string, at: number, note: string}[]}} props Oldest first. */
+export function Notes({ notes }) {
+  if (notes.length === 0) return null;
+  const lines = notes.map(
+    ({ by, at, note }) => html`
+      <li><b>${by}</b> <small title="${moment(at)} UTC">${duration((store.time ?? at) - at)} ago</small> <span>${note}</span></li>
+    `,
+  );
+  return html`<ol class="notes">${lines}</ol>`;
+}
