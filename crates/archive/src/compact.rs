@@ -117,9 +117,7 @@ impl Compactor {
     /// Readers find a sensor's depots by these, once its readings have left `incoming`.
     async fn mark(&mut self, objects: &[Object]) -> Result<()> {
         let sections = objects.iter().flat_map(|object| &object.sections);
-        let pairs: BTreeSet<_> = sections
-            .flat_map(|section| section.blocks.iter().flat_map(|it| &it.sensors).map(|sensor| (sensor, &section.depot)))
-            .collect();
+        let pairs = BTreeSet::from_iter(sections.flat_map(|it| it.sensors().map(|sensor| (sensor, &it.depot))));
         let markers = pairs.into_iter().map(|(sensor, depot)| marker(sensor, depot));
         let new: Vec<_> = markers.filter(|marker| !self.marked.contains(marker)).collect();
         let writes = stream::iter(&new).map(|marker| self.archive.put(marker, Bytes::new()));
@@ -136,7 +134,10 @@ impl Compactor {
             let (objects, depot) = (objects.clone(), depot.clone());
             let (mut writes, unreadable) = compute(move || {
                 let (merged, unreadable) = merge(&objects, &depot);
-                (Vec::from_iter(merged.into_iter().map(|it| it.finish(folder(level, &depot)))), unreadable)
+                (
+                    Vec::from_iter((!merged.sections.is_empty()).then(|| merged.finish(folder(level, &depot)))),
+                    unreadable,
+                )
             })
             .await;
             for (Object { path, bytes, .. }, error) in unreadable {

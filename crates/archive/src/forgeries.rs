@@ -5,11 +5,13 @@ use std::time::SystemTime;
 
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
+use tiertrack_query::{Batch, Reading};
 use tiertrack_series::LONGEST_RUN;
 
+use crate::builder::{Blocks, Builder};
 use crate::names::{ASIDE, HOURS, INCOMING, folder};
-use crate::object::Builder;
-use crate::{Archive, Compactor, Coverage, Encoder, Piece, Point, Problem, Ranges, Upload, Wanted};
+use crate::section::Order;
+use crate::{Archive, Compactor, Coverage, Piece, Point, Problem, Ranges, Records, Upload, Wanted};
 
 const END: i64 = 10_000_000;
 const HONEST: [Point; 1] = [Point { time: 5, value: 4000 }];
@@ -23,10 +25,19 @@ fn at_one_time(count: usize) -> Vec<Point> {
 }
 
 fn upload(lost: Ranges, points: &[Point]) -> Upload {
-    let mut encoder = Encoder::default();
-    encoder.push(0, points);
-    let piece = Piece { after: -1, to: END, lost, block: encoder.finish() };
+    let readings = points.iter().map(|&Point { time, value }| Reading { sensor: 0, time, value }).collect();
+    let records =
+        Records::Plain(Vec::from_iter(Some(Batch::of_readings(END, 1, readings)).filter(|it| !it.is_empty())));
+    let piece = Piece { after: -1, to: END, lost, records, ..Piece::default() };
     Upload { depot: "stolen".into(), sensors: ["x".into()].into(), piece }
+}
+
+/// A section with no order, as release 0.2.0 made them.
+fn add(builder: &mut Builder, depot: &str, coverage: Coverage, sensor: &str, points: &[Point]) {
+    let mut blocks = Blocks::default();
+    blocks.push(sensor, 0, points);
+    builder.add(depot, coverage, blocks, (Order::default(), Vec::new()), &[] as &[(i64, Vec<u8>)]);
+    builder.sections.last_mut().unwrap().order = None;
 }
 
 async fn merge(archive: &Archive) -> usize {
@@ -45,10 +56,8 @@ async fn a_piece_with_too_many_stretches_or_readings_at_one_time_is_refused() {
 async fn a_forged_part_is_set_aside_and_reported_and_the_rest_of_its_object_is_kept() {
     for (lost, points) in [(stretches(100_000), Vec::new()), (stretches(0), at_one_time(2 * LONGEST_RUN))] {
         let (archive, mut builder) = (Archive::in_store(Arc::new(InMemory::new())), Builder::default());
-        builder.begin_section("stolen", Coverage { kept: Ranges::of(-1, END).without(&lost), lost });
-        builder.push("x", &points);
-        builder.begin_section("d1", Coverage { kept: Ranges::of(-1, END), ..Coverage::default() });
-        builder.push("a", &HONEST);
+        add(&mut builder, "stolen", Coverage { kept: Ranges::of(-1, END).without(&lost), lost }, "x", &points);
+        add(&mut builder, "d1", Coverage { kept: Ranges::of(-1, END), ..Coverage::default() }, "a", &HONEST);
         let (path, bytes) = builder.finish(folder(INCOMING, "h1"));
         archive.put(&path, bytes).await.unwrap();
         let record = async || {
@@ -75,5 +84,5 @@ async fn stretches_do_not_pile_up_as_objects_are_merged() {
     }
     assert_eq!(merge(&archive).await, 0);
     let merged = archive.get(&archive.list(HOURS).await.unwrap()[0].location).await.unwrap();
-    assert_eq!(merged.sections[0].coverage, Coverage { lost: Ranges::of(0, 30_000), ..Coverage::default() });
+    assert_eq!(Vec::from_iter(merged.sections.iter().map(|section| section.coverage.lost.len())), [1000; 3]);
 }

@@ -18,28 +18,35 @@
 //! conditional write: the worst that can happen is that a reading is stored twice.
 //!
 //! Each object also says which stretches of a depot's log it accounts for. They must join up, which is how a missing
-//! object is found. `docs/formats/archive.md` draws the bytes.
+//! object is found. It keeps every record of those stretches, in log order and under their marks, so that a log can be read
+//! back as it was. `docs/formats/archive.md` draws the bytes.
 
+mod builder;
 mod compact;
 mod doubts;
 #[cfg(test)]
 mod forgeries;
 mod identity;
+mod log;
 mod merge;
 mod names;
 mod object;
 mod read;
+mod readings;
 mod s3;
+mod section;
 mod store;
 mod verify;
 mod write;
 
-pub use tiertrack_series::{Arrival, Encoder, Moves, Piece, Point, Ranges, Upload};
+pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Records, Upload};
 
 pub use self::compact::Compactor;
 pub use self::doubts::Doubts;
-pub use self::object::Coverage;
+pub use self::log::Tail;
 pub use self::read::{Selection, Wanted};
+pub use self::readings::{Rejection, Row};
+pub use self::section::Coverage;
 pub use self::store::{Archive, Location};
 pub use self::verify::{InquiryResult, Problem};
 pub use self::write::Stored;

@@ -1,85 +1,136 @@
-//! The union of several sections, in little memory.
+//! Joining a depot's sections end to end, in little memory.
+//!
+//! One section follows another only if it starts at that one's last log time and mark, so two forks of a log are never joined.
+//! Sections that overlap stay apart. Nothing is dropped but one that is the same as another, byte for byte.
 
-use std::iter::Peekable;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-use tiertrack_series::{LONGEST_RUN, Point};
+use tiertrack_query::SensorNo;
+use tiertrack_series::{LONGEST_RUN, OrderWriter};
 
-use crate::object::{Builder, Coverage, Object, Section};
-use crate::{Error, Result};
+use crate::Error;
+use crate::builder::{Blocks, Builder};
+use crate::object::{Object, damaged};
+use crate::section::{Coverage, Order, Rejected, Section};
 
-/// The readings in one run of each section that is being merged: 64 MB, and enough for the hours of any day.
+/// The readings in one run of each section that is being joined: 64 MB, and enough for the hours of any day.
 const MOST_HELD: u64 = 32 * LONGEST_RUN as u64;
 
-/// One sensor's readings from runs that may overlap, given out in order and each once.
+type Input<'a> = (&'a Object, &'a Section);
+
+/// Sections that follow one another.
 #[derive(Default)]
-pub(crate) struct Union(Vec<Point>);
-
-impl Union {
-    pub fn add(&mut self, points: Vec<Point>) {
-        self.0.extend(points);
-    }
-
-    /// Takes those before `time`. The caller knows that none of them is still to come.
-    pub fn take_before(&mut self, time: i64) -> Vec<Point> {
-        self.0.sort();
-        self.0.dedup();
-        let rest = self.0.split_off(self.0.partition_point(|point| point.time < time));
-        std::mem::replace(&mut self.0, rest)
-    }
+struct Chain<'a> {
+    inputs: Vec<Input<'a>>,
+    coverage: Coverage,
+    names: BTreeMap<SensorNo, &'a String>,
+    held: u64,
 }
 
-/// Sections that have all that these objects have of a depot, and the objects whose part cannot be read and is left out.
-/// There is one section, unless that would take too much memory.
-pub(crate) fn merge(objects: &[Object], depot: &str) -> (Vec<Builder>, Vec<(Object, Error)>) {
-    let sections = objects.iter().flat_map(|object| object.sections.iter().map(move |section| (object, section)));
-    let mut sections: Vec<_> = sections.filter(|(_, section)| section.depot == depot).collect();
-    let (mut merged, mut unreadable) = (Vec::new(), Vec::new());
-    while !sections.is_empty() {
-        let mut held = 0;
-        let fitting = sections.iter().take_while(|(_, section)| {
-            held += section.blocks.iter().map(|block| block.readings).max().unwrap_or(0).min(LONGEST_RUN as u64);
-            held <= MOST_HELD
-        });
-        let count = fitting.count();
-        match merge_sections(&sections[..count], depot) {
-            Ok(builder) => {
-                merged.push(builder);
-                sections.drain(..count);
-            }
-            Err((place, error)) => unreadable.push((sections.remove(place).0.clone(), error)),
-        }
-    }
-    (merged, unreadable)
-}
-
-/// It holds one run of each at a time. An error comes with the place of the section that has it.
-fn merge_sections(sections: &[(&Object, &Section)], depot: &str) -> std::result::Result<Builder, (usize, Error)> {
-    let (mut coverage, mut inputs) = (Coverage::default(), Vec::new());
-    for (object, section) in sections {
+impl<'a> Chain<'a> {
+    fn can_take(&self, section: &Section) -> bool {
+        let last = self.inputs.last().and_then(|input| input.1.order.as_ref());
+        let mut coverage = self.coverage.clone();
         coverage.add(&section.coverage);
-        inputs.push(object.runs(section).peekable());
+        last.zip(section.order.as_ref()).is_some_and(|(last, next)| last.marks.last() == next.marks.first())
+            && section.coverage.all().span().is_some_and(|span| span.0 == self.coverage.known_to())
+            && names_in(section).all(|(number, name)| self.names.get(&number).is_none_or(|known| *known == name))
+            && coverage.is_bounded()
+            && self.held + held_for(section) <= MOST_HELD
     }
-    let (mut builder, mut union) = (Builder::default(), Union::default());
-    builder.begin_section(depot, coverage.bounded());
-    while let Some((input, _)) = earliest(&mut inputs) {
-        let (sensor, points) = inputs[input].next().expect("it has a run").map_err(|error| (input, error))?;
-        union.add(points);
-        match earliest(&mut inputs).and_then(|(_, next)| next).filter(|(next, _)| *next == sensor) {
-            Some((_, time)) if union.0.len() >= LONGEST_RUN => builder.push(&sensor, &union.take_before(time)),
-            Some(_) => {}
-            None => builder.push(&sensor, &union.take_before(i64::MAX)),
-        }
+
+    fn take(&mut self, input @ (_, section): Input<'a>) {
+        self.inputs.push(input);
+        self.coverage.add(&section.coverage);
+        self.names.extend(names_in(section));
+        self.held += held_for(section);
     }
-    Ok(builder)
 }
 
-/// The input whose next run comes first, with that run's sensor and first time. An error has neither, and comes before all.
-fn earliest<I>(inputs: &mut [Peekable<I>]) -> Option<(usize, Option<(&str, i64)>)>
-where
-    I: Iterator<Item = Result<(String, Vec<Point>)>>,
-{
-    let starts = inputs.iter_mut().enumerate().filter_map(|(place, input)| {
-        Some((place, input.peek()?.as_ref().ok().map(|(sensor, points)| (sensor.as_str(), points[0].time))))
-    });
-    starts.min_by_key(|&(_, start)| start)
+fn names_in(section: &Section) -> impl Iterator<Item = (SensorNo, &String)> {
+    section.numbered().chain(section.rejected().iter().map(|it| (it.number, &it.name)))
+}
+
+fn held_for(section: &Section) -> u64 {
+    section.blocks.iter().map(|block| block.readings).max().unwrap_or(0).min(LONGEST_RUN as u64)
+}
+
+/// All that these objects have of a depot, and the objects whose part cannot be read and is left out.
+pub(crate) fn merge(objects: &[Object], depot: &str) -> (Builder, Vec<(Object, Error)>) {
+    let all = objects.iter().flat_map(|object| object.sections.iter().map(move |section| (object, section)));
+    let mut inputs = Vec::from_iter(all.filter(|(_, section)| section.depot == depot));
+    inputs.sort_by_cached_key(|(_, section)| section.coverage.all().span());
+    inputs.dedup_by(|a, b| a.1 == b.1);
+    let mut unreadable = Vec::new();
+    loop {
+        let (mut chains, mut builder) = (Vec::<Chain>::new(), Builder::default());
+        for &input in &inputs {
+            let place = chains.iter().rposition(|chain| chain.can_take(input.1)).unwrap_or_else(|| {
+                chains.push(Chain::default());
+                chains.len() - 1
+            });
+            chains[place].take(input);
+        }
+        let Err(((object, section), error)) = chains.into_iter().try_for_each(|it| join(it, &mut builder)) else {
+            return (builder, unreadable);
+        };
+        inputs.retain(|input| !std::ptr::eq(input.1, section));
+        unreadable.push((object.clone(), error));
+    }
+}
+
+/// An error comes with the input that has it.
+fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, Error)> {
+    if let [input @ (object, section)] = chain.inputs[..] {
+        object.check(section).map_err(|error| (input, error))?;
+        builder.copy(object, section);
+        return Ok(());
+    }
+    let (mut order, mut outlines, mut totals) = (Order::default(), OrderWriter::default(), Vec::new());
+    let mut rejected = BTreeMap::new();
+    for &input @ (object, section) in &chain.inputs {
+        let own = section.order.as_ref().expect("only sections with an order are joined");
+        let too_large = |_| damaged(&object.path, "it has too large a batch");
+        let read = own.read(&object.path, &object.bytes_of(&own.part), |it| outlines.push(it).map_err(too_large));
+        read.map_err(|error| (input, error))?;
+        own.marks.iter().skip(order.marks.len().min(1)).for_each(|&mark| order.note_mark(mark));
+        order.fleets.extend(section.coverage.all().span().unwrap_or_default().0, &own.fleets);
+        own.rejected.iter().for_each(|it| widen(&mut rejected, it.clone()));
+        totals.extend(own.totals.iter().map(|(time, part)| (*time, object.bytes_of(part))));
+    }
+    order.rejected = rejected.into_values().collect();
+
+    let mut sensors = Vec::from_iter(chain.names.iter().map(|(&number, &name)| (name, number)));
+    sensors.sort_unstable();
+    let mut runs = Vec::from_iter(chain.inputs.iter().map(|(object, section)| object.runs(section).peekable()));
+    let mut blocks = Blocks::default();
+    for (name, number) in sensors {
+        let mut points = Vec::new();
+        for (runs, &input) in runs.iter_mut().zip(&chain.inputs) {
+            while let Some(run) = runs.next_if(|run| run.as_ref().ok().is_none_or(|run| run.0 == Some(number))) {
+                points.extend(run.map_err(|error| (input, error))?.1);
+                if points.len() >= LONGEST_RUN {
+                    blocks.push(name, number, points.drain(..LONGEST_RUN).as_slice());
+                }
+            }
+        }
+        blocks.push(name, number, &points);
+    }
+    if let Some(place) = runs.iter_mut().position(|runs| runs.next().is_some()) {
+        return Err((chain.inputs[place], damaged(&chain.inputs[place].0.path, "its sensors are out of order")));
+    }
+    builder.add(&chain.inputs[0].1.depot, chain.coverage, blocks, (order, outlines.finish()), &totals);
+    Ok(())
+}
+
+/// Adds more times to a sensor's.
+pub(crate) fn widen(all: &mut BTreeMap<SensorNo, Rejected>, more: Rejected) {
+    match all.entry(more.number) {
+        Entry::Vacant(place) => drop(place.insert(more)),
+        Entry::Occupied(mut known) => {
+            let known = known.get_mut();
+            (known.first, known.last) = (known.first.min(more.first), known.last.max(more.last));
+        }
+    }
 }

@@ -10,22 +10,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use tiertrack_series::{Point, Ranges};
+use tiertrack_series::Ranges;
 
 use crate::doubts::recorded_stays;
-use crate::merge::Union;
 use crate::names::{
     DAYS, HOURS, INCOMING, MOVES, Name, RETIRED, SENSORS, arrival, folder, name_of, owner, parse_arrival, segment,
 };
-use crate::object::{Block, Coverage};
+use crate::readings::{BLOCKS_AHEAD, OrderSource, Source};
+use crate::section::{Block, Coverage, Part};
 use crate::store::{REQUESTS, unless_gone};
-use crate::{Archive, Result, compute};
+use crate::{Archive, Result};
 
-/// Blocks that are being fetched or decoded at once.
-const BLOCKS_AHEAD: usize = 8;
 /// How far before a period a moved sensor's last reading is looked for, in turn: a minute, an hour and two days.
 const LOOKS_BACK: [i64; 3] = [60_000, 3_600_000, 2 * 86_400_000];
 
@@ -38,7 +36,7 @@ pub enum Wanted {
 
 /// The blocks that hold what is wanted, over a period.
 pub struct Selection {
-    archive: Archive,
+    pub(crate) archive: Archive,
     wanted: Wanted,
     pub(crate) period: Range<i64>,
     /// The depots that each wanted sensor is known to have been at. Both are named by their segments.
@@ -53,6 +51,8 @@ pub struct Selection {
     /// the end, so it may not have heard of that, and may yet bring later readings.
     pub(crate) unaware: BTreeSet<(String, i64, i64)>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
+    /// By sensor, the sections that tell of rejected readings.
+    pub(crate) rejected: BTreeMap<String, Vec<Arc<OrderSource>>>,
     /// For each sensor that has been at several depots.
     own_times: BTreeMap<String, OwnTimes>,
     coverage: BTreeMap<String, Coverage>,
@@ -66,16 +66,11 @@ pub struct Selection {
 /// By the place of a source, the first and last time of a sensor's own readings in it, between each two of its moves.
 type OwnTimes = BTreeMap<usize, Vec<(i64, i64)>>;
 
-struct Source {
-    path: Path,
-    depot: String,
-    block: Block,
-    bytes: Option<Bytes>,
-}
-
 /// What one object has.
+#[derive(Default)]
 struct Opened {
     found: Vec<Source>,
+    rejected: Vec<(String, Arc<OrderSource>)>,
     covered: Vec<(String, Coverage)>,
     /// The wanted sensors that it has at any time, each with its depot, as segments.
     named: Vec<(String, String)>,
@@ -120,6 +115,7 @@ impl Archive {
             former_depots: BTreeMap::new(),
             unaware: BTreeSet::new(),
             sources,
+            rejected: BTreeMap::new(),
             own_times,
             coverage,
             reached,
@@ -356,7 +352,7 @@ impl Selection {
     }
 
     pub fn depots_of(&self, sensor: &str) -> BTreeSet<&str> {
-        self.sources.get(sensor).into_iter().flatten().map(|source| source.depot.as_str()).collect()
+        self.sources.get(sensor).into_iter().flatten().map(|source| &*source.depot).collect()
     }
 
     /// The first and last time of each stretch of a sensor's readings, with its depot. Only those of [`Selection::own_times`] are exact.
@@ -365,7 +361,7 @@ impl Selection {
         let spans = |(place, source): (usize, &'a Arc<Source>)| {
             let times = own.and_then(|own| own.get(&place)).cloned();
             let times = times.unwrap_or_else(|| vec![(source.block.first, source.block.last)]);
-            times.into_iter().map(|(first, last)| (source.depot.as_str(), first, last))
+            times.into_iter().map(|(first, last)| (&*source.depot, first, last))
         };
         self.sources.get(sensor).into_iter().flatten().enumerate().flat_map(spans).collect()
     }
@@ -407,7 +403,7 @@ impl Selection {
                 let (stay, block) = (stays.entry(&source.depot).or_insert((i64::MAX, i64::MIN)), &source.block);
                 let is_at_end = if is_backward { block.last > stay.1 } else { block.first < stay.0 };
                 if (is_at_end || has_move(block)) && !own.contains_key(&place) {
-                    let points = self.decode(source.clone(), sensor.into(), i64::MIN..i64::MAX).await?;
+                    let points = self.points(source, sensor, i64::MIN..i64::MAX).await?;
                     let runs = points.chunk_by(|a, b| !moves.iter().any(|&time| a.time < time && time <= b.time));
                     let runs = Vec::from_iter(runs.map(|run| (run[0].time, run[run.len() - 1].time)));
                     *stay = runs.iter().fold(*stay, |stay, run| (stay.0.min(run.0), stay.1.max(run.1)));
@@ -433,42 +429,9 @@ impl Selection {
         self.coverage().filter(move |it| has_been_at(it.0))
     }
 
-    /// A sensor's readings in the period, in order and each once.
-    pub fn readings<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
-        let (sources, mut union) = (self.sources.get(sensor).map_or(&[][..], Vec::as_slice), Union::default());
-        let decoded =
-            stream::iter(sources).map(move |source| self.decode(source.clone(), sensor.into(), self.period.clone()));
-        decoded.buffered(BLOCKS_AHEAD).enumerate().map(move |(place, points)| {
-            union.add(points?);
-            Ok(union.take_before(sources.get(place + 1).map_or(i64::MAX, |next| next.block.first)))
-        })
-    }
-
-    /// The same readings in any order and perhaps repeated, which takes little memory whatever the objects hold.
-    pub fn unsorted<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
-        let sources = stream::iter(self.sources.get(sensor).map_or(&[][..], Vec::as_slice));
-        sources
-            .map(move |source| self.decode(source.clone(), sensor.into(), self.period.clone()))
-            .buffer_unordered(BLOCKS_AHEAD)
-    }
-
-    async fn decode(&self, source: Arc<Source>, sensor: String, period: Range<i64>) -> Result<Vec<Point>> {
-        let bytes = match &source.bytes {
-            Some(bytes) => bytes.clone(),
-            None => self.archive.get_range(&source.path, source.block.range()).await?,
-        };
-        compute(move || {
-            let mut found = Vec::new();
-            for run in source.block.clone().decode(source.path.clone(), &bytes)? {
-                match run? {
-                    (name, _) if name > sensor => break,
-                    (name, _) if name < sensor => {}
-                    (_, points) => found.extend(points.into_iter().filter(|point| period.contains(&point.time))),
-                }
-            }
-            Ok(found)
-        })
-        .await
+    /// In order of their first times.
+    pub(crate) fn sources_of(&self, sensor: &str) -> &[Arc<Source>] {
+        self.sources.get(sensor).map_or(&[], Vec::as_slice)
     }
 
     /// Opens the objects that touch the period, or else just the others.
@@ -482,27 +445,30 @@ impl Selection {
         self.later.extend(others.into_iter().filter(|(_, name)| in_period && *name.logged.start() >= end));
 
         let (mut sources, mut coverage) = (Vec::new(), BTreeMap::<String, Coverage>::new());
-        let (mut homes, mut all_reached) = (BTreeSet::new(), Vec::new());
+        let (mut homes, mut all_reached, mut all_rejected) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut opened = stream::iter(&objects).map(|(meta, _)| self.open(meta, may_vanish)).buffered(REQUESTS);
         while let Some(outcome) = opened.next().await {
-            let Some(Opened { found, covered, named, reached }) =
+            let Some(Opened { found, rejected, covered, named, reached }) =
                 (if may_vanish { unless_gone(outcome)? } else { Some(outcome?) })
             else {
                 continue;
             };
             homes.extend(named);
             all_reached.extend(reached);
+            all_rejected.extend(rejected);
             sources.extend(found.into_iter().map(Arc::new));
             covered.into_iter().for_each(|(depot, covered)| coverage.entry(depot).or_default().add(&covered));
         }
         drop(opened);
         coverage.into_iter().for_each(|(depot, covered)| self.coverage.entry(depot).or_default().add(&covered));
         all_reached.into_iter().for_each(|(sensor, it)| self.reached.entry(sensor).or_default().push(it));
+        all_rejected.into_iter().for_each(|(sensor, it)| self.rejected.entry(sensor).or_default().push(it));
         for (sensor, depot) in homes {
             self.depots.entry(sensor).or_default().insert(depot);
         }
         for source in sources {
-            for sensor in source.block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor)) {
+            // After a relabel, two of a block's sensors have one name.
+            for sensor in BTreeSet::from_iter(source.block.sensors.iter().filter(|it| self.wanted.has_sensor(it))) {
                 self.sources.entry(sensor.clone()).or_default().push(source.clone());
             }
         }
@@ -510,31 +476,44 @@ impl Selection {
     }
 
     async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<Opened> {
-        let (sections, start) = self.archive.get_index(meta).await?;
-        let (mut sources, mut coverage, mut named, mut reached) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for section in
-            sections.into_iter().filter(|section| self.wanted.has_depot(&section.depot) && !section.is_forged)
-        {
-            for block in section.blocks {
-                let wanted = block.sensors.iter().filter(|sensor| self.wanted.has_sensor(sensor));
-                reached.extend(wanted.clone().map(|it| (segment(it), (section.coverage.known_to(), block.first))));
-                named.extend(wanted.map(|sensor| (segment(sensor), segment(&section.depot))));
-                if self.touches(block.first, block.last) && block.sensors.iter().any(|it| self.wanted.has_sensor(it)) {
-                    let bytes = match block.within(&start) {
-                        // A copy, so that the rest of what was fetched is freed.
-                        Some(bytes) if fetch_now => Some(Bytes::copy_from_slice(&bytes)),
-                        None if fetch_now => Some(self.archive.get_range(&meta.location, block.range()).await?),
-                        _ => None,
-                    };
-                    sources.push(Source { path: meta.location.clone(), depot: section.depot.clone(), block, bytes });
-                }
+        let ((sections, start), path) = (self.archive.get_index(meta).await?, &meta.location);
+        let fetch = async |part: &Part| match part.within(&start) {
+            // A copy, so that the rest of what was fetched is freed.
+            Some(bytes) if fetch_now => Ok(Some(Bytes::copy_from_slice(&bytes))),
+            None if fetch_now => self.archive.get_range(path, part.range()).await.map(Some),
+            _ => Ok(None),
+        };
+        let (mut opened, is_wanted) = (Opened::default(), |sensor: &&String| self.wanted.has_sensor(sensor));
+        for section in sections.into_iter().filter(|it| self.wanted.has_depot(&it.depot) && !it.is_forged) {
+            let (depot, known_to) = (Arc::<str>::from(section.depot.as_str()), section.coverage.known_to());
+            opened.named.extend(section.sensors().filter(is_wanted).map(|sensor| (segment(sensor), segment(&depot))));
+            for block in &section.blocks {
+                let wanted = block.sensors.iter().filter(is_wanted);
+                opened.reached.extend(wanted.map(|sensor| (segment(sensor), (known_to, block.first))));
             }
-            coverage.push((section.depot, section.coverage));
+            let has_wanted = |it: &Block| self.touches(it.first, it.last) && it.sensors.iter().any(|it| is_wanted(&it));
+            let blocks = Vec::from_iter(section.blocks.iter().enumerate().filter(|(_, block)| has_wanted(block)));
+            let rejected = section.rejected().iter().filter(|it| self.touches(it.first, it.last));
+            let rejected = Vec::from_iter(rejected.map(|it| &it.name).filter(is_wanted));
+            let mut order = None;
+            if let Some(own) = section.order.clone().filter(|_| blocks.len() + rejected.len() > 0) {
+                let bytes = fetch(&own.part).await?;
+                bytes.as_ref().map_or(Ok(()), |bytes| own.part.check(path, bytes))?;
+                let source = Arc::new(OrderSource { path: path.clone(), depot: depot.clone(), order: own, bytes });
+                opened.rejected.extend(rejected.into_iter().map(|name| (name.clone(), source.clone())));
+                order = Some(source);
+            }
+            for (place, block) in blocks {
+                let order = order.as_ref().map(|source| (source.clone(), source.order.keys[place].clone()));
+                let (bytes, block) = (fetch(&block.part).await?, block.clone());
+                opened.found.push(Source { path: path.clone(), depot: depot.clone(), block, bytes, order });
+            }
+            opened.covered.push((section.depot, section.coverage));
         }
-        Ok(Opened { found: sources, covered: coverage, named, reached })
+        Ok(opened)
     }
 
-    fn touches(&self, first: i64, last: i64) -> bool {
+    pub(crate) fn touches(&self, first: i64, last: i64) -> bool {
         first < self.period.end && last >= self.period.start
     }
 }

@@ -17,8 +17,9 @@ use tokio::sync::OnceCell;
 use url::Url;
 
 use crate::names::Name;
-use crate::object::{Object, Section, damaged, index_end, read_index};
+use crate::object::{Object, damaged, index_end, read_index};
 use crate::s3::Bucket;
+use crate::section::Section;
 use crate::{Error, Result};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.

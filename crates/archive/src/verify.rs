@@ -11,7 +11,8 @@ use object_store::path::Path;
 use tiertrack_series::Ranges;
 
 use crate::names::{ASIDE, DAYS, HOURS, INCOMING, MOVES, RECEIPTS, RETIRED, SENSORS, folder, marker, owner, segment};
-use crate::object::{Coverage, Object, damaged};
+use crate::object::{Object, damaged};
+use crate::section::Coverage;
 use crate::store::unless_gone;
 use crate::{Archive, Error, Result, compute};
 
@@ -125,13 +126,9 @@ impl Archive {
     }
 }
 
-/// Decodes every reading, since a checksum shows only that the bytes are those that were written.
 fn check(object: Object, level: &str) -> Result<Object> {
     for section in &object.sections {
-        let decoded: Result<u64> = object.runs(section).map(|run| Ok(run?.1.len() as u64)).sum();
-        if decoded? != section.blocks.iter().map(|block| block.readings).sum::<u64>() {
-            return Err(damaged(&object.path, "it does not have as many readings as its index says"));
-        }
+        object.check(section)?;
         if level != INCOMING && segment(&section.depot) != owner(&object.path) {
             return Err(damaged(&object.path, "it is in another depot's folder"));
         }
@@ -143,10 +140,8 @@ fn tally(object: &Object, level: &str, findings: &mut InquiryResult, needed: &mu
     (findings.objects, findings.bytes) = (findings.objects + 1, findings.bytes + object.bytes.len() as u64);
     for section in &object.sections {
         findings.depots.entry(section.depot.clone()).or_default().add(&section.coverage);
-        for block in &section.blocks {
-            findings.readings += block.readings;
-            needed.extend(block.sensors.iter().filter(|_| level != INCOMING).map(|it| marker(it, &section.depot)));
-        }
+        findings.readings += section.blocks.iter().map(|block| block.readings).sum::<u64>();
+        needed.extend(section.sensors().filter(|_| level != INCOMING).map(|it| marker(it, &section.depot)));
     }
 }
 

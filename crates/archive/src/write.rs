@@ -1,21 +1,24 @@
-//! Storing what a hub's depots have sent. It all goes in one object, since a store charges for each write.
+//! Storing pieces of a hub's depots' logs. It all goes in one object, since a store charges for each write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tiertrack_series::{Decoder, MOST_STRETCHES, Moves, Point, Ranges, Upload};
+use tiertrack_query::{Reading, Record, SensorNo, Time};
+use tiertrack_series::{MOST_STRETCHES, Moves, OrderWriter, Outline, Point, Ranges, Upload, readings_in};
 
+use crate::builder::{Blocks, Builder};
+use crate::merge::widen;
 use crate::names::{
     INCOMING, MOVES, RECEIPTS, RETIRED, arrival, folder, owner, parse_arrival, receipt, retirement, segment,
 };
-use crate::object::{Builder, Coverage};
+use crate::readings::dates_of_rejected;
+use crate::section::{Coverage, Order, Rejected};
 use crate::store::REQUESTS;
 use crate::{Archive, Result, compute};
 
-/// Several times what a depot puts in one piece, with the largest batch that it can log.
-const MOST_READINGS: usize = 2 << 20;
-/// A sensor's times rise. Only a relabel or a reset lets it repeat one.
+/// Only a reset lets a sensor repeat a time.
 const MOST_AT_ONE_TIME: usize = 64;
 /// The year 10889, beyond which no node accepts a time.
 const END_OF_TIME: i64 = 1 << 48;
@@ -29,9 +32,10 @@ pub struct Stored {
 
 impl Archive {
     /// Durable when it returns. Repeating it does no harm.
-    pub async fn store(&self, hub: &str, uploads: Vec<Upload>) -> Result<Stored> {
+    pub async fn store(&self, hub: &str, uploads: impl Into<Arc<[Upload]>>) -> Result<Stored> {
         // A folder that is not there must not be made: it may only be unmounted.
         self.check_folder()?;
+        let uploads = uploads.into();
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
         let ((path, bytes), refused) = compute(move || {
             let mut builder = Builder::default();
@@ -95,26 +99,59 @@ impl Archive {
     }
 }
 
-/// Decodes the whole piece before it adds any, so that nothing is stored that could not be read back.
+/// Checks the whole piece before it adds any, so that nothing is stored that could not be read back.
 fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Option<()> {
-    let (mut series, mut room) = (BTreeMap::<&str, Vec<Point>>::new(), MOST_READINGS);
-    for run in Decoder::new(piece.block.clone()) {
-        let run = run.ok()?;
-        room = room.checked_sub(run.points.len())?;
-        series.entry(sensors.get(run.key as usize)?).or_default().extend(run.points);
-    }
-    series.values_mut().for_each(|points| points.sort());
-    let is_stuck = |points: &Vec<Point>| points.chunk_by(|a, b| a.time == b.time).any(|it| it.len() > MOST_AT_ONE_TIME);
-    if piece.lost.len() > MOST_STRETCHES || series.values().any(is_stuck) {
-        return None;
-    }
-    let is_dated = |point: &Point| (0..END_OF_TIME).contains(&point.time);
-    let whole = Ranges::of(piece.after, piece.to);
+    let (whole, batches) = (Ranges::of(piece.after, piece.to), piece.records.batches().ok()?);
     let is_placed = piece.after >= -1 && piece.to < END_OF_TIME && !whole.is_empty();
-    if !is_placed || !piece.lost.without(&whole).is_empty() || !series.values().flatten().all(is_dated) {
+    let is_within = |time: &Time| piece.after < *time && *time <= piece.to;
+    let mut log_times = batches.iter().map(|batch| &batch.logged_at);
+    let is_sound = is_placed
+        && (piece.lost.len() <= MOST_STRETCHES && piece.lost.without(&whole).is_empty())
+        && (log_times.clone().is_sorted() && log_times.all(is_within))
+        && (piece.fleets.0.len() <= MOST_STRETCHES && piece.fleets.0.is_sorted_by_key(|it| it.0))
+        && (piece.totals.len() <= MOST_STRETCHES && piece.totals.iter().all(|it| is_within(&it.0)));
+    if !is_sound {
         return None;
     }
-    builder.begin_section(depot, Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() });
-    series.into_iter().for_each(|(sensor, points)| builder.push(sensor, &points));
+
+    let name = |number: SensorNo| sensors.get(usize::from(number)).filter(|name| !name.is_empty());
+    let mut order = Order { fleets: piece.fleets.between(piece.after, piece.to), ..Order::default() };
+    order.marks.extend(piece.marks.map(|marks| marks.0));
+    let (mut series, mut outlines) = (vec![Vec::new(); sensors.len()], OrderWriter::default());
+    let mut rejected = BTreeMap::new();
+    for batch in batches.iter().filter(|batch| !batch.is_empty()) {
+        outlines.push(&Outline::of(batch)).ok()?;
+        for Reading { sensor, time, value } in readings_in(batch) {
+            series.get_mut(usize::from(sensor))?.push(Point { time, value });
+        }
+        for record in &batch.others {
+            if let Record::Rejected { sensor: number, first, last, .. } = *record
+                && let Some(name) = name(number).cloned()
+            {
+                let (first, last) = dates_of_rejected(batch.logged_at, (first, last));
+                widen(&mut rejected, Rejected { number, name, first, last });
+            }
+        }
+        if let Some(mark) = order.marks.last().map(|mark| mark.after(batch)) {
+            order.note_mark(mark);
+        }
+    }
+    order.rejected = rejected.into_values().collect();
+    let series = series.iter().zip(0..=SensorNo::MAX).filter(|(points, _)| !points.is_empty());
+    let series = series.map(|(points, number)| Some((name(number).filter(|_| are_sane(points))?, number, points)));
+    let mut series: Vec<_> =
+        series.collect::<Option<_>>().filter(|_| order.marks.last() == piece.marks.map(|it| it.1).as_ref())?;
+    series.sort_unstable_by_key(|&(name, number, _)| (name, number));
+
+    let mut blocks = Blocks::default();
+    series.into_iter().for_each(|(name, number, points)| blocks.push(name, number, points));
+    let coverage = Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() };
+    builder.add(depot, coverage, blocks, (order, outlines.finish()), &piece.totals);
     Some(())
+}
+
+fn are_sane(points: &[Point]) -> bool {
+    let mut times = Vec::from_iter(points.iter().map(|point| point.time));
+    times.sort_unstable();
+    times.chunk_by(|a, b| a == b).all(|same| same.len() <= MOST_AT_ONE_TIME && (0..END_OF_TIME).contains(&same[0]))
 }

@@ -4,13 +4,13 @@
 //! count. A piece goes in small chunks, each waiting for the hub, so a report never queues behind more than one chunk. If
 //! the archive is down the piece goes unanswered, and the rest waits in the log.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Floor, Log, Millis, Reading, SensorNo, Time, Tip};
-use tiertrack_series::{Encoder, MOST_STRETCHES, Piece, Point, Ranges};
+use tiertrack_query::{Batch, Floor, Log, Mark, Millis, Reading, SensorNo, Time, Tip};
+use tiertrack_series::{Fleets, MOST_STRETCHES, PIECE_RECORDS, Piece, Ranges, Records};
 
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
@@ -18,13 +18,12 @@ use super::numbering::Numbering;
 use super::settled::Settled;
 use super::settlement::{Held, Settlement};
 use tiertrack_protocol::answers::Unarchived;
+use tiertrack_protocol::archival::Supplied;
 use tiertrack_protocol::message::{Chunk, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHUNK_EVERY, PIECE_RETRY};
 use tiertrack_protocol::{Archival, Conn, Cursor};
 
-/// A piece ends after this many readings: 40 minutes of a Coldway depot, and some tens of milliseconds of work.
-const PIECE_READINGS: usize = 100_000;
 /// Half a second of a poor cellular link, at 128 kbit/s. A Coldway depot's usual piece is a sixteenth of it.
 const CHUNK_BYTES: usize = 8 << 10;
 
@@ -221,7 +220,7 @@ impl Archiver {
         cursor: Cursor,
     ) -> io::Result<Transfer> {
         let ((after, mut to), gone) = (self.next_stretch(cursor).expect("a piece is due"), gone(log, history, cursor));
-        let (mut series, mut count, mut last) = (BTreeMap::<u32, Vec<Point>>::new(), 0, after);
+        let (mut batches, mut count, mut last) = (Vec::new(), 0, after);
         let gone = gone.union(&blind_stretch(log, history.last_lost_disk(cursor.floor), after, to)?);
         let mut gone = gone.union(&self.before_this_disk(log, history, after, to)?);
         // These roots may know nothing of another disk that earlier ones have told it of.
@@ -250,39 +249,43 @@ impl Archiver {
             }
             let era = Counted::new(log, &numbering.layout, Cursor { floor, ..cursor }, history);
             era.replay_readings(from, to.min(held_to), &mut |logged_at, batch| {
-                if count >= PIECE_READINGS && logged_at > last {
+                if count >= PIECE_RECORDS && logged_at > last {
                     to = last;
                     return ControlFlow::Break(());
                 }
-                for reading in batch.iter().map(|it| it.reading).filter(|&it| has_counted(logged_at, it)) {
-                    // A hub can name only the sensors that the root knows.
-                    if let Some(key) = key_of(reading.sensor) {
-                        series.entry(key.into()).or_default().push(Point { time: reading.time, value: reading.value });
-                    }
-                }
+                // A hub can name only the sensors that the root knows.
+                let counts = |it: &Reading| has_counted(logged_at, *it) && key_of(it.sensor).is_some();
+                batches.push(Batch::of_readings(
+                    logged_at,
+                    0,
+                    batch.iter().map(|it| it.reading).filter(counts).collect(),
+                ));
                 (count, last) = (count + batch.len(), logged_at);
                 ControlFlow::Continue(())
             })?;
         }
 
         for settlement in history.held(cursor.floor).into_iter().filter_map(|(floor, _)| history.settlement(floor)) {
-            add_counted_elsewhere(&mut series, log, settlement, key_of, (after, to))?;
+            add_counted_elsewhere(&mut batches, log, settlement, key_of, (after, to))?;
         }
+        batches.retain(|batch| batch.logged_at <= to);
+        batches.sort_by_key(|batch| batch.logged_at);
+        let marks = replace_by_log(&mut batches, log, after, to)?;
 
-        // A revived reading is older than some that counted before it.
-        series.values_mut().for_each(|points| points.sort_unstable_by_key(|point| point.time));
-        let mut encoder = Encoder::default();
-        series.iter().for_each(|(&key, points)| encoder.push(key, points));
-        let piece = Piece { after, to, lost: gone.within(&Ranges::of(after, to)), block: encoder.finish() };
+        let (lost, fleets) = (gone.within(&Ranges::of(after, to)), Fleets::of(&log.tip().facts).between(after, to));
+        let records = Records::Packed(tiertrack_records::pack(&batches));
+        let piece = Piece { after, to, lost, marks, fleets, records, totals: Vec::new() };
+        let keys = Vec::from_iter((0..=SensorNo::MAX).take(numbering.layout.sensors.len()).map(key_of));
+        let keys = Some(keys).filter(|keys| !keys.iter().copied().eq((0..=SensorNo::MAX).take(keys.len()).map(Some)));
         self.offered = self.offered.max(to);
-        let bytes = postcard::to_stdvec(&piece).expect("a piece can be serialised");
+        let bytes = postcard::to_stdvec(&Supplied { piece, keys }).expect("a piece can be serialised");
         Ok(Transfer { conn, to, bytes, sent: 0, is_waiting: false, is_owed: !self.owed.is_empty() })
     }
 }
 
 /// Nothing says when another disk counted such a reading, so they all go with each piece of the time that this disk lacks.
 fn add_counted_elsewhere(
-    series: &mut BTreeMap<u32, Vec<Point>>,
+    batches: &mut Vec<Batch>,
     log: &dyn Log,
     settlement: &Settlement,
     key_of: impl Fn(SensorNo) -> Option<SensorNo>,
@@ -292,19 +295,31 @@ fn add_counted_elsewhere(
     let Settlement { elsewhere, resent, .. } = settlement;
     let Some(end) = elsewhere.end().max(resent.end()).filter(|_| lacks_some) else { return Ok(()) };
     let has_counted = |sensor, time| elsewhere.holding(sensor, time).or(resent.holding(sensor, time)).is_some();
+    let mut known = HashSet::<_>::from_iter(batches.iter().flat_map(|it| &it.readings).map(|it| (it.sensor, it.time)));
     log.replay(resent.end().map_or(settlement.after, |_| settlement.shared_to), end, &mut |_, batch| {
-        for Reading { sensor, time, value } in batch.iter().map(|it| it.reading) {
-            if let Some(key) = key_of(sensor).filter(|_| has_counted(sensor, time)) {
-                series.entry(key.into()).or_default().push(Point { time, value });
-            }
-        }
+        let counted = batch.iter().map(|it| it.reading).filter(|it| has_counted(it.sensor, it.time));
+        let new = counted.filter(|it| key_of(it.sensor).is_some() && known.insert((it.sensor, it.time)));
+        batches.push(Batch::of_readings(to, 0, new.collect()));
         ControlFlow::Continue(())
+    })
+}
+
+/// If the readings that count are just those of an unbroken run of the log, gives all its records instead, and returns its marks.
+fn replace_by_log(counted: &mut Vec<Batch>, log: &dyn Log, after: Time, to: Time) -> io::Result<Option<(Mark, Mark)>> {
+    let mut expected = counted.iter().flat_map(|batch| batch.readings.iter().map(|it| (batch.logged_at, it)));
+    let (mut written, mut marks, mut is_same) = (Vec::new(), None, true);
+    log.batches(after, to, &mut |parent, batch| {
+        let (first, last) = marks.unwrap_or((parent, parent));
+        is_same = last == parent && batch.readings.iter().all(|it| expected.next() == Some((batch.logged_at, it)));
+        marks = Some((first, parent.after(batch)));
+        written.push(batch.clone());
+        if is_same { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
-    for points in series.values_mut() {
-        points.sort_unstable_by_key(|point| point.time);
-        points.dedup_by_key(|point| point.time);
+    if !is_same || expected.next().is_some() {
+        return Ok(None);
     }
-    Ok(())
+    *counted = written;
+    Ok(marks.or_else(|| log.tip_at(to).ok().map(|tip| (tip.mark, tip.mark))))
 }
 
 /// Whether the archive has yet to account for the last reset.

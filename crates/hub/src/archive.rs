@@ -7,11 +7,13 @@
 //! given none by mistake, is to its depots one whose archive is down.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_query::{DepotId, SensorNo, Time, Version};
 use tiertrack_series::{Moves, Piece, Upload};
 
 use super::Hub;
+use tiertrack_protocol::archival::{SensorKeys, Supplied};
 use tiertrack_protocol::inquiry::{Sample, Stretches};
 use tiertrack_protocol::message::{Chunk, Drain, HubToDepot, HubToRoot};
 use tiertrack_protocol::time::Mono;
@@ -127,8 +129,8 @@ impl Inbox {
         if !chunk.is_last {
             return Ok(true);
         }
-        let piece = postcard::from_bytes::<Piece>(&std::mem::take(&mut self.partial));
-        let piece = piece.map_err(|_| "its piece for the archive is malformed")?;
+        let supplied = postcard::from_bytes(&std::mem::take(&mut self.partial));
+        let Supplied { piece, keys } = supplied.map_err(|_| "its piece for the archive is malformed")?;
         let confirmed =
             self.confirmed.filter(|&to| piece.to <= to).ok_or("it would archive what the root does not cover")?;
         let is_backlog = confirmed.max(reported.unwrap_or(-1)).saturating_sub(piece.after)
@@ -136,9 +138,16 @@ impl Inbox {
         let due = clock + if is_backlog { GATHER_BACKLOG } else { tuning.gather_pieces() };
         let names = config.iter().flat_map(|config| &config.layout.sensors).map(|sensor| sensor.name.clone());
         let sensors = self.drain.as_ref().map_or_else(|| names.collect(), |drain| drain.sensors.clone());
+        let sensors = names_in_log(sensors, &keys);
         self.waiting = Some((Upload { depot: depot.into(), sensors, piece }, due));
         Ok(false)
     }
+}
+
+/// `names` are by the root's numbers.
+fn names_in_log(names: Arc<[String]>, keys: &SensorKeys) -> Arc<[String]> {
+    let name = |key: &Option<SensorNo>| key.and_then(|key| names.get(usize::from(key))).cloned().unwrap_or_default();
+    keys.as_ref().map_or_else(|| names.clone(), |keys| keys.iter().take(1 << SensorNo::BITS).map(name).collect())
 }
 
 impl Hub {

@@ -5,9 +5,20 @@
 //! disk learns where to carry on. At worst it sends a piece again, which the archive stores twice and reads once.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::Time;
+use tiertrack_query::{SensorNo, Time};
+use tiertrack_series::Piece;
 
 use crate::answers::Unarchived;
+
+/// The root's number for each sensor of a log. `None` where they are all the same, as they are until the roots are restored.
+pub type SensorKeys = Option<Vec<Option<SensorNo>>>;
+
+/// A stretch of a depot's log, as the depot gives it for the archive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Supplied {
+    pub piece: Piece,
+    pub keys: SensorKeys,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Archival {

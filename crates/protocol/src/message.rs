@@ -169,7 +169,7 @@ impl Offer {
     }
 }
 
-/// Part of a [`tiertrack_series::Piece`], in postcard. Its keys are the root's numbers for the depot's sensors.
+/// Part of a [`crate::archival::Supplied`], in postcard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub is_first: bool,

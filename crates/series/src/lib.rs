@@ -1,29 +1,28 @@
-//! Compression of sensors' time series, for the archive.
+//! What the archive is given, and how it is compressed: as sensors' time series, and the order in which those were logged.
 //!
 //! A *block* is a list of *runs*, and a run is some consecutive readings of one sensor. A block needs nothing else to be
-//! decoded, so a depot can send one to any hub, and a reader can fetch one out of the middle of an object. The runs of a
+//! decoded, so a reader can fetch one out of the middle of an object. The runs of a
 //! block share what the coder has learned, and their timestamps where those agree.
 //!
 //! Archives are never rewritten, so nothing here may change what the bytes mean. `docs/formats/archive.md` describes them.
 
+mod order;
+mod piece;
 mod ranges;
 mod times;
 mod values;
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
+pub use self::order::{OrderReader, OrderWriter, Outline};
+pub use self::piece::{Fleets, MOST_STRETCHES, PIECE_RECORDS, Piece, Records, Upload, readings_in};
 pub use self::ranges::Ranges;
 use self::times::Times;
 use self::values::Values;
 
 /// The most readings in one run, which bounds a decoder's memory. A day at one a second fits.
 pub const LONGEST_RUN: usize = 1 << 17;
-
-/// The most lost stretches in one piece, which bounds the memory of whoever merges or reads it.
-pub const MOST_STRETCHES: usize = 1024;
 
 /// A reading, in Unix milliseconds and thousandths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,26 +37,6 @@ pub struct Run {
     pub key: u32,
     /// Not empty.
     pub points: Vec<Point>,
-}
-
-/// The readings that count in a stretch of one depot's log, as the depot sends them to its hub.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    /// It accounts for the log times that are later than `after`, up to and including `to`.
-    pub after: i64,
-    pub to: i64,
-    /// The parts of that stretch that the depot no longer has.
-    pub lost: Ranges,
-    pub block: Vec<u8>,
-}
-
-/// A piece, as a hub hands it to the archive.
-#[derive(Clone, Debug)]
-pub struct Upload {
-    pub depot: String,
-    /// The depot's sensors, by their keys in the piece. It can store readings under no other name.
-    pub sensors: Arc<[String]>,
-    pub piece: Piece,
 }
 
 /// The fleet put a sensor at a depot, at this time by the roots' clock. It is kept only of sensors that have been at several.

@@ -10,8 +10,8 @@ use fastrand::Rng;
 use tiertrack_hub::{ArchiveReply, ArchiveRequest};
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Millis, Time};
-use tiertrack_series::{Decoder, Ranges, Upload};
+use tiertrack_query::{Millis, Reading, Time};
+use tiertrack_series::{Ranges, Upload, readings_in};
 
 use super::action::Action;
 use super::clock::{EPOCH, Instant, NEVER};
@@ -149,27 +149,26 @@ impl World {
     fn shelve(&mut self, Upload { depot, sensors, piece }: &Upload) -> Result<()> {
         self.note(format_args!("{depot} is stored from {} to {}, less {:?}", piece.after, piece.to, piece.lost));
         let number: usize = depot[1..].parse()?;
+        let batches = piece.records.batches()?;
+        let name_of = |reading: Reading| {
+            let name = sensors.get(usize::from(reading.sensor)).filter(|name| !name.is_empty());
+            name.context("the archive has a sensor with no name")
+        };
         if self.has_own_checker {
-            for run in Decoder::new(piece.block.clone()) {
-                let run = run?;
-                let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
-                self.store.named.extend(run.points.iter().map(|point| (number, name.clone(), point.time)));
+            for reading in batches.iter().flat_map(readings_in) {
+                self.store.named.insert((number, name_of(reading)?.clone(), reading.time));
             }
             return Ok(());
         }
-        let (shelf, roster) = (self.store.shelves.get_mut(number), &self.oracle.roster.depots[number].sensors);
-        let shelf = shelf.context("the archive has a depot that was never shown")?;
-        for run in Decoder::new(piece.block.clone()) {
-            let run = run?;
-            let name = sensors.get(run.key as usize).context("the archive has a sensor with no name")?;
-            let is_named = roster.get(run.key as usize).is_some_and(|sensor| sensor.name == *name);
-            ensure!(is_named, "the archive has a sensor under the wrong name: {name}");
-            let device = self.oracle.roster.depots[number].device(name).expect("it has that name") as u16;
-            for reading in run.points.iter().map(|point| (device, point.time, point.value)) {
-                let counts = self.forger.is_some() || shelf.counted.contains(&reading);
-                ensure!(counts, "the archive has a reading that does not count: {depot} {reading:?}");
-                shelf.stored.insert(reading);
-            }
+        let shelf = self.store.shelves.get_mut(number).context("the archive has a depot that was never shown")?;
+        for reading in batches.iter().flat_map(readings_in) {
+            let name = name_of(reading)?;
+            let device = self.oracle.roster.depots[number].device(name);
+            let device = device.with_context(|| format!("the archive has a sensor under the wrong name: {name}"))?;
+            let reading = (device as u16, reading.time, reading.value);
+            let counts = self.forger.is_some() || shelf.counted.contains(&reading);
+            ensure!(counts, "the archive has a reading that does not count: {depot} {reading:?}");
+            shelf.stored.insert(reading);
         }
         shelf.lost = shelf.lost.union(&piece.lost);
         Ok(())

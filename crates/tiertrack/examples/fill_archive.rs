@@ -9,7 +9,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
-use tiertrack_archive::{Archive, Compactor, Encoder, Piece, Point, Upload};
+use tiertrack_archive::{Archive, Compactor, Piece, Records, Upload};
+use tiertrack_query::{Batch, Mark, Reading};
 
 const MINUTE: i64 = 60_000;
 const HOUR: i64 = 60 * MINUTE;
@@ -42,38 +43,32 @@ async fn main() -> Result<()> {
     let mut depots: Vec<_> = history.buffered(DEPOTS_AT_ONCE).map(|done| done?).try_collect().await?;
 
     // The last hour is left unmerged, which is the most that a reader can meet.
-    let (mut sent, mut stored) = (0, 0);
+    let mut stored = 0;
     for after in (last_hour..last_hour + HOUR).step_by(MINUTE as usize) {
         for hub in &fleet.hubs {
             let own = depots.iter_mut().filter(|(_, depot)| depot.hub == hub.name);
             let uploads: Vec<_> = own.map(|(trace, depot)| upload(trace, &depot.name, after, after + MINUTE)).collect();
-            sent += uploads.iter().map(|upload| upload.piece.block.len()).sum::<usize>();
             stored += archive.store(&hub.name, uploads).await?.bytes;
         }
     }
-    let each = |bytes: f64| bytes / (3600 * fleet.sensors.len()) as f64;
-    println!(
-        "By the minute: {:.3} bytes a reading as sent, {:.3} as first stored.",
-        each(sent as f64),
-        each(stored as f64)
-    );
+    println!("As first stored: {:.3} bytes a reading.", stored as f64 / (3600 * fleet.sensors.len()) as f64);
     Ok(())
 }
 
+/// Each second's readings are one batch, which is logged up to 30 ms later.
 fn upload(trace: &mut DepotTrace, depot: &str, after: i64, to: i64) -> Upload {
-    let (mut names, mut series) = (Vec::new(), Vec::<Vec<Point>>::new());
-    for time in (after + 1000..=to).step_by(1000) {
+    let (mut names, mut batches) = (Vec::new(), Vec::new());
+    for time in (after + 500..to).step_by(1000) {
         let samples = trace.step(time);
         if names.is_empty() {
             names = samples.iter().map(|sample| sample.sensor.to_string()).collect();
-            series.resize(names.len(), Vec::new());
         }
-        for (points, sample) in series.iter_mut().zip(samples) {
-            points.push(Point { time, value: (sample.value * 1000.0).round() as i64 });
-        }
+        let readings =
+            (0..).zip(samples).map(|(sensor, it)| Reading { sensor, time, value: (it.value * 1000.0).round() as i64 });
+        batches.push(Batch::of_readings(time + rand::random_range(1..30), 1, readings.collect()));
     }
-    let mut encoder = Encoder::default();
-    (0..).zip(&series).for_each(|(key, points)| encoder.push(key, points));
-    let piece = Piece { after, to, block: encoder.finish(), ..Piece::default() };
+    let mark = |time: i64| Mark { count: time as u64 / 1000 * names.len() as u64, boot: 1 };
+    let piece =
+        Piece { after, to, marks: Some((mark(after), mark(to))), records: Records::Plain(batches), ..Piece::default() };
     Upload { depot: depot.into(), sensors: Arc::from(names), piece }
 }

@@ -68,7 +68,7 @@ async fn so_it_does_if_the_sensor_had_been_there_before() {
     let archive = in_folder(folder.path());
     let at_d1 = [upload("d1", &["b"], 0..1), upload("d1", &["a"], 1..2), upload("d1", &["b"], 2..6)];
     let at_d2 = [upload("d2", &["a"], 0..1), upload("d2", &["c"], 1..3)];
-    archive.store("h1", at_d1.into_iter().chain(at_d2).collect()).await.unwrap();
+    archive.store("h1", at_d1.into_iter().chain(at_d2).collect::<Vec<_>>()).await.unwrap();
     let (wanted, homes) = (Wanted::Sensors(["a".into()].into()), [("a".into(), "d2".into())].into());
     let selection = archive.select_with_homes(wanted, START..START + 6 * HOUR, homes).await.unwrap();
     assert_eq!(selection.doubts("a").reach, START + 3 * HOUR);

@@ -4,6 +4,7 @@ mod damage;
 mod doubts;
 mod format;
 mod identity;
+mod logs;
 mod merging;
 mod s3;
 
@@ -12,7 +13,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Archive, Encoder, Location, Piece, Point, Result, Upload, Wanted};
+use tiertrack_archive::{Archive, Location, Piece, Point, Records, Result, Upload, Wanted};
+use tiertrack_query::{Batch, Mark, Reading, SensorNo};
 
 const HOUR: i64 = 3_600_000;
 /// The start of 2027.
@@ -29,14 +31,23 @@ fn readings(sensor: &str, hour: i64) -> Vec<Point> {
     (1..=60).map(point).collect()
 }
 
+/// Each minute's readings are one batch, which is logged at their time.
 fn upload(depot: &str, sensors: &[&str], hours: Range<i64>) -> Upload {
-    let mut encoder = Encoder::default();
-    for (key, sensor) in (0..).zip(sensors) {
-        encoder.push(key, &expected(sensor, hours.clone()));
-    }
-    let after = if hours.start == 0 { -1 } else { START + hours.start * HOUR };
-    let piece = Piece { after, to: START + hours.end * HOUR, block: encoder.finish(), ..Piece::default() };
+    let series = Vec::from_iter(sensors.iter().map(|sensor| expected(sensor, hours.clone())));
+    let batch = |minute: usize| {
+        let readings = (0..).zip(&series).map(|(sensor, points)| reading(sensor, points[minute]));
+        Batch::of_readings(series[0][minute].time, 1, readings.collect())
+    };
+    let batches = (0..series.first().map_or(0, Vec::len)).map(batch).collect();
+    let mark = |hour: i64| Mark { count: hour as u64 * 60 * sensors.len() as u64, boot: 1 };
+    let (after, to) = (if hours.start == 0 { -1 } else { START + hours.start * HOUR }, START + hours.end * HOUR);
+    let (marks, records) = (Some((mark(hours.start), mark(hours.end))), Records::Plain(batches));
+    let piece = Piece { after, to, marks, records, ..Piece::default() };
     Upload { depot: depot.into(), sensors: sensors.iter().map(|&name| name.into()).collect(), piece }
+}
+
+fn reading(sensor: SensorNo, Point { time, value }: Point) -> Reading {
+    Reading { sensor, time, value }
 }
 
 fn expected(sensor: &str, hours: Range<i64>) -> Vec<Point> {

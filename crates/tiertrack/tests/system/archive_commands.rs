@@ -9,7 +9,8 @@ use axum::extract::Query;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tiertrack_archive::{Archive, Arrival, Compactor, Encoder, Location, Moves, Piece, Point, Ranges, Upload};
+use tiertrack_archive::{Archive, Arrival, Compactor, Fleets, Location, Moves, Piece, Point, Ranges, Records, Upload};
+use tiertrack_query::{Batch, Reading};
 
 use crate::common::{Browser, RUNTIME, S3, succeeded, tiertrack, write_fleet};
 
@@ -23,10 +24,10 @@ const DAY: [&str; 4] = ["--from", "2026-12-01", "--to", "2026-12-02"];
 fn fill(archive: &Archive) {
     let minutes = (0..=1440).step_by(5).filter(|minute| !(121..180).contains(minute) && !(601..720).contains(minute));
     let point = |minute| Point { time: START + minute * MINUTE, value: if minute / 60 == 15 { 12_000 } else { 4250 } };
-    let mut encoder = Encoder::default();
-    encoder.push(0, &minutes.map(point).collect::<Vec<_>>());
+    let reading = |Point { time, value }| Reading { sensor: 0, time, value };
     let (to, lost) = (START + 31 * 1440 * MINUTE, Ranges::of(START + 600 * MINUTE, START + 719 * MINUTE));
-    let piece = Piece { after: -1, to, lost, block: encoder.finish() };
+    let records = Records::Plain(vec![Batch::of_readings(to - 5, 1, minutes.map(point).map(reading).collect())]);
+    let piece = Piece { after: -1, to, lost, fleets: Fleets(vec![(0, 3)]), records, ..Piece::default() };
     let upload = Upload { depot: "d1".into(), sensors: ["t1".into()].into(), piece };
     RUNTIME.block_on(async {
         archive.store("h1", vec![upload.clone()]).await.unwrap();
@@ -45,6 +46,9 @@ fn filled(folder: &Path) -> String {
 fn check_record(run: impl Fn(&[&str]) -> Output) {
     let record = run(&["record", "t1", "--from", "2026-12-01T15:55:00.000Z", "--to", "2026-12-01T17:00:00+01:00"]);
     assert_eq!(succeeded(record), "time,value\n2026-12-01T15:55:00.000Z,12\n2026-12-01T16:00:00.000Z,4.25\n");
+    let logged = run(&["record", "t1", "--logged", "--from", "2026-12-01T15:55:00Z", "--to", "2026-12-01T15:55:00Z"]);
+    let expected = "time,value,depot,logged_at,fleet\n2026-12-01T15:55:00.000Z,12,d1,2026-12-31T23:59:59.995Z,3\n";
+    assert_eq!(succeeded(logged), expected);
     let whole = run(&["record", "t1"]);
     assert!(String::from_utf8_lossy(&whole.stderr).contains("from 2026-12-01T10:00:00.001Z to 2026-12-01T11:59"));
     assert_eq!(succeeded(whole).lines().count(), 1 + 289 - 11 - 23);
@@ -66,6 +70,14 @@ fn a_record_is_by_the_readings_own_times_and_damage_fails_it() {
     let verdict = run(&["archive", "verify"]);
     assert!(!verdict.status.success() && !run(&["record", "t1"]).status.success());
     assert!(String::from_utf8_lossy(&verdict.stdout).contains(object.file_name().to_str().unwrap()));
+}
+
+#[test]
+fn what_an_older_release_archived_has_no_log_time_or_fleet() {
+    let url =
+        Location::of_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("archive/tests/format-1")).unwrap();
+    let record = succeeded(tiertrack(["record", "a", "--logged", "--archive", &url.to_string()]));
+    assert_eq!(record.lines().nth(1), Some("2027-01-01T00:01:00.000Z,9.763,d1,,"));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -97,6 +98,7 @@ impl Worker {
 
     /// Tries until it works. Meanwhile the depots wait, with their readings on their own disks.
     async fn store(&self, uploads: Vec<Upload>) -> Vec<usize> {
+        let uploads = Arc::from(uploads);
         loop {
             match self.try_to_store(&uploads).await {
                 Ok(stored) => {
@@ -111,7 +113,7 @@ impl Worker {
         }
     }
 
-    async fn try_to_store(&self, uploads: &[Upload]) -> tiertrack_archive::Result<Stored> {
+    async fn try_to_store(&self, uploads: &Arc<[Upload]>) -> tiertrack_archive::Result<Stored> {
         let began = Instant::now();
         while self.id.borrow().is_none() {
             if began.elapsed() > SECOND_ARCHIVE_OFFER.to_std() + OFFER_ANSWERED_WITHIN {
@@ -122,7 +124,7 @@ impl Worker {
             self.outbox.send(ArchiveReply::Offer(offer)).ok();
             tokio::time::timeout(OFFER_ANSWERED_WITHIN, self.id.clone().wait_for(Option::is_some)).await.ok();
         }
-        let stored = self.checked().await?.store(&self.hub, uploads.to_vec()).await?;
+        let stored = self.checked().await?.store(&self.hub, uploads.clone()).await?;
         // A share that went away meanwhile may have left the object on this machine's own disk.
         self.checked().await?;
         Ok(stored)

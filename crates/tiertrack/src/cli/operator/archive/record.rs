@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Archive, Point, Ranges, Wanted};
@@ -18,11 +19,14 @@ pub struct Args {
     archive: ArchiveArgs,
     #[command(flatten)]
     period: Period,
+    /// Add the columns depot, logged_at and fleet: where each reading counted, its log time, and the version of the fleet then.
+    #[arg(long)]
+    logged: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()> {
+pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Result<()> {
     let (has_end, period) = (period.to.is_some(), period.range()?);
     let root = client.connect_if_named().inspect_err(|error| eprintln!("No root is asked: {error:#}.")).ok().flatten();
     let homes = homes(root.as_ref(), std::slice::from_ref(&sensor));
@@ -33,13 +37,33 @@ pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()>
         let (doubts, mut doubted) = (selection.doubts(&sensor), Vec::new());
         let (after, to) = doubts.lost_if_late.span().unwrap_or_default();
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-        writeln!(out, "time,value")?;
-        let (mut readings, mut is_empty) = (pin!(selection.readings(&sensor)), true);
-        while let Some(points) = readings.try_next().await? {
-            is_empty &= points.is_empty();
-            doubted.extend(points.iter().map(|point| point.time).filter(|time| (after + 1..=to).contains(time)));
-            for Point { time, value } in points {
-                writeln!(out, "{},{}", Rfc3339(time), Thousandths(value))?;
+        let mut is_empty = true;
+        let mut print = |out: &mut BufWriter<_>, Point { time, value }| {
+            is_empty = false;
+            doubted.extend((after + 1..=to).contains(&time).then_some(time));
+            write!(out, "{},{}", Rfc3339(time), Thousandths(value))
+        };
+        if logged {
+            writeln!(out, "time,value,depot,logged_at,fleet")?;
+            let (mut rows, mut depot) = (pin!(selection.rows(&sensor)), (Arc::from(""), String::new()));
+            while let Some(rows) = rows.try_next().await? {
+                for row in rows {
+                    if row.depot != depot.0 {
+                        depot = (row.depot.clone(), csv_field(&row.depot)?);
+                    }
+                    print(&mut out, row.point)?;
+                    write!(out, ",{},", depot.1)?;
+                    row.logged_at.map_or(Ok(()), |time| write!(out, "{}", Rfc3339(time)))?;
+                    write!(out, ",")?;
+                    row.fleet.map_or(Ok(()), |fleet| write!(out, "{fleet}"))?;
+                    writeln!(out)?;
+                }
+            }
+        } else {
+            writeln!(out, "time,value")?;
+            let mut readings = pin!(selection.readings(&sensor));
+            while let Some(points) = readings.try_next().await? {
+                points.into_iter().try_for_each(|point| print(&mut out, point).and_then(|()| writeln!(out)))?;
             }
         }
         out.flush()?;
@@ -78,4 +102,11 @@ pub fn run(Args { sensor, archive, period, client }: Args) -> anyhow::Result<()>
         }
         Ok(())
     })
+}
+
+/// Quoted, if it needs to be.
+fn csv_field(text: &str) -> anyhow::Result<String> {
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    csv.write_record([text])?;
+    Ok(String::from_utf8(csv.into_inner()?)?.trim_end_matches('\n').into())
 }

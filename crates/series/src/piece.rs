@@ -1,0 +1,133 @@
+//! What is handed to the archive: a stretch of one depot's log that the root has confirmed.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Batch, Facts, Mark, Reading, Record, Time, Version};
+use tiertrack_range::adaptive::Coder;
+use tiertrack_records::BatchCoder;
+
+use crate::{Malformed, Ranges};
+
+/// The most lost stretches in one piece, which bounds the memory of whoever merges or reads it.
+pub const MOST_STRETCHES: usize = 1024;
+/// A piece ends at the first new log time after this many records: 40 minutes of a Coldway depot.
+pub const PIECE_RECORDS: usize = 100_000;
+/// Several times that, with the largest batch that a depot can log.
+const MOST_RECORDS: usize = 2 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// It accounts for the log times that are later than `after`, up to and including `to`.
+    pub after: Time,
+    pub to: Time,
+    /// The parts of that stretch that nobody in reach has.
+    pub lost: Ranges,
+    /// The marks before and after its records. `None` if those are not simply a run of the log, but the readings that count after
+    /// a reset or damage.
+    pub marks: Option<(Mark, Mark)>,
+    pub fleets: Fleets,
+    pub records: Records,
+    /// What the depot saved of its open values, each with its log time, so that a rebuild need not read the log before that.
+    pub totals: Vec<(Time, Vec<u8>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Records {
+    /// By [`tiertrack_records::pack`], as a depot sends them. Nothing vouches for the bytes.
+    Packed(Vec<u8>),
+    #[serde(skip)]
+    Plain(Vec<Batch>),
+}
+
+impl Default for Records {
+    fn default() -> Records {
+        Records::Plain(Vec::new())
+    }
+}
+
+impl Records {
+    pub fn batches(&self) -> Result<Cow<'_, [Batch]>, Malformed> {
+        let bytes = match self {
+            Records::Plain(batches) => return Ok(batches.into()),
+            Records::Packed(bytes) => bytes,
+        };
+        let (mut coder, mut model) = (Coder::reader(bytes.clone()), BatchCoder::default());
+        let (mut batches, mut allowance) = (Vec::new(), MOST_RECORDS);
+        loop {
+            match model.code(&mut coder, &Batch::default(), &mut allowance).ok().filter(|_| !coder.overran()) {
+                None => return Err(Malformed),
+                Some(batch) if batch.is_empty() => return Ok(batches.into()),
+                Some(batch) => batches.push(batch),
+            }
+        }
+    }
+}
+
+/// The readings that count in a batch: those in order, and then the late ones.
+pub fn readings_in(batch: &Batch) -> impl Iterator<Item = Reading> {
+    batch.readings.iter().copied().chain(late_readings(&batch.others))
+}
+
+pub(crate) fn late_readings(records: &[Record]) -> impl Iterator<Item = Reading> {
+    records.iter().filter_map(|record| if let Record::Late { reading, .. } = record { Some(*reading) } else { None })
+}
+
+/// Versions of the fleet, each with the log time from which it was in force at a depot. The first stands for earlier times too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleets(pub Vec<(Time, Version)>);
+
+impl Fleets {
+    pub fn of(facts: &Facts) -> Fleets {
+        let mut fleets = Vec::from_iter(facts.heard.iter().map(|(time, heard)| (*time, heard.fleet)));
+        fleets.dedup_by_key(|it| it.1);
+        Fleets(fleets)
+    }
+
+    pub fn at(&self, time: Time) -> Option<Version> {
+        self.0.get(self.place(time)).map(|it| it.1)
+    }
+
+    /// Those that the log times after `after`, up to `to`, need.
+    pub fn between(&self, after: Time, to: Time) -> Fleets {
+        Fleets(self.0.iter().take(self.place(to) + 1).skip(self.place(after.saturating_add(1))).copied().collect())
+    }
+
+    /// Goes on with `later`, for the log times after `after`.
+    pub fn extend(&mut self, after: Time, later: &Fleets) {
+        self.0.extend(
+            later.0.iter().zip(0..).map(|(&(time, it), place)| (if place == 0 { after + 1 } else { time }, it)),
+        );
+        self.0.dedup_by_key(|it| it.1);
+    }
+
+    fn place(&self, time: Time) -> usize {
+        self.0.partition_point(|it| it.0 <= time).saturating_sub(1)
+    }
+}
+
+/// A piece, as a hub hands it to the archive.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    pub depot: String,
+    /// The names of its sensors by their numbers in the log, and empty where the root knows none. It can store readings under no other.
+    pub sensors: Arc<[String]>,
+    pub piece: Piece,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fleets_that_are_cut_and_joined_give_each_log_time_its_version() {
+        let whole = Fleets(vec![(3, 1), (5, 4), (6, 2), (9, 7)]);
+        for cut in 0..11 {
+            let mut joined = whole.between(-1, cut);
+            joined.extend(cut, &whole.between(cut, 12));
+            assert!((0..=12).all(|time| joined.at(time) == whole.at(time)), "{cut}: {joined:?}");
+        }
+        assert_eq!((whole.between(6, 8), Fleets::default().at(0)), (Fleets(vec![(6, 2)]), None));
+    }
+}
