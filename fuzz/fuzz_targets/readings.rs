@@ -3,9 +3,10 @@
 
 use libfuzzer_sys::fuzz_target;
 use tiertrack::daemon::depot::parse::{Precision, json, line_protocol};
+use tiertrack::daemon::depot::vocabulary::Vocabulary;
 
 fuzz_target!(|body: &[u8]| {
-    let lines = line_protocol(body, Precision::S, 0, &|name| name.starts_with('s'));
+    let lines = line_protocol(body, Precision::S, 0, &Vocabulary { working: ["s".into(), "s/t".into()].into(), ..Default::default() });
     for batch in [json(body, None), json(body, Some("s")), lines].iter().flatten() {
         assert!(batch.iter().flatten().all(|reading| reading.value.abs() <= 1_000_000_000_000));
     }

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_query::{Millis, Time};
+use tiertrack_protocol::Now;
+use tiertrack_query::{Log, Millis, Time};
 
 use tiertrack_protocol::rejections::{
     LONGEST_TEXT, MOST_NAMES, MOST_SAMPLES, NameTally, Reason, ReasonTally, Reasons, RejectedSample, Rejections,
 };
 use tiertrack_protocol::timing::REJECTION_CURRENT;
+
+use crate::Depot;
 
 #[derive(Default)]
 pub(super) struct RejectionLog {
@@ -25,6 +28,15 @@ struct Entry {
     unreported: Option<Millis>,
     /// The time of the first of the reports that have carried it without a break.
     carried_from: Option<Time>,
+}
+
+impl<L: Log> Depot<L> {
+    /// Records something that was refused or missed before it came to intake. `what` may be a sensor's name.
+    pub fn note_rejection(&mut self, now: Now, reason: Reason, why: &str, what: &str) {
+        let period =
+            self.numbering.working(what).and_then(|no| self.numbering.layout.sensors[usize::from(no)].profile().period);
+        self.rejections.note(self.clock.at(now), reason, period, why, || what.to_owned());
+    }
 }
 
 impl RejectionLog {
@@ -60,8 +72,10 @@ impl RejectionLog {
     pub fn inherit(&mut self, reasons: Reasons, longest: impl Fn() -> Option<Millis>) {
         for reason in reasons.iter() {
             self.entries.entry(reason).or_insert_with(|| {
-                let is_of_a_sensor =
-                    !matches!(reason, Reason::Malformed | Reason::UnknownSensor | Reason::RetiredSensor);
+                let is_of_a_sensor = !matches!(
+                    reason,
+                    Reason::Malformed | Reason::UnknownSensor | Reason::RetiredSensor | Reason::LostSession
+                );
                 let period = longest().filter(|_| is_of_a_sensor).unwrap_or(0);
                 let unreported = Some(REJECTION_CURRENT.as_millis() + 2 * period);
                 Entry {

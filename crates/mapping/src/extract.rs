@@ -1,31 +1,67 @@
 //! Runs one mapping over one message.
+//!
+//! Each part of a message ends in one of three places: it is a reading, it is rejected, or it is listed as unused. Only the
+//! second raises an alarm, so it is kept for what was meant for one of the depot's sensors and cannot be read.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use serde_json::Value;
 
-use crate::{BadReading, Captures, Mapping, scalar};
+use crate::path::{Path, Scope};
+use crate::unread::{Seen, is_blank, is_container, parts};
+use crate::{Captures, Codec, Mapping, ValueRule, quote_non_numbers, time};
 
 /// A message is parsed whole, which takes up to sixteen times its size in memory.
 pub const MAX_MESSAGE: usize = 128 << 10;
 /// The most values that are read from one message.
 const MOST_VALUES: usize = 10_000;
 
+/// What a mapping has to know of the depot.
+#[derive(Clone, Copy)]
+pub struct Site<'a> {
+    /// Whether a name is one of its sensors, for a reading with this time or none.
+    pub is_sensor: &'a dyn Fn(&str, Option<i64>) -> bool,
+    /// Whether the name of any of its sensors starts so.
+    pub has_sensor_starting: &'a dyn Fn(&str) -> bool,
+    /// Unix milliseconds.
+    pub now: i64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extracted {
     pub sensor: String,
     /// Unix milliseconds. `None` is for the time of arrival.
     pub time: Option<i64>,
+    /// The gateway may have given the same time to an earlier value.
+    pub may_repeat_time: bool,
     /// Decimal text.
     pub value: String,
 }
 
-/// Both lists are empty for a message that the mapping says carries no readings.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Extraction {
     pub readings: Vec<Result<Extracted, BadReading>>,
-    /// The names of numbers that only a `*` matched, and that no sensor has. They are not errors.
-    pub extras: Vec<String>,
+    /// What was passed over: by its sensor's name if it would have one, and otherwise by its path or topic. These are not errors.
+    pub extras: BTreeSet<String>,
+}
+
+/// Why one value of a message is not a reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadReading {
+    #[error("the message lacks a part of the sensor's name, or the name is over 200 bytes")]
+    Sensor,
+    #[error("a part of the sensor's name is not in the item, but in the message around it; start its path with `../`")]
+    SensorOutside,
+    #[error("the time is missing, or is neither a Unix time nor an ISO 8601 time")]
+    Time,
+    #[error("the time is local, with no offset; give the mapping a `zone`")]
+    NoZone,
+    #[error("that local time was skipped when the clocks went forward, so the mapping's `zone` is not the device's")]
+    SkippedHour,
+    #[error("that local time came twice when the clocks went back; have the device send an offset, or UTC")]
+    RepeatedHour,
+    #[error("the value is not a number, a boolean, or one of the mapping's words")]
+    Value,
 }
 
 /// Why nothing in a message can be read.
@@ -35,79 +71,192 @@ pub enum Unusable {
     TooLarge,
     #[error("the message is not JSON")]
     NotJson,
-    #[error("the message has no list at `{0}`")]
+    #[error("the message is a bare value, and the mapping looks for fields")]
+    NoFields,
+    #[error("the message has neither a list nor an object at `{0}`")]
     NoList(String),
-    #[error("the message has nothing at {0}")]
-    NoValue(String),
+    #[error("the uplink has a payload, but nothing at `{0}`; give the device a codec at the network server")]
+    Undecoded(String),
 }
 
 impl Mapping {
-    /// `is_sensor` says whether a name is one of the depot's sensors, for a reading with this time or none.
-    pub fn extract(
-        &self,
-        captures: &Captures,
-        message: &[u8],
-        is_sensor: &dyn Fn(&str, Option<i64>) -> bool,
-    ) -> Result<Extraction, Unusable> {
+    pub fn extract(&self, captures: &Captures, message: &[u8], site: Site) -> Result<Extraction, Unusable> {
         if message.len() > MAX_MESSAGE {
             return Err(Unusable::TooLarge);
         }
-        let message = self.parse(message)?;
-        let records = match (&self.each, &message) {
-            (Some(path), _) => {
-                path.get(&message).and_then(Value::as_array).ok_or(Unusable::NoList(path.to_string()))?
-            }
-            (None, Value::Array(records)) => &records[..],
-            (None, record) => std::slice::from_ref(record),
+        // An empty message clears a retained one, or tests a webhook.
+        if message.trim_ascii().is_empty() {
+            return Ok(Extraction::default());
+        }
+        let takes_bare_values = self.values.iter().any(|rule| rule.path.as_str().is_empty());
+        let unusable = match (parse(message), str::from_utf8(message)) {
+            (Some(json), _) if takes_bare_values || is_container(&json) => return self.read(captures, &json, site),
+            (None, Ok(word)) if takes_bare_values => return self.read(captures, &word.into(), site),
+            (Some(_), _) => Unusable::NoFields,
+            (None, _) => Unusable::NotJson,
         };
-        let is_wanted = |record: &&Value| self.only_with.as_ref().is_none_or(|path| path.get(record).is_some());
+        if captures.topic.is_empty() || self.could_be_for(site, captures, Scope::of(&Value::Null)) {
+            return Err(unusable);
+        }
+        Ok(Extraction { readings: Vec::new(), extras: [format!("topic {}", captures.topic)].into() })
+    }
 
-        let (mut extraction, mut found) = (Extraction::default(), 0);
-        for record in records.iter().filter(is_wanted) {
-            let time = self.time_of(record);
-            // A `*` leaves a sensor to a value that names its field, wherever that stands in the list, or to an earlier `*`.
-            let named = self.values.iter().filter(|rule| !rule.path.is_wildcard());
-            let names =
-                named.filter_map(|rule| rule.sensor.fill(rule.path.fields(record).first()?.0, captures, record).ok());
-            let mut taken: HashSet<String> = names.collect();
-            for rule in &self.values {
-                for (key, value) in rule.path.fields(record) {
-                    found += 1;
-                    if found > MOST_VALUES {
-                        return Err(Unusable::TooLarge);
-                    }
-                    match (rule.sensor.fill(key, captures, record), rule.decimal(value)) {
-                        (Ok(name), _) if rule.path.is_wildcard() && !taken.insert(name.clone()) => {}
-                        (Ok(name), value) if rule.path.is_wildcard() && !is_sensor(&name, time.unwrap_or(None)) => {
-                            let is_time = self.time.as_ref().is_some_and(|path| path.as_str() == key);
-                            extraction.extras.extend((value.is_ok() && !is_time).then_some(name));
-                        }
-                        (sensor, value) => extraction
-                            .readings
-                            .push(sensor.and_then(|sensor| Ok(Extracted { sensor, time: time?, value: value? }))),
-                    }
+    pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
+        let (found, seen) = Default::default();
+        let mut reader = Reader { mapping: self, captures, site, found, seen, values: 0 };
+        let whole = Scope::of(message);
+        let list = match &self.each {
+            Some(path) => path.get(whole),
+            None => Some(message).filter(|message| message.is_array()),
+        };
+        let items: Vec<Scope> = match (list, &self.each) {
+            (Some(list), Some(path)) if !is_container(list) => return Err(Unusable::NoList(path.to_string())),
+            (Some(list), _) => parts(list).map(|(key, item)| Scope { item, key, ..whole }).collect(),
+            (None, Some(_)) => Vec::new(),
+            (None, None) => vec![whole],
+        };
+        list.into_iter().for_each(|list| reader.seen.note_keyed(list));
+        items.iter().try_for_each(|&item| reader.read_item(item))?;
+
+        let Reader { mut found, seen, .. } = reader;
+        match self.payload() {
+            None => seen.list_rest([message].into_iter(), "", &mut found.extras),
+            Some(path) => seen.list_rest(items.iter().filter_map(|&it| path.get(it)), path.as_str(), &mut found.extras),
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn wants(&self, item: Scope) -> bool {
+        self.only_with.as_ref().is_none_or(|path| path.get(item).is_some())
+    }
+
+    /// Whether the names that it would give, as far as they are known, fit any of the depot's sensors.
+    fn could_be_for(&self, site: Site, captures: &Captures, item: Scope) -> bool {
+        self.values.iter().any(|rule| match rule.sensor.start(rule.path.key(), captures, item) {
+            (name, true) => (site.is_sensor)(&name, None),
+            (start, false) => (site.has_sensor_starting)(&start),
+        })
+    }
+}
+
+fn parse(message: &[u8]) -> Option<Value> {
+    let mended = || serde_json::from_str(&quote_non_numbers(str::from_utf8(message).ok()?)?).ok();
+    serde_json::from_slice(message).ok().or_else(mended)
+}
+
+struct Reader<'a> {
+    mapping: &'a Mapping,
+    captures: &'a Captures<'a>,
+    site: Site<'a>,
+    found: Extraction,
+    seen: Seen,
+    values: usize,
+}
+
+type Dating = Result<Option<i64>, BadReading>;
+
+impl Reader<'_> {
+    fn read_item(&mut self, item: Scope) -> Result<(), Unusable> {
+        let mapping = self.mapping;
+        if let Some(path) = mapping.only_with.as_ref().filter(|_| !mapping.wants(item)) {
+            self.seen.note([item.item]);
+            self.found.extras.insert(format!("messages without {path}"));
+            return Ok(());
+        }
+        let (times, values_before) = (mapping.time.as_deref().unwrap_or_default(), self.values);
+        let mut own = Vec::from_iter(times.iter().filter_map(|path| path.get(item)));
+        let time = match own.first() {
+            None if times.is_empty() || mapping.time_optional => Ok(None),
+            time => self.date(time.copied()),
+        };
+        // What was stored is older, so it goes first.
+        if let Some(history) = &mapping.history
+            && let Some(list) = history.list.get(item).filter(|list| list.get(0).is_some_and(Value::is_object))
+        {
+            for (_, entry) in parts(list) {
+                let times = Vec::from_iter(history.time.iter().filter_map(|path| path.get(Scope::of(entry))));
+                let stored = Scope { stored: Some((entry, &history.list)), ..item };
+                self.read_values(stored, self.date(times.first().copied()), &times)?;
+                self.seen.note(times);
+            }
+            own.push(list);
+        }
+        self.read_values(item, time, &own)?;
+        self.seen.note(own.into_iter().filter(|it| !it.is_array()));
+        self.seen.note(mapping.only_with.iter().filter_map(|path| path.get(item)).filter(|it| !is_container(it)));
+
+        if let Some(codec) = mapping.codec.as_ref().filter(|it| self.values == values_before && it.has_failed(item)) {
+            if mapping.could_be_for(self.site, self.captures, item) {
+                return Err(Unusable::Undecoded(codec.decoded.to_string()));
+            }
+            let device = mapping.values[0].sensor.start(None, self.captures, item).0;
+            self.found.extras.insert(format!("{device} (not decoded)"));
+        }
+        Ok(())
+    }
+
+    fn date(&self, time: Option<&Value>) -> Dating {
+        time::read(time.ok_or(BadReading::Time)?, self.mapping.zone.as_ref(), self.site.now).map(Some)
+    }
+
+    /// `not_values` have been read as something else, such as the time.
+    fn read_values(&mut self, scope: Scope, time: Dating, not_values: &[&Value]) -> Result<(), Unusable> {
+        let (rules, captures) = (&self.mapping.values, self.captures);
+        // A `*` leaves a sensor to a value that names its field, wherever that stands in the list, or to an earlier `*`.
+        let mut taken = HashSet::new();
+        let has_rivals = rules.len() > 1 && rules.iter().any(|rule| rule.path.is_wildcard());
+        for rule in rules.iter().filter(|rule| has_rivals && !rule.path.is_wildcard()) {
+            taken.extend(rule.path.fields(scope).flat_map(|(key, _)| rule.sensor.fill(key, captures, scope)));
+        }
+        for rule in rules {
+            self.seen.note(rule.sensor.paths().filter_map(|path| path.get(scope)).filter(|it| !is_container(it)));
+            for (key, value) in rule.path.fields(scope) {
+                self.values += 1;
+                if self.values > MOST_VALUES {
+                    return Err(Unusable::TooLarge);
+                }
+                let name = rule.sensor.fill(key, captures, scope);
+                let is_taken = |name: &String| has_rivals && rule.path.is_wildcard() && !taken.insert(name.clone());
+                if !name.as_ref().is_ok_and(is_taken) {
+                    self.take(rule, name, value, time, scope, not_values.iter().any(|&it| std::ptr::eq(it, value)));
                 }
             }
         }
-        if found == 0 && records.iter().any(|record| is_wanted(&record)) {
-            let paths: Vec<_> = self.values.iter().map(|rule| format!("`{}`", rule.path)).collect();
-            return Err(Unusable::NoValue(paths.join(" or ")));
-        }
-        Ok(extraction)
+        Ok(())
     }
 
-    /// A mapping that reads the whole message as one value also takes a bare word, such as `ON`.
-    fn parse(&self, message: &[u8]) -> Result<Value, Unusable> {
-        let takes_words = self.values.iter().any(|rule| rule.path.as_str().is_empty());
-        let word = || str::from_utf8(message).ok().filter(|_| takes_words).map(Value::from);
-        serde_json::from_slice(message).ok().or_else(word).ok_or(Unusable::NotJson)
-    }
-
-    fn time_of(&self, record: &Value) -> Result<Option<i64>, BadReading> {
-        match self.time.as_ref().map(|path| path.get(record)) {
-            None => Ok(None),
-            Some(None) if self.time_optional => Ok(None),
-            Some(value) => value.and_then(scalar::time).map(Some).ok_or(BadReading::Time),
+    fn take(
+        &mut self,
+        rule: &ValueRule,
+        name: Result<String, BadReading>,
+        value: &Value,
+        time: Dating,
+        scope: Scope,
+        has_other_use: bool,
+    ) {
+        let may_leave_out = rule.known_only || rule.path.is_wildcard();
+        match name {
+            Ok(name) if may_leave_out && !(self.site.is_sensor)(&name, time.unwrap_or(None)) => {
+                if has_other_use {
+                    return;
+                }
+                self.found.extras.extend((!is_blank(value)).then_some(name));
+            }
+            name => {
+                let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
+                let reading =
+                    |sensor| Ok(Extracted { sensor, time: time?, may_repeat_time, value: rule.decimal(value)? });
+                self.found.readings.push(name.and_then(reading));
+            }
         }
+        self.seen.note([value]);
+    }
+}
+
+impl Codec {
+    /// Whether a device sent bytes that nothing has decoded. A frame on port 0 is for the network itself.
+    fn has_failed(&self, item: Scope) -> bool {
+        let has = |path: &Path| path.get(item).is_some_and(|value| !is_blank(value) && value != 0);
+        has(&self.port) && has(&self.bytes) && self.decoded.get(item).is_none()
     }
 }

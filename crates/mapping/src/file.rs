@@ -9,8 +9,9 @@ use toml::{Spanned, Table, Value};
 use crate::Mapping;
 
 /// Each is the body of a table. A mapping that names one has its keys, unless it sets them itself.
-pub const PRESETS: [(&str, &str); 3] = [
+pub const PRESETS: [(&str, &str); 4] = [
     ("chirpstack", include_str!("../presets/chirpstack.toml")),
+    ("home-assistant", include_str!("../presets/home-assistant.toml")),
     ("the-things-stack", include_str!("../presets/the-things-stack.toml")),
     ("zigbee2mqtt", include_str!("../presets/zigbee2mqtt.toml")),
 ];

@@ -1,28 +1,37 @@
-//! Finds sensors, times and values in the JSON messages that gateways send. `docs/mappings.md` describes the file.
+//! Finds sensors, times and values in the messages that gateways send. `docs/mappings.md` describes the file.
 //!
 //! The root reads a fleet's `mappings.toml` with [`parse_file`], which fills in presets and checks everything. Each
 //! depot is sent the [`Definition`]s that apply to it, and runs them as [`Mappings`]. Nothing here trusts its input.
 
 mod extract;
 mod file;
+mod lines;
 mod path;
 mod scalar;
 mod template;
+mod time;
 mod topic;
+mod unread;
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::extract::{Extracted, Extraction, MAX_MESSAGE, Unusable};
+pub use self::extract::{BadReading, Extracted, Extraction, MAX_MESSAGE, Site, Unusable};
 pub use self::file::{Definition, PRESETS, Problem, parse_file};
+pub use self::lines::Line;
 use self::path::Path;
-pub use self::scalar::BadReading;
+pub use self::scalar::quote_non_numbers;
 use self::template::Template;
+use self::time::Zone;
+pub use self::time::unix_millis;
 use self::topic::Pattern;
 pub use self::topic::{Captures, includes, joined, without_overlap};
 
 /// One table of `mappings.toml`, with its preset filled in.
+///
+/// Roots and depots store it as JSON, and compare it as text. So a key that an earlier release lacked is written only if it is set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mapping {
@@ -35,13 +44,68 @@ pub struct Mapping {
     webhook: bool,
     only_with: Option<Path>,
     each: Option<Path>,
-    time: Option<Path>,
+    /// The first of these that the message has.
+    time: Option<OneOrMore<Path>>,
     // Keeps readings from devices that do not always send a time. That gain was not measured. Off because such a
     // reading is dated late if it was queued, and counts twice if it is published again. Turn it on for a gateway that
     // may leave times out, as the preset for Zigbee2MQTT does. See journal/mappings-and-rejections.md.
     #[serde(default)]
     time_optional: bool,
     values: Vec<ValueRule>,
+    // Counts a changed value that comes under the time of the one before. Off because for most gateways that is a conflict,
+    // which should be rejected. Turn it on where the time is only when the device was last heard, as the preset for
+    // Zigbee2MQTT does. It saves the changed value, at one more sync. See journal/dating-before-intake.md.
+    #[serde(default, skip_serializing_if = "is_false")]
+    time_may_repeat: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    zone: Option<Zone>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<History>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    codec: Option<Codec>,
+    /// The lines of line protocol that it reads.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    measurement: Option<OneOrMore<String>>,
+}
+
+/// Readings that a device stored while it was out of range, each with a time of its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct History {
+    list: Path,
+    /// Within an entry.
+    time: OneOrMore<Path>,
+}
+
+/// Where a LoRaWAN network server puts a frame, and what the device's codec made of it. All else is the server's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Codec {
+    port: Path,
+    bytes: Path,
+    decoded: Path,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a text, or a list of texts")]
+enum OneOrMore<T> {
+    One(T),
+    More(Vec<T>),
+}
+
+impl<T> Deref for OneOrMore<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        match self {
+            OneOrMore::One(only) => std::slice::from_ref(only),
+            OneOrMore::More(all) => all,
+        }
+    }
+}
+
+fn is_false(is_set: &bool) -> bool {
+    !is_set
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,13 +122,17 @@ struct ValueRule {
     fahrenheit: bool,
     scale: Option<f64>,
     offset: Option<f64>,
+    // Lists a name that is no sensor as unused, as a `*` does. Off so that a mistyped name raises an alarm. Turn it on for a
+    // gateway that sends all it hears, as the preset for Home Assistant does. See journal/what-a-mapping-passes-over.md.
+    #[serde(default, skip_serializing_if = "is_false")]
+    known_only: bool,
 }
 
 /// What to do with a message on some topic.
 pub enum Route<'a> {
     Mapped(&'a Mapping, Captures<'a>),
-    /// A mapping says that the topic carries no readings.
-    Ignored,
+    /// A mapping says that the topic carries no readings, with this pattern.
+    Ignored(&'a str),
     Unmapped,
 }
 
@@ -86,15 +154,19 @@ impl Mappings {
         (Mappings(mappings), problems)
     }
 
+    fn all(&self) -> impl Iterator<Item = &Mapping> {
+        self.0.iter().map(|(_, mapping)| mapping)
+    }
+
     /// The first mapping that matches the topic and does not ignore it.
     pub fn route<'a>(&'a self, topic: &'a str) -> Route<'a> {
         let mut route = Route::Unmapped;
-        for (_, mapping) in &self.0 {
+        for mapping in self.all() {
             let Some(captures) = mapping.topic.as_ref().and_then(|pattern| pattern.matches(topic)) else { continue };
-            if mapping.ignore.iter().all(|pattern| pattern.matches(topic).is_none()) {
-                return Route::Mapped(mapping, captures);
+            match mapping.ignore.iter().find(|pattern| pattern.matches(topic).is_some()) {
+                Some(pattern) => route = Route::Ignored(pattern.as_str()),
+                None => return Route::Mapped(mapping, captures),
             }
-            route = Route::Ignored;
         }
         route
     }
@@ -102,8 +174,8 @@ impl Mappings {
     /// Whether a pattern that ignores this topic is narrower than a filter that brings it. One that is as wide only keeps a
     /// mapping off that filter's topics.
     pub fn singles_out(&self, topic: &str, filter: &str) -> bool {
-        let mappings = self.0.iter().map(|(_, mapping)| mapping);
-        let matching = mappings.filter(|it| it.topic.as_ref().is_some_and(|pattern| pattern.matches(topic).is_some()));
+        let matching =
+            self.all().filter(|it| it.topic.as_ref().is_some_and(|pattern| pattern.matches(topic).is_some()));
         matching.flat_map(|it| &it.ignore).any(|it| it.matches(topic).is_some() && !it.covers(filter))
     }
 
@@ -113,7 +185,7 @@ impl Mappings {
 
     /// The MQTT filters that bring every message that these can read.
     pub fn filters(&self) -> impl Iterator<Item = String> {
-        self.0.iter().filter_map(|(_, mapping)| mapping.topic.as_ref().map(Pattern::filter))
+        self.all().filter_map(|mapping| mapping.topic.as_ref().map(Pattern::filter))
     }
 }
 
@@ -121,15 +193,36 @@ impl Mapping {
     /// Every message is searched for each value.
     const MOST_VALUES: usize = 256;
 
+    /// The part of a message that is the device's, where that is not all of it.
+    fn payload(&self) -> Option<&Path> {
+        self.codec.as_ref().map(|codec| &codec.decoded).or(self.measurement.as_ref().map(|_| &*lines::FIELDS))
+    }
+
     fn check(&self) -> Result<(), String> {
-        if self.topic.is_none() && !self.webhook {
-            return Err("no message can reach it; give it a `topic`, or set `webhook = true`".into());
+        let reads_messages = self.topic.is_some() || self.webhook;
+        if self.measurement.as_deref().is_some_and(|all| !all.is_empty()) {
+            if reads_messages || self.each.is_some() || self.time.is_some() || self.history.is_some() {
+                return Err("one with a `measurement` takes no `topic`, `webhook`, `each`, `time` or `history`".into());
+            }
+            let is_field = |rule: &ValueRule| rule.path.as_str().trim_start_matches('/').starts_with("fields");
+            if let Some(rule) = self.values.iter().find(|rule| !is_field(rule)) {
+                return Err(format!("a line's values are under `fields`, so write `fields.{}`", rule.path));
+            }
+        } else if !reads_messages {
+            return Err("no message can reach it; give it a `topic` or a `measurement`, or set `webhook = true`".into());
         }
         if !(1..=Self::MOST_VALUES).contains(&self.values.len()) {
             return Err(format!("`values` must list from 1 to {} values", Self::MOST_VALUES));
         }
-        if [&self.only_with, &self.each, &self.time].into_iter().flatten().any(Path::is_wildcard) {
-            return Err("only a value's `path` may end in `*`".into());
+        let history = self.history.iter().flat_map(|it| it.time.iter().chain([&it.list]));
+        let codec = self.codec.iter().flat_map(|it| [&it.port, &it.bytes, &it.decoded]);
+        let singles = self.time.iter().flat_map(|it| it.iter()).chain(&self.only_with).chain(history).chain(codec);
+        if singles.clone().any(Path::is_wildcard) {
+            return Err("only `each` and a value's `path` may end in `*`".into());
+        }
+        let of_values = self.values.iter().flat_map(|rule| rule.sensor.paths().chain([&rule.path]));
+        if let Some(path) = singles.chain(of_values).find(|path| path.is_outer() && self.each.is_none()) {
+            return Err(format!("`{path}` leads out of an item, so the mapping needs an `each`"));
         }
         for rule in &self.values {
             if rule.path.is_wildcard() && !rule.sensor.uses(template::KEY) {

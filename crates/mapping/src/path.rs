@@ -1,9 +1,12 @@
-//! A place in a JSON value: `object.temperature`, `rxInfo.0.rssi`, or a JSON Pointer for keys that contain dots.
+//! Where something is in a message: `object.temperature`, or as a JSON Pointer, `/object/temperature`.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+/// Leads from an item of `each` to the message around it.
+const OUTWARD: &str = "../";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
@@ -11,16 +14,40 @@ pub(crate) struct Path {
     text: String,
     /// Of the value, or for a wildcard, of the object whose fields are wanted.
     pointer: String,
+    /// The parts of the pointer, without their escapes.
+    keys: Vec<String>,
     is_wildcard: bool,
+    is_outer: bool,
+}
+
+/// The part of a message that is being read.
+#[derive(Clone, Copy)]
+pub(crate) struct Scope<'a> {
+    pub message: &'a Value,
+    /// An item of `each`, or else the message.
+    pub item: &'a Value,
+    /// The item's key, if it is a field of an object.
+    pub key: Option<&'a str>,
+    /// An entry of a stored history, and the history's path. It stands in place of the object that holds the history.
+    pub stored: Option<(&'a Value, &'a Path)>,
+}
+
+impl<'a> Scope<'a> {
+    pub fn of(message: &'a Value) -> Scope<'a> {
+        Scope { message, item: message, key: None, stored: None }
+    }
 }
 
 impl From<String> for Path {
     fn from(text: String) -> Path {
+        let (is_outer, own) = text.strip_prefix(OUTWARD).map_or((false, &*text), |rest| (true, rest));
         let escaped = |key: &str| format!("/{}", key.replace('~', "~0").replace('/', "~1"));
-        let is_pointer = text.is_empty() || text.starts_with('/');
-        let pointer = if is_pointer { text.clone() } else { text.split('.').map(escaped).collect() };
+        let is_pointer = own.is_empty() || own.starts_with('/');
+        let pointer = if is_pointer { own.to_owned() } else { own.split('.').map(escaped).collect() };
         let parent = pointer.strip_suffix("/*").map(str::to_owned);
-        Path { text, is_wildcard: parent.is_some(), pointer: parent.unwrap_or(pointer) }
+        let (is_wildcard, pointer) = (parent.is_some(), parent.unwrap_or(pointer));
+        let keys = pointer.split('/').skip(1).map(|key| key.replace("~1", "/").replace("~0", "~")).collect();
+        Path { text, pointer, keys, is_wildcard, is_outer }
     }
 }
 
@@ -46,19 +73,36 @@ impl Path {
         self.is_wildcard
     }
 
-    /// Gateways write null for what they have not measured, so that counts as absent.
-    pub fn get<'a>(&self, value: &'a Value) -> Option<&'a Value> {
-        value.pointer(&self.pointer).filter(|value| !value.is_null())
+    pub fn is_outer(&self) -> bool {
+        self.is_outer
     }
 
-    /// Each value that it stands for, with that value's own key.
-    pub fn fields<'a>(&'a self, value: &'a Value) -> Vec<(&'a str, &'a Value)> {
-        match self.get(value) {
-            Some(Value::Object(fields)) if self.is_wildcard => {
-                fields.iter().filter(|(_, value)| !value.is_null()).map(|(key, value)| (key.as_str(), value)).collect()
-            }
-            Some(value) if !self.is_wildcard => vec![(self.pointer.rsplit('/').next().unwrap_or_default(), value)],
-            _ => Vec::new(),
-        }
+    /// The key of its value, unless it is a wildcard.
+    pub fn key(&self) -> Option<&str> {
+        self.pointer.rsplit('/').next().filter(|_| !self.is_wildcard)
     }
+
+    /// What a stored entry lacks, such as its device's name, it shares with the rest of the message.
+    pub fn get<'a>(&self, scope: Scope<'a>) -> Option<&'a Value> {
+        self.in_stored(scope).or_else(|| at(if self.is_outer { scope.message } else { scope.item }, &self.keys))
+    }
+
+    fn in_stored<'a>(&self, scope: Scope<'a>) -> Option<&'a Value> {
+        let (entry, history) = scope.stored.filter(|(_, history)| history.is_outer == self.is_outer)?;
+        at(entry, self.keys.strip_prefix(history.keys.split_last()?.1)?)
+    }
+
+    /// Each value that it stands for, with that value's own key. A stored entry has only its own.
+    pub fn fields<'a>(&'a self, scope: Scope<'a>) -> impl Iterator<Item = (&'a str, &'a Value)> {
+        let found = if scope.stored.is_some() { self.in_stored(scope) } else { self.get(scope) };
+        let all = found.filter(|_| self.is_wildcard).and_then(Value::as_object).into_iter().flatten();
+        let all = all.filter(|(_, value)| !value.is_null()).map(|(key, value)| (key.as_str(), value));
+        self.key().zip(found).into_iter().chain(all)
+    }
+}
+
+/// Gateways write null for what they have not measured, so that counts as absent.
+fn at<'a>(value: &'a Value, keys: &[String]) -> Option<&'a Value> {
+    let step = |value: &'a Value, key: &String| value.get(key).or_else(|| value.get(key.parse::<usize>().ok()?));
+    keys.iter().try_fold(value, step).filter(|value| !value.is_null())
 }

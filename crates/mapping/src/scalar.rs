@@ -1,21 +1,8 @@
-//! The many ways in which a number or a time is written.
+//! The many ways in which a number is written.
 
 use serde_json::Value;
-use time::OffsetDateTime;
-use time::format_description::well_known::{Iso8601, Rfc3339};
 
-use crate::ValueRule;
-
-/// Why one value of a message is not a reading.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadReading {
-    #[error("the message lacks a part of the sensor's name, or the name is over 200 bytes")]
-    Sensor,
-    #[error("the time is missing, or is neither a Unix time nor an ISO 8601 time with a zone")]
-    Time,
-    #[error("the value is not a number, a boolean, or one of the mapping's words")]
-    Value,
-}
+use crate::{BadReading, ValueRule};
 
 impl ValueRule {
     /// The value as decimal text, so that it can be rounded on its digits like any other.
@@ -42,27 +29,27 @@ impl ValueRule {
     }
 }
 
-/// Unix milliseconds.
-pub(crate) fn time(value: &Value) -> Option<i64> {
-    match value {
-        Value::Number(number) => unix_time(&number.to_string()),
-        Value::String(text) => unix_time(text.trim()).or_else(|| {
-            let parsed =
-                OffsetDateTime::parse(text, &Rfc3339).or_else(|_| OffsetDateTime::parse(text, &Iso8601::DEFAULT));
-            parsed.ok()?.unix_timestamp_nanos().div_euclid(1_000_000).try_into().ok()
-        }),
-        _ => None,
+/// The text with quotes around each bare `NaN` or `Infinity`, if it has any. Python and some firmware write those for a failed
+/// probe. They are not JSON, so without quotes one of them would cost every reading beside it.
+pub fn quote_non_numbers(json: &str) -> Option<String> {
+    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+    let (bytes, mut quoted, mut copied, mut at, mut is_in_text) = (json.as_bytes(), String::new(), 0, 0, false);
+    while let Some(byte) = bytes.get(at) {
+        let mut length = 1;
+        match byte {
+            b'"' => is_in_text = !is_in_text,
+            b'\\' if is_in_text => length = 2,
+            _ if !is_in_text && is_in_word(byte) => {
+                length = bytes[at..].iter().take_while(|byte| is_in_word(byte)).count();
+                let word = &json[at..at + length];
+                if ["nan", "inf", "infinity"].iter().any(|it| it.eq_ignore_ascii_case(word.trim_start_matches('-'))) {
+                    quoted.extend([&json[copied..at], "\"", word, "\""]);
+                    copied = at + length;
+                }
+            }
+            _ => {}
+        }
+        at += length;
     }
-}
-
-/// Readings are dated after 2000, so the size of the number shows its unit until the year 5138.
-fn unix_time(text: &str) -> Option<i64> {
-    let number = text.parse::<f64>().ok().filter(|number| number.is_finite())?;
-    let whole = text.parse::<i64>().unwrap_or(number as i64);
-    Some(match number {
-        ..1e11 => (number * 1000.0).round() as i64,
-        ..1e14 => whole,
-        ..1e17 => whole / 1000,
-        _ => whole / 1_000_000,
-    })
+    (copied > 0).then(|| quoted + &json[copied..])
 }

@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::path::Path;
+use crate::path::{Path, Scope};
 use crate::{BadReading, Captures};
 
 /// Stands for the key of the value that is being read.
 pub(crate) const KEY: &str = "key";
+/// Stands for the key of the item, where `each` goes through an object.
+const EACH: &str = "each";
 /// As in a fleet.
 const LONGEST_NAME: usize = 200;
 
@@ -44,24 +46,44 @@ impl Template {
         self.gaps.iter().any(|(_, gap)| gap.as_str() == name)
     }
 
-    /// A gap takes the value's key, or else a capture of that name, or else what is at that path in the record.
-    pub fn fill(&self, key: &str, captures: &Captures, record: &Value) -> Result<String, BadReading> {
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.gaps.iter().map(|(_, gap)| gap)
+    }
+
+    pub fn fill(&self, key: &str, captures: &Captures, scope: Scope) -> Result<String, BadReading> {
         let mut name = String::new();
+        self.write(&mut name, Some(key), captures, scope).map(|()| name)
+    }
+
+    /// As much of the name as is known, and whether that is all of it.
+    pub fn start(&self, key: Option<&str>, captures: &Captures, scope: Scope) -> (String, bool) {
+        let mut name = String::new();
+        let is_whole = self.write(&mut name, key, captures, scope).is_ok();
+        (name, is_whole)
+    }
+
+    /// A gap takes the value's key, or else a capture of that name, or else the item's key, or else what is at that path.
+    fn write(&self, name: &mut String, key: Option<&str>, captures: &Captures, scope: Scope) -> Result<(), BadReading> {
         let mut push = |part: &str| {
             let fits = name.len() + part.len() <= LONGEST_NAME;
             fits.then(|| name.push_str(part)).ok_or(BadReading::Sensor)
         };
         for (before, gap) in &self.gaps {
             push(before)?;
-            let mut named = [(KEY, key)].into_iter().chain(captures.iter().copied());
-            match (named.find(|(name, _)| *name == gap.as_str()), gap.get(record)) {
-                (Some((_, text)), _) => push(text)?,
-                (None, Some(Value::String(text))) => push(text)?,
-                (None, Some(Value::Number(number))) => push(&number.to_string())?,
-                (None, _) => return Err(BadReading::Sensor),
+            let mut named = captures.named.iter().copied().chain(scope.key.map(|key| (EACH, key)));
+            if gap.as_str() == KEY {
+                push(key.ok_or(BadReading::Sensor)?)?;
+            } else if let Some((_, text)) = named.find(|(name, _)| *name == gap.as_str()) {
+                push(text)?;
+            } else {
+                match gap.get(scope) {
+                    Some(Value::String(text)) => push(text)?,
+                    Some(Value::Number(number)) => push(&number.to_string())?,
+                    None if gap.get(Scope::of(scope.message)).is_some() => return Err(BadReading::SensorOutside),
+                    _ => return Err(BadReading::Sensor),
+                }
             }
         }
-        push(&self.tail)?;
-        Ok(name)
+        push(&self.tail)
     }
 }

@@ -2,8 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The names of a pattern's wildcards, each with what it matched.
-pub type Captures<'a> = Vec<(&'a str, &'a str)>;
+/// A topic that a pattern has matched. The default is for a message that came with none.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Captures<'a> {
+    pub(crate) topic: &'a str,
+    /// The names of the pattern's wildcards, each with what it matched.
+    pub(crate) named: Vec<(&'a str, &'a str)>,
+}
 
 /// `+` matches one level, and `#` one or more. Unlike in a filter, levels may follow the `#`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +53,11 @@ impl Pattern {
                 None => return None,
             }
         }
-        rest.is_none().then_some(captures)
+        rest.is_none().then_some(Captures { topic, named: captures })
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
     }
 
     /// Whether this matches every topic that has a level for each of the filter's.
@@ -125,7 +134,7 @@ mod tests {
     #[test]
     fn wildcards_capture_levels() {
         let pattern = Pattern::try_from("site/+room/#device/state".to_owned()).unwrap();
-        assert_eq!(pattern.matches("site/a/b/c/state").unwrap(), [("room", "a"), ("device", "b/c")]);
+        assert_eq!(pattern.matches("site/a/b/c/state").unwrap().named, [("room", "a"), ("device", "b/c")]);
         for topic in ["site/a/state", "site/a/b", "site/a/b/state/x", "other/a/b/state", "site", ""] {
             assert_eq!(pattern.matches(topic), None, "{topic}");
         }

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
-use tiertrack_mapping::{BadReading, Extraction, Mappings, Route, Unusable, parse_file};
+use tiertrack_mapping::{BadReading, Captures, Extraction, Mappings, Route, Site, Unusable, parse_file};
 
 /// 2026-01-05T03:00:00Z.
 const T: i64 = 1_767_582_000_000;
@@ -19,9 +19,11 @@ fn is_sensor(name: &str, _: Option<i64>) -> bool {
     ["temperature", "contact", "door"].iter().any(|end| name.ends_with(end))
 }
 
+const SITE: Site = Site { is_sensor: &is_sensor, has_sensor_starting: &|_| true, now: T };
+
 fn publish(mappings: &Mappings, topic: &str, message: impl ToString) -> Result<Extraction, Unusable> {
     let Route::Mapped(mapping, captures) = mappings.route(topic) else { panic!("{topic} is not mapped") };
-    mapping.extract(&captures, message.to_string().as_bytes(), &is_sensor)
+    mapping.extract(&captures, message.to_string().as_bytes(), SITE)
 }
 
 fn readings(extraction: &Extraction) -> Vec<(&str, Option<i64>, f64)> {
@@ -35,7 +37,7 @@ fn zigbee2mqtt_gives_a_sensor_for_each_field_and_has_no_time_by_default() {
     let mut state = json!({"temperature": 4.3, "humidity": null, "contact": true, "linkquality": 99, "update": {}});
     let found = publish(&mappings, "zigbee2mqtt/hall/fridge", &state).unwrap();
     assert_eq!(readings(&found), [("hall/fridge/contact", None, 1.0), ("hall/fridge/temperature", None, 4.3)]);
-    assert_eq!(found.extras, ["hall/fridge/linkquality"]);
+    assert_eq!(Vec::from_iter(found.extras), ["hall/fridge/linkquality"]);
 
     for last_seen in [json!(T), json!("2026-01-05T03:00:00.000Z"), json!("2026-01-05T04:00:00+01:00")] {
         state["last_seen"] = last_seen;
@@ -43,7 +45,7 @@ fn zigbee2mqtt_gives_a_sensor_for_each_field_and_has_no_time_by_default() {
         assert_eq!((readings(&found)[0].1, found.extras.len()), (Some(T), 1));
     }
     for topic in ["bridge/state", "bridge/response/x", "hall/fridge/availability", "lamp/set", "lamp/set/state"] {
-        assert!(matches!(mappings.route(&format!("zigbee2mqtt/{topic}")), Route::Ignored), "{topic}");
+        assert!(matches!(mappings.route(&format!("zigbee2mqtt/{topic}")), Route::Ignored(_)), "{topic}");
     }
     assert!(matches!(mappings.route("readings/t1"), Route::Unmapped));
 }
@@ -56,14 +58,15 @@ fn chirpstack_gives_the_fields_of_uplinks_and_ignores_other_events() {
     let found = publish(&mappings, "application/17c8/device/0101010101010101/event/up", &events["up"]).unwrap();
     let time = Some(T + 123);
     assert_eq!(readings(&found), [("freezer7/door", time, 0.0), ("freezer7/temperature", time, -18.7)]);
-    assert_eq!(found.extras, ["freezer7/BatV", "freezer7/humidity"]);
+    assert_eq!(Vec::from_iter(&found.extras), ["freezer7/BatV", "freezer7/Work_mode", "freezer7/humidity"]);
 
     let post = |event: &str| {
-        mappings.webhook("lora").unwrap().extract(&Vec::new(), events[event].to_string().as_bytes(), &is_sensor)
+        mappings.webhook("lora").unwrap().extract(&Captures::default(), events[event].to_string().as_bytes(), SITE)
     };
     assert_eq!(post("up"), Ok(found));
-    assert_eq!(["join", "status", "ack"].map(post), [(); 3].map(|()| Ok(Extraction::default())));
-    assert_eq!(post("up_without_codec"), Err(Unusable::NoValue("`object.*`".into())));
+    let passed_over = Extraction { readings: Vec::new(), extras: ["messages without rxInfo".into()].into() };
+    assert_eq!(["join", "status", "ack"].map(post), [(); 3].map(|()| Ok(passed_over.clone())));
+    assert_eq!(post("up_without_codec"), Err(Unusable::Undecoded("object".into())));
 }
 
 #[test]
@@ -77,7 +80,7 @@ fn the_things_stack_gives_the_decoded_payload() {
     let found = publish(&mappings, "v3/cold@ttn/devices/reefer2/up", uplink).unwrap();
     assert_eq!(readings(&found), [("reefer2/temperature", Some(T + 999), 2.5)]);
     let join = br#"{"end_device_ids": {"device_id": "reefer2"}, "join_accept": {}}"#;
-    assert_eq!(mappings.webhook("lora").unwrap().extract(&Vec::new(), join, &is_sensor), Ok(Extraction::default()));
+    assert_eq!(mappings.webhook("lora").unwrap().extract(&Captures::default(), join, SITE).unwrap().readings, []);
 }
 
 #[test]
@@ -116,7 +119,7 @@ fn values_are_converted_and_a_flaw_costs_only_its_own() {
         {"timestamp": "2026-01-05T03:00:00", "fields": {"door.state": 1}},
         {"fields": {"door.state": 1}},
     ]});
-    let flaws = [BadReading::Sensor, BadReading::Value, BadReading::Time, BadReading::Time];
+    let flaws = [BadReading::Sensor, BadReading::Value, BadReading::NoZone, BadReading::Time];
     assert_eq!(publish(&mappings, "telegraf/a/modbus", flawed).unwrap().readings, flaws.map(Err));
     assert_eq!(publish(&mappings, "telegraf/a/modbus", "ON"), Err(Unusable::NotJson));
 
@@ -141,6 +144,11 @@ fn each_mistake_names_its_line() {
         ("preset = 'chirpstack'\nvalues = [{ path = '*', sensor = 'b' }]", "put `{key}` in its name"),
         ("preset = 'chirpstack'\nvalues = [{ path = 'a', sensor = '{b' }]", "with no `}`"),
         ("preset = 'chirpstack'\nvalues = [{ path = 'a', sensor = 'b', scale = nan }]", "finite"),
+        ("preset = 'chirpstack'\nzone = 'Europe/Berln'", "no zone \"Europe/Berln\""),
+        ("preset = 'chirpstack'\ntime = 7", "a text, or a list"),
+        ("preset = 'chirpstack'\ntime = '../time'", "needs an `each`"),
+        ("preset = 'chirpstack'\nmeasurement = 'm'", "takes no `topic`"),
+        ("measurement = 'm'\nvalues = [{ path = 'value', sensor = 'b' }]", "write `fields.value`"),
         ("preset = 'chirpstack'\ntimes = 'a'", "unknown field `times`"),
         ("preset = 'chirpstack'\ndepots = ['d1', 'd9']", "no depot named `d9`"),
     ];
@@ -161,7 +169,7 @@ proptest! {
         let definitions = parse_file(&file, &|_| true).unwrap_or_default();
         let (mappings, _) = Mappings::load(definitions.iter().map(|definition| &*definition.text));
         if let Route::Mapped(mapping, captures) = mappings.route(&topic) {
-            mapping.extract(&captures, message.as_bytes(), &|_, _| true).ok();
+            mapping.extract(&captures, message.as_bytes(), Site { is_sensor: &|_, _| true, ..SITE }).ok();
         }
     }
 }
@@ -170,7 +178,7 @@ proptest! {
 fn hostile_json() -> impl Strategy<Value = String> {
     let numbers = "-?[0-9]{1,30}(\\.[0-9]{1,30})?([eE][-+]?[0-9]{1,3})?";
     let times =
-        "\"[-+]?[0-9]{4,6}-?(W?[0-9]{2}-?[0-9]{1,2}|[0-9]{3})T[0-9:]{2,8}([.,][0-9]{1,40})?(Z|[-+][0-9:]{2,5})\"";
+        "\"[-+]?[0-9]{4,6}-?(W?[0-9]{2}-?[0-9]{1,2}|[0-9]{3})T[0-9:]{2,8}([.,][0-9]{1,40})?(Z|[-+][0-9:]{2,5})?\"";
     let leaf = prop_oneof![numbers, times, "null|true|\"(NaN|inf|-inf|1e999| on |é{300})\""];
     leaf.prop_recursive(4, 40, 6, |inner| {
         let field = ("time|list|door|name|~", inner.clone()).prop_map(|(key, value)| format!("\"{key}\":{value}"));
@@ -185,11 +193,13 @@ const EVERY_FEATURE: &str = r#"
     [fields]
     topic = "a/#rest/+last"
     time = "time"
+    zone = "Europe/Berlin"
+    history = { list = "list", time = "time" }
     values = [{ path = "*", sensor = "{rest}{name}{key}", scale = 1e300 }, { path = "door", sensor = "{last}" }]
     [list]
     topic = "b/#"
     each = "list"
-    values = [{ path = "", sensor = "{0}", fahrenheit = true }]
+    values = [{ path = "", sensor = "{0}{each}{../name}", fahrenheit = true }]
 "#;
 
 proptest! {

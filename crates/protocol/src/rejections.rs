@@ -31,12 +31,27 @@ pub enum Reason {
     BatchTooWide,
     /// Another client seems to take turns at the depot's MQTT session, and so takes some of its messages.
     SharedSession,
+    /// The MQTT broker has forgotten the depot's session, and any messages that waited in it.
+    LostSession,
+    /// Lines of two measurements name one sensor.
+    TwoMeasurements,
 }
 
 impl Reason {
-    const ALL: [Reason; 8] = {
+    const ALL: [Reason; 10] = {
         use Reason::*;
-        [Malformed, UnknownSensor, RetiredSensor, InvalidValue, WrongClock, OutOfOrder, BatchTooWide, SharedSession]
+        [
+            Malformed,
+            UnknownSensor,
+            RetiredSensor,
+            InvalidValue,
+            WrongClock,
+            OutOfOrder,
+            BatchTooWide,
+            SharedSession,
+            LostSession,
+            TwoMeasurements,
+        ]
     };
 
     pub fn describe(self) -> &'static str {
@@ -49,13 +64,15 @@ impl Reason {
             Reason::OutOfOrder => "readings out of order",
             Reason::BatchTooWide => "batches that span too many windows",
             Reason::SharedSession => "or missed MQTT messages, since a copy of it seems to keep taking its session",
+            Reason::LostSession => "or missed MQTT messages, since its broker has lost its session",
+            Reason::TwoMeasurements => "lines of a second measurement under one sensor's tag",
         }
     }
 }
 
 /// A set of reasons.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reasons(pub u8);
+pub struct Reasons(pub u16);
 
 impl Reasons {
     pub fn iter(self) -> impl Iterator<Item = Reason> {

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 use tiertrack_query::Time;
 
 /// The last millisecond of the year 9999.
@@ -25,24 +27,17 @@ impl fmt::Display for Rfc3339 {
 
 /// Reads a date, a date and a time, or Unix milliseconds. A time is in UTC unless it ends with an offset.
 pub fn parse(text: &str) -> Result<Time, &'static str> {
-    let (text, offset) = split_offset(text).unwrap_or((text, 0));
-    let is_date = text.len() == "2027-01-04".len();
-    let full = if is_date { format!("{text}T00:00:00") } else { text.into() };
-    let stated = humantime::parse_rfc3339_weak(&full).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let time = stated.map(|since| since.as_millis() as Time - offset).or(text.parse().ok());
-    time.filter(|time| (0..=LAST).contains(time))
-        .ok_or("write it as 2027-01-04, 2027-01-04T09:30:00Z or Unix milliseconds")
-}
-
-/// A date and time without its ending such as `+01:00`, and how far ahead of UTC that is.
-fn split_offset(text: &str) -> Option<(&str, Time)> {
-    let (local, offset) = text.split_at_checked(text.len().checked_sub("+01:00".len())?)?;
-    let (sign, rest) =
-        offset.strip_prefix('+').map(|rest| (1, rest)).or(offset.strip_prefix('-').map(|it| (-1, it)))?;
-    let (hours, minutes) = rest.split_once(':')?;
-    let (hours, minutes) = (hours.parse::<u8>().ok()?, minutes.parse::<u8>().ok()?);
-    let is_valid = hours < 24 && minutes < 60 && local.contains(':') && !local.ends_with('Z');
-    is_valid.then_some((local, sign * (Time::from(hours) * 60 + Time::from(minutes)) * 60_000))
+    let written = || {
+        // A zone in brackets is refused, where it would otherwise be passed over.
+        let pieces =
+            Pieces::parse(text).ok().filter(|it| it.offset().is_some() || it.time_zone_annotation().is_none())?;
+        let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+        let offset =
+            Some(pieces.to_numeric_offset().unwrap_or(Offset::UTC)).filter(|it| it.seconds().abs() < 86_400)?;
+        Some(offset.to_timestamp(local).ok()?.as_millisecond())
+    };
+    let time = text.parse().ok().or_else(written).filter(|time| (0..=LAST).contains(time));
+    time.ok_or("write it as 2027-01-04, 2027-01-04T09:30:00Z or Unix milliseconds")
 }
 
 #[cfg(test)]
@@ -54,10 +49,10 @@ mod tests {
         for text in ["2027-01-04", "2027-01-04 00:00:00", &rfc3339(1_799_020_800_000), "1799020800000"] {
             assert_eq!(parse(text), Ok(1_799_020_800_000), "{text}");
         }
-        for text in ["2027-01-04T01:00:00.000+01:00", "2027-01-03T18:30:00-05:30"] {
+        for text in ["2027-01-04T01:00:00.000+01:00", "2027-01-03T18:30:00-05:30", "2027-01-04T01:00+0100"] {
             assert_eq!(parse(text), Ok(1_799_020_800_000), "{text}");
         }
-        for text in ["yesterday", "2027-13-04", "-1", "2027-01-04T00:00:00+25:00"] {
+        for text in ["yesterday", "2027-13-04", "-1", "2027-01-04T00:00:00+25:00", "2027-01-04T00:00[Asia/Tokyo]"] {
             parse(text).unwrap_err();
         }
     }

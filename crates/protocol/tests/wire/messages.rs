@@ -76,7 +76,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark, floor);
     let wild = wild.prop_map(|(time, version, readings, newest, mark, floor): (_, u32, u64, _, _, _)| Cursor {
         fleet: version / 2,
-        rejecting: tiertrack_protocol::rejections::Reasons(readings as u8),
+        rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
         time,
         version,
         readings,

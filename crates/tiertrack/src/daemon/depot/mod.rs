@@ -12,13 +12,14 @@
 mod api;
 mod background;
 mod csv;
+pub mod gateways;
 mod metrics;
 mod mqtt;
 pub mod offline;
 pub mod parse;
 mod task;
 mod unreported;
-mod vocabulary;
+pub mod vocabulary;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -15,14 +15,15 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use tiertrack_depot::{Depot, IntakeError, LogOrder, Malformed, Receipt};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
-use tiertrack_protocol::rejections::Rejections;
+use tiertrack_protocol::rejections::{Reason, Rejections};
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time};
 use tokio::sync::{mpsc, oneshot};
 
 use super::background::Background;
+use super::gateways::Gateways;
 use super::metrics::Metrics;
-use super::parse::Batch;
+use super::parse::{Batch, RequestKey};
 use super::unreported::Unreported;
 use super::vocabulary::Vocabulary;
 use crate::clock;
@@ -41,6 +42,7 @@ pub struct DepotTask {
     metrics: Metrics,
     scrub: Scrub,
     unreported: Unreported,
+    gateways: Gateways,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
     failed_at: Option<Option<Time>>,
 }
@@ -86,7 +88,8 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let mut task = DepotTask { depot, calls, shown, metrics, scrub: Scrub::default(), unreported, failed_at: None };
+        let (scrub, gateways) = (Scrub::default(), Gateways::open(data));
+        let mut task = DepotTask { depot, calls, shown, metrics, scrub, unreported, gateways, failed_at: None };
         task.show();
         (task, handle)
     }
@@ -161,15 +164,15 @@ impl DepotTask {
 
     /// The search through history that logging this batch would need, if any.
     fn lookup(&self, batch: &Batch) -> Option<Lookup> {
-        let dated = batch.iter().enumerate().filter(|&(index, _)| !batch.is_undated(index));
+        let repeat = self.gateways.recall(batch);
+        let batch = repeat.as_ref().unwrap_or(batch);
+        let dated = batch.iter().enumerate().filter(|&(index, _)| !batch.is_undated(index) || batch.is_fixed(index));
         self.depot.log().lookup(dated.flat_map(|(_, item)| item).flat_map(|incoming| self.depot.twins_of(incoming)))
     }
 
-    fn ingest(&mut self, mut batch: Batch) -> Result<Receipt, IntakeError> {
+    fn ingest(&mut self, batch: Batch) -> Result<Receipt, IntakeError> {
         let (started, now) = (Instant::now(), clock::now());
-        batch.date(self.depot.date(now), |name| self.depot.last_time_of(name));
-        batch.extras.iter().for_each(|name| self.depot.note_unused_field(now, name));
-        let outcome = self.depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
+        let outcome = self.gateways.ingest(&mut self.depot, now, &self.shown.vocabulary.load(), batch);
         self.metrics.ingest.observe(started.elapsed().as_secs_f64());
         self.unreported.set(self.depot.unconfirmed_rejections());
         match &outcome {
@@ -246,12 +249,17 @@ impl Handle {
 
     /// The batch with the times that its readings would be given now. `unlogged` has the last times of some that are not in the log.
     pub async fn dated(&self, mut batch: Batch, unlogged: HashMap<String, Time>) -> Result<Batch, IntakeError> {
-        self.call(move |DepotTask { depot, .. }| {
+        self.call(move |DepotTask { depot, gateways, .. }| {
             depot.check_ready()?;
-            batch.date(depot.date(clock::now()), |name| depot.last_time_of(name).max(unlogged.get(name).copied()));
+            gateways.date(depot, depot.date(clock::now()), &mut batch, &unlogged)?;
             Ok(batch)
         })
         .await
+    }
+
+    /// See [`Gateways::is_key_taken`].
+    pub async fn is_key_taken(&self, key: RequestKey) -> io::Result<bool> {
+        self.call(move |task| task.gateways.is_key_taken(key)).await
     }
 
     /// See [`Depot::list_loss`].
@@ -317,6 +325,11 @@ impl Handle {
 
     pub async fn note_shared_session(&self, broker: String) {
         self.call(move |task| task.depot.note_shared_session(clock::now(), &broker)).await;
+    }
+
+    /// See [`Depot::note_rejection`].
+    pub async fn note_rejection(&self, reason: Reason, why: &'static str, what: String) {
+        self.call(move |task| task.depot.note_rejection(clock::now(), reason, why, &what)).await;
     }
 
     pub async fn rejections(&self) -> Rejections {

@@ -33,7 +33,7 @@ impl Unreported {
     }
 }
 
-fn files(data: &Path) -> impl Iterator<Item = u8> {
+fn files(data: &Path) -> impl Iterator<Item = u16> {
     let entries = fs::read_dir(data).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok())
 }

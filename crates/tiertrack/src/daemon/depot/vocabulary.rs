@@ -1,6 +1,7 @@
 //! What it takes to parse a message for this depot. It is made anew from each config, and shared with the front thread.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound::{Included, Unbounded};
 
 use tiertrack_mapping::Mappings;
 use tiertrack_query::{Applied, Layout, Time, Version};
@@ -86,6 +87,13 @@ impl Vocabulary {
 
     pub fn is_sensor(&self, name: &str) -> bool {
         self.working.contains(name) || self.forgotten.contains(name) || self.waiting.contains(name)
+    }
+
+    pub fn has_sensor_starting(&self, start: &str) -> bool {
+        let first_of = |names: &BTreeSet<String>| {
+            names.range::<str, _>((Included(start), Unbounded)).next().is_some_and(|name| name.starts_with(start))
+        };
+        [&self.working, &self.forgotten, &self.waiting].into_iter().any(first_of)
     }
 
     pub fn is_or_was_sensor(&self, name: &str) -> bool {

@@ -2,6 +2,8 @@
 
 mod disk;
 mod influx;
+mod keys;
+mod measurements;
 mod readings;
 mod with_mosquitto;
 

@@ -9,16 +9,22 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_ENCODING;
 use flate2::read::MultiGzDecoder;
 use futures_util::StreamExt;
+use ring::digest::{SHA256, digest};
 
 use super::Api;
 use super::budget::{Account, FREE};
-use crate::daemon::depot::parse::{BadBody, Batch, excerpt};
+use crate::daemon::depot::parse::{BadBody, Batch, RequestKey, excerpt};
 use crate::http::ApiError;
 
 /// Before and after unzipping. It has room for 100,000 readings of 335 bytes each.
 pub const MAX_BODY: usize = 32 << 20;
 /// Even a client that keeps trickling gives its memory back after this long.
 const DEADLINE: Duration = Duration::from_secs(120);
+
+/// The request's `Idempotency-Key`.
+pub fn key_of(request: &Request) -> Option<&[u8]> {
+    request.headers().get("idempotency-key").map(|key| key.as_bytes()).filter(|key| !key.is_empty())
+}
 
 pub async fn read_batch(
     api: &Api,
@@ -31,6 +37,7 @@ pub async fn read_batch(
         Some(name) if name == b"gzip" => true,
         Some(_) => return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body plain or as gzip")),
     };
+    let key = key_of(&request).map(|key| u128::from_le_bytes(hash(key)));
     let mut account = api.budget.open_account();
     let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive");
     let bytes = tokio::time::timeout(DEADLINE, receive(request.into_body(), &mut account)).await.map_err(late)??;
@@ -38,12 +45,16 @@ pub async fn read_batch(
     let quick = !zipped && bytes.len() <= FREE;
     let work = move || {
         let bytes = if zipped { unzip(&bytes)? } else { bytes };
-        let parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
+        let mut parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
+        // Readings with their own times count once anyway.
+        if let Some(batch) = parsed.as_mut().ok().filter(|batch| key.is_some() && batch.movable().next().is_some()) {
+            batch.key = key.map(|key| RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
+        }
         account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
         Ok::<_, ApiError>((parsed, account))
     };
     match if quick { work() } else { api.task.background.run(work).await }? {
-        (Ok(batch), account) => Ok((batch, account)),
+        (Ok(batch), account) => check_key(api, &batch).await.map(|()| (batch, account)),
         (Err((BadBody::TooMany, _)), _) => Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, BadBody::TooMany)),
         (Err((bad, excerpt)), _) => {
             let why = format!("{:.300}", bad.to_string());
@@ -51,6 +62,22 @@ pub async fn read_batch(
             Err(ApiError::bad_request(why))
         }
     }
+}
+
+async fn check_key(api: &Api, batch: &Batch) -> Result<(), ApiError> {
+    match batch.key {
+        Some(key) if api.task.is_key_taken(key).await.map_err(ApiError::internal)? => {
+            let why = "this Idempotency-Key has come with another body; give each request a key of its own";
+            let sensor = batch.movable().next().map_or("", |(_, reading)| reading.sensor);
+            api.task.note_malformed(why.to_owned(), format!("a request for {sensor}")).await;
+            Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, why))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn hash<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
+    *digest(&SHA256, bytes).as_ref().first_chunk().expect("SHA-256 is long enough")
 }
 
 /// A body that is refused is still read to its end, and dropped: most clients look for the reply only after they have

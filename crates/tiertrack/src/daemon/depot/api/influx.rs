@@ -1,4 +1,4 @@
-//! The write paths of InfluxDB 1 and 2, so that Telegraf and Node-RED need only a new address and a token.
+//! The write paths of InfluxDB 1, 2 and 3, so that Telegraf and Node-RED need only a new address and a token.
 
 use axum::Json;
 use axum::extract::{Query, Request, State};
@@ -10,6 +10,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::access::MaySend;
+use super::readings::Key;
 use super::{Api, body};
 use crate::daemon::depot::parse::{self, Precision};
 use crate::http::ApiError;
@@ -18,19 +19,19 @@ use crate::http::ApiError;
 #[into_params(parameter_in = Query)]
 pub struct Options {
     /// The unit of timestamps. `db`, `org` and `bucket` are ignored.
-    #[serde(default)]
     #[param(inline)]
-    precision: Precision,
+    precision: Option<Precision>,
 }
 
 /// Log readings in InfluxDB line protocol
 ///
-/// Returns once they are on disk. The same is served at `/write`.
-#[utoipa::path(post, path = "/api/v2/write", params(Options), request_body(content = String, content_type = "text/plain"),
+/// Returns once they are on disk. The same is served at `/write`, and with `precision=auto` by default at `/api/v3/write_lp`.
+#[utoipa::path(post, path = "/api/v2/write", params(Options, Key), request_body(content = String, content_type = "text/plain"),
     responses(
         (status = 204, description = "Every reading is in the log"),
         (status = 201, description = "A partial write: some readings were rejected, and the rest are in the log"),
         (status = 400, description = "Some readings were rejected, and nothing was logged"),
+        (status = 503, description = "Some or all of it was not logged, and is wanted. Send it again"),
         (status = 507, description = "The disk is full. Nothing was logged"),
 ))]
 pub async fn write(
@@ -39,18 +40,40 @@ pub async fn write(
     Query(Options { precision }): Query<Options>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    log_lines(api, precision.unwrap_or(Precision::Ns), request).await
+}
+
+pub async fn write_v3(
+    State(api): State<Api>,
+    _: MaySend,
+    Query(Options { precision }): Query<Options>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    log_lines(api, precision.unwrap_or(Precision::Auto), request).await
+}
+
+/// Telegraf takes any 2xx for done, and drops the batch at nearly any 4xx. So whatever is to be sent again gets 503.
+async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<Response, ApiError> {
     let now = api.task.time_for_readings().await?;
     let vocabulary = api.task.vocabulary();
-    let parse =
-        move |body: &[u8]| parse::line_protocol(body, precision, now, &|name| vocabulary.is_or_was_sensor(name));
-    let (batch, account) = body::read_batch(&api, request, parse).await?;
+    let parse = move |body: &[u8]| parse::line_protocol(body, precision, now, &vocabulary);
+    let (mut batch, account) = body::read_batch(&api, request, parse).await.map_err(|error| match error.status {
+        StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => ApiError::unavailable(error.message),
+        _ => error,
+    })?;
+    let has_key = batch.key.is_some();
+    batch.is_divisible = batch.may_be_sent_again();
     let (receipt, _) = api.task.ingest(batch, account).await?;
+    if receipt.rest_from.is_some() {
+        return Err(ApiError::unavailable("the batch spans too many windows to be logged at once; send it again"));
+    }
     let Some((index, reason)) = receipt.rejected.first() else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     // Telegraf looks for these first two words, and then does not send the batch again for ever.
     let message = format!("partial write: reading {}: {reason} dropped={}", index + 1, receipt.rejected.len());
     let refusal = json!({ "error": message, "code": "invalid", "message": message });
     // A 4xx promises that nothing changed. InfluxDB Cloud also answers a partial write with 201.
-    let status = if receipt.accepted > 0 { StatusCode::CREATED } else { StatusCode::BAD_REQUEST };
+    let has_counted = receipt.accepted > 0 || has_key && receipt.duplicate > 0;
+    let status = if has_counted { StatusCode::CREATED } else { StatusCode::BAD_REQUEST };
     Ok((status, Json(refusal)).into_response())
 }
 

@@ -47,6 +47,7 @@ pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
         .route("/api/v1/openapi.json", get(openapi))
         .route("/api/v2/write", write.clone())
         .route("/write", write)
+        .route("/api/v3/write_lp", post(influx::write_v3).layer(map_request(influx::as_bearer)))
         .route("/ping", get(influx::ping))
         .with_state(api)
 }

@@ -1,5 +1,6 @@
 //! `/api/v1/readings`: into the log, and back out.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures_util::stream;
 use serde::Serialize;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::access::{MayRead, MaySend};
 use super::budget::Account;
@@ -31,7 +32,7 @@ const REJECTION_BYTES: usize = 192;
 struct Reading {
     #[schema(example = "s17")]
     sensor: String,
-    /// Unix milliseconds. Each sensor's times must rise.
+    /// Unix milliseconds. With an `Idempotency-Key` it may be left out, for the time of arrival.
     #[schema(example = 1_798_963_200_000_i64)]
     time: i64,
     /// Rounded to 0.001.
@@ -48,6 +49,18 @@ pub struct Receipt {
     accepted: usize,
     duplicate: usize,
     rejected: Vec<Rejection>,
+    /// What a mapping passed over, if anything.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    unused: BTreeSet<String>,
+}
+
+/// Describes the header for OpenAPI.
+#[derive(Serialize, IntoParams)]
+#[into_params(parameter_in = Header)]
+pub struct Key {
+    /// Makes the request count once however often it is sent, even if its readings have no times.
+    #[serde(rename = "Idempotency-Key")]
+    key: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,22 +72,26 @@ struct Rejection {
 /// Log a batch of readings
 ///
 /// Returns once they are on disk. Sending a batch again is safe.
-#[utoipa::path(post, path = "/api/v1/readings", request_body = Vec<Reading>, responses(
+#[utoipa::path(post, path = "/api/v1/readings", params(Key), request_body = Vec<Reading>, responses(
     (status = 200, body = Receipt),
     (status = 400, description = "The body is not a JSON array"),
     (status = 413, description = "Over 32 MiB or 250,000 readings"),
+    (status = 422, description = "The `Idempotency-Key` has come with another body"),
     (status = 429, description = "Busy with other large batches"),
     (status = 503, description = "The log is empty or the clock does not fit it, and the depot has not yet reached the root"),
     (status = 507, description = "The disk is full. Nothing was logged"),
 ))]
 pub async fn post(State(api): State<Api>, _: MaySend, request: Request) -> Result<impl IntoResponse, ApiError> {
-    let (batch, account) = body::read_batch(&api, request, |bytes| parse::json(bytes, None)).await?;
+    let has_key = body::key_of(&request).is_some();
+    let parse =
+        move |bytes: &[u8]| if has_key { parse::json_with_optional_times(bytes) } else { parse::json(bytes, None) };
+    let (batch, account) = body::read_batch(&api, request, parse).await?;
     log_batch(&api, batch, account).await
 }
 
 /// Logs a batch, and makes the reply.
 pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<impl IntoResponse + use<>, ApiError> {
-    let is_repeatable = make_room_for_receipt(&batch, &mut account)?;
+    let (is_repeatable, unused) = (make_room_for_receipt(&batch, &mut account)?, batch.extras.clone());
     let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
@@ -82,18 +99,18 @@ pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<
         accepted: receipt.accepted,
         duplicate: receipt.duplicate,
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),
+        unused,
     };
     Ok(([(CONTENT_TYPE, "application/json")], reply(receipt, account, is_repeatable)?))
 }
 
 /// Readings without a time would count twice if they were sent again, so a batch that has any is refused now or never.
-/// Returns whether it has none.
+/// Returns whether it may be sent again.
 fn make_room_for_receipt(batch: &Batch, account: &mut Account) -> Result<bool, ApiError> {
-    let count = batch.iter().len();
-    if !(0..count).any(|index| batch.is_undated(index)) {
+    if batch.may_be_sent_again() {
         return Ok(true);
     }
-    account.hold(batch.bytes().max((count + 1) * REJECTION_BYTES)).map(|()| false)
+    account.hold(batch.bytes().max((batch.iter().len() + batch.extras.len() + 1) * REJECTION_BYTES)).map(|()| false)
 }
 
 fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
@@ -149,14 +166,15 @@ mod tests {
     fn a_batch_that_would_count_twice_has_room_for_its_whole_receipt_or_is_refused_before_it_is_logged() {
         let budget = Budget::default();
         let lines = "t1 value=1\n".repeat(500);
-        let batch = parse::line_protocol(lines.as_bytes(), parse::Precision::default(), 0, &|_| true).unwrap();
+        let batch = parse::line_protocol(lines.as_bytes(), parse::Precision::Ns, 0, &Default::default()).unwrap();
         let mut uploads = budget.open_account();
         uploads.hold(FREE + 2 * MAX_BODY).unwrap();
         let refusal = make_room_for_receipt(&batch, &mut budget.open_account()).unwrap_err();
         assert_eq!(refusal.status, StatusCode::TOO_MANY_REQUESTS);
 
         let rejected = (1..5000).map(|index| Rejection { index, reason: "unknown sensor".into() }).collect();
-        let receipt = Receipt { logged_at: Some(7), fleet: 0, accepted: 1, duplicate: 0, rejected };
+        let receipt =
+            Receipt { logged_at: Some(7), fleet: 0, accepted: 1, duplicate: 0, rejected, unused: BTreeSet::new() };
         let sent: serde_json::Value =
             serde_json::from_slice(&reply(receipt, budget.open_account(), false).unwrap()).unwrap();
         assert_eq!(sent["rejected"].as_array().unwrap().len(), 4999);

@@ -3,17 +3,18 @@
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use tiertrack_mapping::Captures;
 
 use super::access::MaySend;
-use super::readings::{Receipt, log_batch};
+use super::readings::{Key, Receipt, log_batch};
 use super::{Api, body};
 use crate::daemon::depot::parse;
 use crate::http::ApiError;
 
 /// Log the readings that a mapping finds in a message
 ///
-/// Returns once they are on disk. Sending a message again is safe only if it carries its own time.
-#[utoipa::path(post, path = "/api/v1/webhooks/{name}", params(("name" = String, Path, description = "A table of mappings.toml")),
+/// Returns once they are on disk. Sending a message again is safe only if it carries its own time, or an `Idempotency-Key`.
+#[utoipa::path(post, path = "/api/v1/webhooks/{name}", params(("name" = String, Path, description = "A table of mappings.toml"), Key),
     request_body(content = String, content_type = "application/json"),
     responses(
         (status = 200, body = Receipt),
@@ -33,13 +34,15 @@ pub async fn receive(
         api.task.note_malformed(why.to_owned(), format!("a post to the webhook {name:.100}")).await;
         return Err(ApiError::new(StatusCode::NOT_FOUND, why));
     };
+    let now = api.task.time_for_readings().await?;
     let parse = move |body: &[u8]| {
-        let batch = parse::mapped(&mapping, &Vec::new(), body, &|name, _| vocabulary.is_sensor(name))?;
+        let source = (&mapping, &Captures::default());
+        let batch = parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_sensor(name))?;
         // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
-        if batch.iter().len() > 0 {
+        if batch.iter().len() > 0 || vocabulary.retired.is_empty() {
             return Ok(batch);
         }
-        parse::mapped(&mapping, &Vec::new(), body, &|name, _| vocabulary.is_or_was_sensor(name))
+        parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))
     };
     let (batch, account) = body::read_batch(&api, request, parse).await?;
     log_batch(&api, batch, account).await

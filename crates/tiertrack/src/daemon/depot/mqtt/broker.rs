@@ -19,7 +19,7 @@ use tokio_util::either::Either;
 
 use super::KEEP_ALIVE;
 use super::framing::{Frame, Framing};
-use crate::pki::{provider, read_certificates};
+use crate::pki::{provider, read_certificates, read_pem};
 
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "mqtt_options")]
@@ -40,6 +40,12 @@ pub struct Args {
     /// Use TLS, and trust the PEM certificates in this file.
     #[arg(long = "mqtt-ca", value_name = "FILE", requires = "broker")]
     ca: Option<PathBuf>,
+    /// Show the broker this PEM certificate chain, if it asks for one.
+    #[arg(long = "mqtt-cert", value_name = "FILE", requires_all = ["ca", "client_key"])]
+    client_cert: Option<PathBuf>,
+    /// The PEM private key of --mqtt-cert.
+    #[arg(long = "mqtt-key", value_name = "FILE", requires = "client_cert")]
+    client_key: Option<PathBuf>,
 }
 
 pub type Connection = Framed<Either<TcpStream, Box<TlsStream<TcpStream>>>, Framing>;
@@ -73,7 +79,10 @@ impl Broker {
         let auth = match (args.user, args.password_file) {
             (Some(username), Some(file)) => {
                 let text = std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
-                ConnectAuth::UsernamePassword { username, password: text.trim_end_matches('\n').to_owned().into() }
+                ConnectAuth::UsernamePassword {
+                    username,
+                    password: text.trim_end_matches(['\r', '\n']).to_owned().into(),
+                }
             }
             (Some(username), None) => ConnectAuth::Username { username },
             (None, _) => ConnectAuth::None,
@@ -84,8 +93,13 @@ impl Broker {
                 read_certificates(&file)?.into_iter().try_for_each(|certificate| trusted.add(certificate))?;
                 let config = ClientConfig::builder_with_provider(Arc::new(provider()))
                     .with_safe_default_protocol_versions()?
-                    .with_root_certificates(trusted)
-                    .with_no_client_auth();
+                    .with_root_certificates(trusted);
+                let config = match args.client_cert.zip(args.client_key) {
+                    Some((cert, key)) => config
+                        .with_client_auth_cert(read_certificates(&cert)?, read_pem(&key)?)
+                        .context("--mqtt-cert and --mqtt-key cannot be used together")?,
+                    None => config.with_no_client_auth(),
+                };
                 Some((config, ServerName::try_from(host)?))
             }
             None => None,

@@ -144,6 +144,9 @@ async fn session(
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
+    if !resumed && subscriptions.has_had_a_session() {
+        store.note_lost_session(&broker.address).await;
+    }
     subscriptions.reconnected(resumed);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());

@@ -1,4 +1,4 @@
-//! Recognises a message that has no time when the broker sends it again.
+//! Recognises a message that has no time, or whose time may be another's too, when the broker sends it again.
 //!
 //! The times that its readings are to be given go on disk before they are logged. A message that comes again has the same packet id
 //! and bytes, and is marked as a repeat. It gets the same times, so the log takes it for a duplicate if it has it.
@@ -29,6 +29,7 @@ pub struct Redeliveries {
     path: PathBuf,
     /// By packet id.
     records: BTreeMap<u16, Record>,
+    is_saved: bool,
     pings_sent: u64,
     pings_answered: u64,
     /// That of the last new message on this connection.
@@ -49,7 +50,15 @@ impl Redeliveries {
             postcard::from_bytes(bytes).ok().filter(|_| crc32fast::hash(bytes).to_le_bytes() == *sum)
         };
         let records = fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Redeliveries { path, records, pings_sent: 0, pings_answered: 0, last_id: None, reuses_ids: false }
+        Redeliveries {
+            path,
+            records,
+            is_saved: true,
+            pings_sent: 0,
+            pings_answered: 0,
+            last_id: None,
+            reuses_ids: false,
+        }
     }
 
     pub fn connected(&mut self, is_resumed: bool) {
@@ -68,6 +77,15 @@ impl Redeliveries {
     pub fn note(&mut self, message: &Publish, times: Vec<Time>) {
         let record = Record { checksum: checksum(message), times, ping: Some(self.pings_sent + 1) };
         self.records.insert(message.pkid, record);
+        self.is_saved = false;
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.is_saved || self.records.is_empty()
+    }
+
+    pub fn saved(&mut self) {
+        self.is_saved = true;
     }
 
     /// The work of saving, for another thread.

@@ -9,6 +9,7 @@ use rumqttc::{Publish, QoS};
 use tiertrack_depot::{EARLY, Incoming, READ_ELSEWHERE};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
+use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Millis, Time};
 
@@ -74,6 +75,9 @@ impl Store {
             // A filter that was refused is told of in an empty message.
             let is_refusal = message.payload.is_empty() && trouble.is_some();
             if !is_refusal && self.passes_over(message, &vocabulary) {
+                if let Route::Ignored(pattern) = vocabulary.mappings.route(&String::from_utf8_lossy(&message.topic)) {
+                    batch.note_extra(&format!("topic {pattern}"));
+                }
                 *trouble = None;
                 continue;
             }
@@ -127,7 +131,8 @@ impl Store {
             early = take_out(&mut batch, &mut sources, &indexes);
             self.log_spooled_before(&batch, limit, is_spooled).await?;
         }
-        for (message, trouble) in messages.iter_mut().filter(|_| self.redeliveries.reuses_ids) {
+        for &source in undated.iter().filter(|_| self.redeliveries.reuses_ids) {
+            let (message, trouble) = &mut messages[source];
             if self.redeliveries.times_of(message).is_some() {
                 let why = "it is taken for a repeat, but may be new, since this broker uses packet ids again at once";
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
@@ -234,7 +239,7 @@ impl Store {
         let brings_it = |filters: &[String]| filters.iter().any(|filter| includes(filter, &topic));
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(..) => false,
-            Route::Ignored => self.left_to_own_json(message, vocabulary).is_none(),
+            Route::Ignored(_) => self.left_to_own_json(message, vocabulary).is_none(),
             Route::Unmapped => {
                 let all = || joined(self.topics.iter().cloned().chain(vocabulary.mappings.filters()));
                 !brings_it(&self.topics) && (self.has_all_topics || brings_it(&all()))
@@ -247,17 +252,24 @@ impl Store {
         let topic = String::from_utf8_lossy(&message.topic);
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(mapping, captures) => {
+                let is_meant = |name: &str, time| vocabulary.is_meant(name, time);
                 let batch =
-                    parse::mapped(mapping, &captures, &message.payload, &|name, time| vocabulary.is_meant(name, time))?;
+                    parse::mapped((mapping, &captures), &message.payload, self.task.date(), vocabulary, &is_meant)?;
                 // A `*` takes `time` and `value` for fields that are not used.
                 if batch.iter().len() == 0 && !batch.extras.is_empty() {
                     return Ok(self.own_json(message, |name| vocabulary.is_or_was_sensor(name)).unwrap_or(batch));
                 }
                 // A retained message may be years old, so it must not be dated now.
-                let is_of_unknown_age = message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index));
-                Ok(if is_of_unknown_age { Batch::default() } else { batch })
+                if message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
+                    let mut passed_over = Batch::default();
+                    passed_over.note_extra(&format!("topic {topic} (retained, with no time)"));
+                    return Ok(passed_over);
+                }
+                Ok(batch)
             }
-            Route::Ignored => Ok(self.left_to_own_json(message, vocabulary).unwrap_or_default()),
+            Route::Ignored(_) => Ok(self.left_to_own_json(message, vocabulary).unwrap_or_default()),
+            // An empty message clears a retained one.
+            Route::Unmapped if message.payload.is_empty() => Ok(Batch::default()),
             Route::Unmapped => parse::json(&message.payload, topic.rsplit('/').next()),
         }
     }
@@ -298,7 +310,7 @@ impl Store {
         Ok(())
     }
 
-    /// Dates the readings that have no time, and saves those times if the broker may send them again.
+    /// Dates the readings that have no time or may have had theirs before, and saves those times if the broker may send them again.
     async fn date_for_good(
         &mut self,
         mut batch: Batch,
@@ -307,15 +319,14 @@ impl Store {
         limit: Time,
         is_spooled: impl Fn(&str) -> bool,
     ) -> anyhow::Result<Batch> {
-        let mut undated = BTreeMap::<usize, Vec<usize>>::new();
-        for (index, &source) in sources.iter().enumerate().filter(|it| batch.is_undated(it.0)) {
-            undated.entry(source).or_default().push(index);
-        }
-        if undated.is_empty() {
+        let mut movable = BTreeMap::<usize, Vec<usize>>::new();
+        batch.movable().for_each(|(index, _)| movable.entry(sources[index]).or_default().push(index));
+        if movable.is_empty() {
             return Ok(batch);
         }
-        undated.retain(|&source, _| messages[source].0.qos != QoS::AtMostOnce);
-        for (&source, indexes) in &undated {
+        let stated = Vec::from_iter(batch.movable().map(|(_, reading)| reading.time));
+        movable.retain(|&source, _| messages[source].0.qos != QoS::AtMostOnce);
+        for (&source, indexes) in &movable {
             let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
             indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
         }
@@ -334,12 +345,15 @@ impl Store {
         }
         (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
         self.keep_pace(&batch).await;
-        for (&source, indexes) in &undated {
+        for (&source, indexes) in &movable {
             let times = Vec::from_iter(indexes.iter().map(|&index| batch.time_of(index)));
             self.redeliveries.note(&messages[source].0, times);
         }
-        if !undated.is_empty() {
+        // A message that kept its own times is known by them, until a changed value follows it under the same ones.
+        let has_moved = !batch.movable().map(|(_, reading)| reading.time).eq(stated);
+        if has_moved && !self.redeliveries.is_saved() {
             self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
+            self.redeliveries.saved();
         }
         Ok(batch)
     }
@@ -375,6 +389,14 @@ impl Store {
             let Some(count) = receipt.rest_from else { return Ok(rejected) };
             (batch, done) = (batch.after(count), done + count);
         }
+    }
+
+    /// Nothing shows how much had been waiting, or has been published since the broker came back.
+    pub async fn note_lost_session(&mut self, broker: &str) {
+        let why = "the broker has lost this depot's session, with any messages that were waiting in it; turn on its persistence";
+        tracing::warn!(broker, "MQTT: {why}");
+        self.task.note_rejection(Reason::LostSession, why, broker.to_owned()).await;
+        self.keep_unusable(vec![Unusable::new(self.task.log_time(), b"", broker.as_bytes(), why)]).await;
     }
 
     /// Says so if a part of the spool is damaged, and has the source list a loss if that may have cost readings.

@@ -90,6 +90,10 @@ impl Subscriptions {
         Some(move || files::replace(&path, json, Readers::Everyone))
     }
 
+    pub fn has_had_a_session(&self) -> bool {
+        !self.saved.all.is_empty()
+    }
+
     pub fn reconnected(&mut self, is_resumed: bool) {
         (self.vocabulary, self.is_new_session, self.too_wide, self.are_replaced) =
             (None, !is_resumed, Vec::new(), false);

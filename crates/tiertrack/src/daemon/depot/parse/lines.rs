@@ -1,4 +1,4 @@
-//! InfluxDB line protocol. A line names its sensor in one of three ways:
+//! InfluxDB line protocol. A line names its sensor in one of three ways, unless a mapping reads it:
 //!
 //! ```text
 //! temperature,sensor=s17 value=4.25    by the tag `sensor`, with the field `value` or its only field
@@ -11,65 +11,23 @@
 use std::borrow::Cow;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
-use serde::Deserialize;
 use tiertrack_depot::Incoming;
 use tiertrack_query::Time;
 
-use super::{BadBody, Batch, Flaw, decimal, excerpt};
+use super::tagged::Origins;
+use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
+use crate::daemon::depot::vocabulary::Vocabulary;
 
+/// The field that holds a line's reading, where it has several.
+pub(super) const VALUE: &str = "value";
 /// The library holds all of a line's tags and fields at once, so the length of a line bounds its memory.
 const MAX_LINE: usize = 64 << 10;
 
-/// The unit of timestamps, as either version of InfluxDB spells it.
-#[derive(Clone, Copy, Debug, Default, Deserialize, utoipa::ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Precision {
-    #[default]
-    #[serde(alias = "n", alias = "")]
-    Ns,
-    #[serde(alias = "u")]
-    Us,
-    Ms,
-    S,
-    M,
-    H,
-}
-
-impl Precision {
-    fn to_millis(self, stamp: i64) -> Time {
-        match self {
-            Precision::Ns => stamp.div_euclid(1_000_000),
-            Precision::Us => stamp.div_euclid(1000),
-            Precision::Ms => stamp,
-            Precision::S => stamp.saturating_mul(1000),
-            Precision::M => stamp.saturating_mul(60_000),
-            Precision::H => stamp.saturating_mul(3_600_000),
-        }
-    }
-}
-
 /// A line with no timestamp has the time `now` until [`Batch::date`] gives it one of its own.
-pub fn line_protocol(
-    body: &[u8],
-    precision: Precision,
-    now: Time,
-    is_sensor: &dyn Fn(&str) -> bool,
-) -> Result<Batch, BadBody> {
-    let mut batch = Batch::default();
-    let mut take = |line: &[u8], parsed: Parsed| {
-        match parsed {
-            Some(Ok(line)) => {
-                let time = line.timestamp.map_or(now, |stamp| precision.to_millis(stamp));
-                let first = batch.items.len();
-                push(&mut batch, &line, time, is_sensor)?;
-                batch.items[first..].iter_mut().flatten().for_each(|item| item.is_undated = line.timestamp.is_none());
-            }
-            Some(Err(flaw)) => batch.push(Err(flaw))?,
-            None => {}
-        }
-        batch.attribute(|| excerpt(line));
-        Ok::<_, BadBody>(())
-    };
+pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &Vocabulary) -> Result<Batch, BadBody> {
+    let (batch, origins) = Default::default();
+    let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
+    let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
     let mut rest = body;
     while !rest.is_empty() {
         let (text, garbled);
@@ -87,7 +45,7 @@ pub fn line_protocol(
             take(garbled, Some(Err(Flaw::Line)))?;
         }
     }
-    Ok(batch)
+    Ok(Batch { origins: writer.origins.into_list(), ..writer.batch })
 }
 
 /// `None` is a comment or a blank line.
@@ -135,28 +93,60 @@ fn split_at_garbled_line(body: &[u8]) -> (&str, &[u8], &[u8]) {
     (&valid[..start], &body[start..start + length], &body[start + length..])
 }
 
-fn push(batch: &mut Batch, line: &ParsedLine, time: Time, is_sensor: &dyn Fn(&str) -> bool) -> Result<(), BadBody> {
-    let reading = |sensor, field| Ok(Incoming { sensor, time, value: value(field)? });
-    if let Some(sensor) = line.tag_value("sensor") {
-        let field = match line.field_set.as_slice() {
-            [(_, only)] => Some(only),
-            _ => line.field_value("value"),
-        };
-        return batch.push(field.ok_or(Flaw::Fields).and_then(|field| reading(sensor.as_str(), field)));
-    }
-    let is_meant = |key: &str| key == "value" || is_sensor(key);
-    let has_reading = line.field_set.iter().any(|(key, _)| is_meant(key));
-    for (key, field) in &line.field_set {
-        match key.as_str() {
-            "value" => batch.push(reading(line.series.measurement.as_str(), field))?,
-            key if has_reading && !is_meant(key) => batch.note_extra(key),
-            key => batch.push(reading(key, field))?,
-        }
-    }
-    Ok(())
+/// Turns lines into a batch's items.
+pub(super) struct Writer<'a> {
+    pub batch: Batch,
+    pub vocabulary: &'a Vocabulary,
+    pub origins: Origins,
+    precision: Precision,
+    pub now: Time,
+    /// Of the line that is being read.
+    time: Result<Time, Flaw>,
+    dating: Dating,
 }
 
-fn value(field: &FieldValue) -> Result<i64, Flaw> {
+impl Writer<'_> {
+    fn take(&mut self, text: &[u8], parsed: Parsed) -> Result<(), BadBody> {
+        match parsed {
+            Some(Ok(line)) => self.read(&line)?,
+            Some(Err(flaw)) => self.batch.push(Err(flaw))?,
+            None => {}
+        }
+        self.batch.attribute(|| excerpt(text));
+        Ok(())
+    }
+
+    fn read(&mut self, line: &ParsedLine) -> Result<(), BadBody> {
+        (self.time, self.dating) = match line.timestamp.map(|stamp| (stamp, self.precision.better_for(stamp))) {
+            None => (Ok(self.now), Dating::OnArrival),
+            Some((stamp, None)) => (Ok(self.precision.to_millis(stamp)), Dating::Stated),
+            Some((_, Some(unit))) => (Err(Flaw::Precision(unit)), Dating::Stated),
+        };
+        if self.read_by_tags(line)? {
+            return Ok(());
+        }
+        let vocabulary = self.vocabulary;
+        let is_meant = |key: &str| key == VALUE || vocabulary.is_or_was_sensor(key);
+        let has_reading = line.field_set.iter().any(|(key, _)| is_meant(key));
+        for (key, field) in &line.field_set {
+            match key.as_str() {
+                VALUE => self.push(&line.series.measurement, value(field), None)?,
+                key if has_reading && !is_meant(key) => self.batch.note_extra(key),
+                key => self.push(key, value(field), None)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a reading of the line that is being read.
+    pub fn push(&mut self, sensor: &str, value: Result<i64, Flaw>, origin: Option<u32>) -> Result<(), BadBody> {
+        self.batch.push_as(value.and_then(|value| Ok(Incoming { sensor, time: self.time?, value })), self.dating)?;
+        self.batch.items.last_mut().into_iter().flatten().for_each(|item| item.origin = origin);
+        Ok(())
+    }
+}
+
+pub(super) fn value(field: &FieldValue) -> Result<i64, Flaw> {
     match field {
         // The shortest text for a float is the sender's own, for any number of up to 15 digits.
         FieldValue::F64(number) => decimal::value(&format!("{number:e}")),
@@ -172,6 +162,34 @@ mod tests {
     use super::super::tests::items;
     use super::*;
 
+    fn with(sensors: &str) -> Vocabulary {
+        Vocabulary { working: sensors.split_whitespace().map(String::from).collect(), ..Vocabulary::default() }
+    }
+
+    #[test]
+    fn a_timestamp_in_another_unit_names_the_precision_that_fits() {
+        let body = b"a value=1 1782907200\na value=1 1782907200000\na value=1 1782907200000000000";
+        let (seconds, millis) = (Err(Flaw::Precision(Precision::S)), Err(Flaw::Precision(Precision::Ms)));
+        let (good, nanos) = (Ok(("a", 1_782_907_200_000, 1000)), Err(Flaw::Precision(Precision::Ns)));
+        for (precision, expected) in [
+            (Precision::Ns, [seconds, millis, good]),
+            (Precision::S, [good, millis, nanos]),
+            (Precision::Auto, [good; 3]),
+        ] {
+            assert_eq!(items(&line_protocol(body, precision, 0, &with("")).unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn a_tag_names_the_sensor_of_its_measurement_or_field_if_the_fleet_has_that() {
+        let body = b"humidity,sensor=a value=55\ntemperature,sensor=a value=4,rssi=-70\n\
+            climate,sensor=b temperature=5,pressure=990\ntemperature,sensor=a battery=90i";
+        let batch = line_protocol(body, Precision::Ns, 7, &with("a a/humidity a/battery b/temperature")).unwrap();
+        let expected = [("a/humidity", 55), ("a", 4), ("b/temperature", 5), ("a/battery", 90)];
+        assert_eq!(items(&batch), expected.map(|(sensor, value)| Ok((sensor, 7, value * 1000))));
+        assert_eq!(Vec::from_iter(batch.extras), ["a/rssi", "b/pressure"]);
+    }
+
     #[test]
     fn lines_of_one_sensor_without_timestamps_are_each_given_a_time_of_their_own() {
         let body = b"door value=1
@@ -179,7 +197,7 @@ door value=1
 gate value=1
 door value=0
 probe value=4 7000000";
-        let mut batch = line_protocol(body, Precision::Ns, 50, &|_| true).unwrap();
+        let mut batch = line_protocol(body, Precision::Ns, 50, &with("")).unwrap();
         batch.date(55, |name| (name == "gate").then_some(55));
         assert_eq!(Vec::from_iter(batch.iter().flatten().map(|reading| reading.time)), [55, 56, 56, 57, 7]);
     }
@@ -199,7 +217,7 @@ probe value=4 7000000";
             Err(Flaw::Line),
             Err(Flaw::Range),
         ];
-        assert_eq!(items(&line_protocol(body.as_bytes(), Precision::Ns, 55, &|_| true).unwrap()), expected);
+        assert_eq!(items(&line_protocol(body.as_bytes(), Precision::Ns, 55, &with("s4 s5")).unwrap()), expected);
     }
 
     #[test]
@@ -208,7 +226,7 @@ probe value=4 7000000";
             [br#"s0 value=1,note="3.5" probe""#, br#"s0 note="open"#, b"s0,room=k\xfchl value=1"];
         for bad in bad_lines {
             let body = [b"s1 value=1,note=\"two\nlines\"", bad, b"s2 value=2 ", bad, b"s3 value=3", bad, b"s4 value=4"];
-            let batch = line_protocol(&body.join(&b'\n'), Precision::Ns, 5, &|_| false).unwrap();
+            let batch = line_protocol(&body.join(&b'\n'), Precision::Ns, 5, &with("")).unwrap();
             let good = |name, value| Ok((name, 5, value));
             let (flaw, last) = (Err(Flaw::Line), good("s4", 4000));
             assert_eq!(items(&batch), [good("s1", 1000), flaw, good("s2", 2000), flaw, good("s3", 3000), flaw, last]);
@@ -218,7 +236,7 @@ probe value=4 7000000";
     #[test]
     fn a_long_measurement_is_not_copied_for_each_of_its_fields() {
         let body = format!("{} {}", "é".repeat(28_000), ["value=1"; 1000].join(","));
-        let batch = line_protocol(body.as_bytes(), Precision::Ns, 5, &|_| false).unwrap();
+        let batch = line_protocol(body.as_bytes(), Precision::Ns, 5, &with("")).unwrap();
         assert_eq!(batch.iter().len(), 1000);
         assert!(batch.bytes() < 300_000, "{}", batch.bytes());
     }
@@ -226,7 +244,7 @@ probe value=4 7000000";
     #[test]
     fn extra_fields_are_left_out_unless_the_line_has_nothing_else() {
         let body = b"s1 value=1,battery=90,state=\"ok\"\nmodbus rssi=-70,s2=2\nmodbus typo=3";
-        let batch = line_protocol(body, Precision::Ns, 5, &|name| name == "s2").unwrap();
+        let batch = line_protocol(body, Precision::Ns, 5, &with("s2")).unwrap();
         assert_eq!(items(&batch), [Ok(("s1", 5, 1000)), Ok(("s2", 5, 2000)), Ok(("typo", 5, 3000))]);
         assert_eq!(Vec::from_iter(batch.extras), ["battery", "rssi", "state"]);
     }
@@ -234,7 +252,7 @@ probe value=4 7000000";
     #[test]
     fn a_float_needs_a_digit_on_only_one_side_of_its_point() {
         let body = "a value=.5 1\na.,t=.5 value=-.5,note=\"x=.5\" 2\nm,sensor=.5 v=1. 3\nm b.=1.e+2 4\na value=. 5";
-        let batch = line_protocol(body.as_bytes(), Precision::Ms, 0, &|_| false).unwrap();
+        let batch = line_protocol(body.as_bytes(), Precision::Ms, 0, &with("")).unwrap();
         let taken = [("a", 1, 500), ("a.", 2, -500), (".5", 3, 1000), ("b.", 4, 100_000)].map(Ok);
         assert_eq!(super::super::tests::items(&batch), [&taken[..], &[Err(Flaw::Line)]].concat());
     }

@@ -7,14 +7,19 @@ mod decimal;
 mod json;
 mod lines;
 mod mapped;
+mod precision;
+mod tagged;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 pub use decimal::Thousandths;
-pub use json::json;
-pub use lines::{Precision, line_protocol};
+pub use json::{json, json_with_optional_times};
+pub use lines::line_protocol;
 pub use mapped::mapped;
+pub use precision::Precision;
+pub use tagged::{Origin, Series};
 use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
@@ -35,13 +40,19 @@ pub enum Flaw {
     Sensor,
     #[error("the time is missing, or is not a whole number of Unix milliseconds")]
     Time,
+    #[error("the time seems to be in {}; send Unix milliseconds, or if it is in those, set the sensor's clock", .0.name())]
+    TimeUnit(Precision),
+    #[error("the timestamp seems to be in {}; add `precision={}` to the URL, or else set the sender's clock", .0.name(), .0.code())]
+    Precision(Precision),
     #[error("the value is missing, or is not a number")]
     Value,
     #[error("the value is outside ±1e9")]
     Range,
     #[error("this is not valid line protocol")]
     Line,
-    #[error("a line with a `sensor` tag needs a field named `value`, or only one field")]
+    #[error(
+        "a line with a `sensor` tag needs a field named `value`, or only one field, or a sensor named `SENSOR/FIELD`"
+    )]
     Fields,
     #[error(transparent)]
     Mapped(#[from] BadReading),
@@ -65,15 +76,39 @@ pub fn excerpt(message: &[u8]) -> String {
     String::from_utf8_lossy(&message[..message.len().min(200)]).into_owned()
 }
 
+/// How far a reading's time is its sender's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dating {
+    Stated,
+    /// The sender may have given the same time to another value before it.
+    Repeatable,
+    /// It came without a time, so [`Batch::date`] gives it one.
+    OnArrival,
+}
+
+/// What tells a request that is sent again from a new one: hashes of its `Idempotency-Key` and of its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestKey {
+    pub key: u128,
+    pub body: u64,
+}
+
 #[derive(Clone)]
 struct Item {
     sensor: Range<usize>,
     time: Time,
     value: i64,
-    /// It came without a time, so [`Batch::date`] gives it one.
-    is_undated: bool,
-    /// It has been given one for good.
+    dating: Dating,
+    /// It has been given its time for good.
     is_fixed: bool,
+    /// Its line's place in [`Batch::origins`], if a tag named its sensor.
+    origin: Option<u32>,
+}
+
+impl Item {
+    fn is_undated(&self) -> bool {
+        self.dating == Dating::OnArrival
+    }
 }
 
 /// Readings in order, some perhaps flawed. It owns its data, so it can cross threads.
@@ -81,10 +116,12 @@ struct Item {
 pub struct Batch {
     names: String,
     items: Vec<Result<Item, Flaw>>,
-    /// Fields that came beside the readings, such as `battery`, and that name no sensor.
+    /// What came beside the readings and was passed over, such as a field `battery` that names no sensor.
     pub extras: BTreeSet<String>,
-    /// The depot put it together itself, so there is nobody to send the rest again if it is too wide.
+    /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
+    pub key: Option<RequestKey>,
+    origins: Vec<Arc<Origin>>,
     flaws: usize,
     /// Of the first flawed items, in order.
     excerpts: Vec<String>,
@@ -92,12 +129,7 @@ pub struct Batch {
 
 impl Batch {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<Incoming<'_>, Flaw>> {
-        self.items.iter().map(|item| match item {
-            Ok(Item { sensor, time, value, .. }) => {
-                Ok(Incoming { sensor: &self.names[sensor.clone()], time: *time, value: *value })
-            }
-            Err(flaw) => Err(*flaw),
-        })
+        self.items.iter().map(|item| item.as_ref().map(|item| self.incoming(item)).map_err(|flaw| *flaw))
     }
 
     /// As the depot takes them.
@@ -111,10 +143,7 @@ impl Batch {
     /// Adds the items of a message that was parsed by itself.
     pub fn append(&mut self, other: &Batch) -> Result<(), BadBody> {
         other.extras.iter().for_each(|name| self.note_extra(name));
-        other
-            .iter()
-            .enumerate()
-            .try_for_each(|(index, item)| self.push(item).map(|()| self.mark_last(other.is_undated(index))))
+        other.iter().enumerate().try_for_each(|(index, item)| self.push_as(item, other.dating(index)))
     }
 
     /// Says what the items since the last call were parsed from.
@@ -122,16 +151,16 @@ impl Batch {
         self.excerpts.resize_with(self.flaws.min(MOST_EXCERPTS), source);
     }
 
-    fn mark_last(&mut self, is_undated: bool) {
-        self.items.last_mut().into_iter().flatten().for_each(|item| item.is_undated = is_undated);
-    }
-
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.names.len() + size_of_val(self.items.as_slice())
+        self.names.len() + size_of_val(self.items.as_slice()) + self.origins.iter().map(|it| it.bytes()).sum::<usize>()
     }
 
     pub fn push(&mut self, item: Result<Incoming, Flaw>) -> Result<(), BadBody> {
+        self.push_as(item, Dating::Stated)
+    }
+
+    fn push_as(&mut self, item: Result<Incoming, Flaw>, dating: Dating) -> Result<(), BadBody> {
         if self.items.len() == MAX_BATCH {
             return Err(BadBody::TooMany);
         }
@@ -140,7 +169,7 @@ impl Batch {
             let start = self.names.len();
             // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
             self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
-            Item { sensor: start..self.names.len(), time, value, is_undated: false, is_fixed: false }
+            Item { sensor: start..self.names.len(), time, value, dating, is_fixed: false, origin: None }
         }));
         Ok(())
     }
@@ -159,21 +188,48 @@ impl Batch {
     }
 
     pub fn is_undated(&self, index: usize) -> bool {
-        self.items[index].as_ref().is_ok_and(|item| item.is_undated)
+        self.dating(index) == Dating::OnArrival
+    }
+
+    pub fn dating(&self, index: usize) -> Dating {
+        self.items[index].as_ref().map_or(Dating::Stated, |item| item.dating)
+    }
+
+    /// The readings whose times the depot may choose, with their indexes.
+    pub fn movable(&self) -> impl Iterator<Item = (usize, Incoming<'_>)> {
+        let movable = self.items.iter().enumerate().filter(|(index, _)| self.dating(*index) != Dating::Stated);
+        movable.filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
+    }
+
+    /// Whether it would count once if it came twice.
+    pub fn may_be_sent_again(&self) -> bool {
+        self.key.is_some() || self.movable().next().is_none()
+    }
+
+    /// The readings whose sensors were named by tags, with their indexes.
+    pub fn tagged(&self) -> impl Iterator<Item = (usize, Incoming<'_>, &Origin)> {
+        self.items.iter().enumerate().filter_map(|(index, item)| {
+            let item = item.as_ref().ok()?;
+            Some((index, self.incoming(item), &*self.origins[item.origin? as usize]))
+        })
+    }
+
+    fn incoming(&self, Item { sensor, time, value, .. }: &Item) -> Incoming<'_> {
+        Incoming { sensor: &self.names[sensor.clone()], time: *time, value: *value }
     }
 
     /// Gives the time `now` to each reading that came without one. A broker hands over its backlog in a burst, so where
     /// that would not be after the sensor's reading before, it is one millisecond after that instead.
     pub fn date(&mut self, now: Time, last_logged: impl Fn(&str) -> Option<Time>) {
-        if !self.items.iter().flatten().any(|item| item.is_undated) {
+        if !self.items.iter().flatten().any(Item::is_undated) {
             return;
         }
         let mut lasts = HashMap::new();
-        let may_be_logged = |item: &Item| item.is_undated || item.time < now + READING_AHEAD;
+        let may_be_logged = |item: &Item| item.is_undated() || item.time < now + READING_AHEAD;
         for item in self.items.iter_mut().flatten().filter(|item| may_be_logged(item)) {
             let name = &self.names[item.sensor.clone()];
             let last = lasts.entry(name).or_insert_with(|| last_logged(name).unwrap_or(0));
-            item.time = if item.is_fixed || !item.is_undated { item.time } else { now.max(*last + 1) };
+            item.time = if item.is_fixed || !item.is_undated() { item.time } else { now.max(*last + 1) };
             *last = item.time.max(*last);
         }
     }
@@ -182,13 +238,17 @@ impl Batch {
         self.items[index].as_ref().map_or(0, |item| item.time)
     }
 
-    /// Gives a reading that came without a time one that [`Batch::date`] leaves alone.
+    pub fn is_fixed(&self, index: usize) -> bool {
+        self.items[index].as_ref().is_ok_and(|item| item.is_fixed)
+    }
+
+    /// Gives a reading a time that [`Batch::date`] leaves alone.
     pub fn fix_date(&mut self, index: usize, time: Time) {
         self.items[index].iter_mut().for_each(|item| (item.time, item.is_fixed) = (time, true));
     }
 
-    fn note_extra(&mut self, name: &str) {
-        if self.extras.len() < MOST_EXTRAS {
+    pub fn note_extra(&mut self, name: &str) {
+        if self.extras.len() < MOST_EXTRAS && !self.extras.contains(name) {
             self.extras.insert(format!("{name:.200}"));
         }
     }
@@ -208,22 +268,21 @@ mod tests {
     fn a_reading_without_a_time_is_dated_after_one_just_before_it_whose_clock_is_a_little_fast() {
         for (ahead, dated) in [(2000, 3001), (3_600_000, 1000)] {
             let mut batch = Batch::default();
-            for time in [1000 + ahead, 0] {
-                batch.push(Ok(Incoming { sensor: "t1", time, value: 4 })).unwrap();
+            for (time, dating) in [(1000 + ahead, Dating::Stated), (0, Dating::OnArrival)] {
+                batch.push_as(Ok(Incoming { sensor: "t1", time, value: 4 }), dating).unwrap();
             }
-            batch.mark_last(true);
             batch.date(1000, |_| None);
             assert_eq!([batch.time_of(0), batch.time_of(1)], [1000 + ahead, dated]);
         }
     }
 
     const NEARLY_VALID: &str =
-        r#"(\[|\]|\{|\}|,|:| |\n|=|\\|"|"(sensor|time|value)":|sensor=|value=|-?[0-9]{1,22}|[.eEi+tu#é]){0,40}"#;
+        r#"(\[|\]|\{|\}|,|:| |\n|=|\\|"|"(sensor|time|value)":|sensor=|value=|-?[0-9]{1,22}|NaN|[.eEi+tu#é]){0,40}"#;
 
     proptest! {
         #[test]
         fn no_input_panics(bytes in prop_oneof![any::<Vec<u8>>(), NEARLY_VALID.prop_map(String::into_bytes)]) {
-            for batch in [json(&bytes, None), json(&bytes, Some("s")), line_protocol(&bytes, Precision::H, 0, &|_| false)] {
+            for batch in [json(&bytes, None), json(&bytes, Some("s")), line_protocol(&bytes, Precision::H, 0, &Default::default())] {
                 prop_assert!(batch.map_or(0, |batch| items(&batch).len()) <= bytes.len());
             }
         }

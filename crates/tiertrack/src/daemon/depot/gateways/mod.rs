@@ -1,0 +1,115 @@
+//! The last step before intake: what has to be decided of a batch that its own bytes do not say.
+//!
+//! That is which of two measurements a sensor is, and what time a reading gets if its sender gave none, or gave one twice. Each
+//! choice has to come out the same when the request is sent again, after a restart too. So it is made on the depot's thread, where
+//! no other batch can come between, and is synced to a file beside the log before the readings are logged. A batch of plain
+//! readings with their own times needs no choice, and costs no write here.
+
+mod changes;
+mod keys;
+mod measurements;
+mod side_file;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+
+use tiertrack_depot::{Depot, IntakeError, Receipt};
+use tiertrack_log::DiskLog;
+use tiertrack_protocol::Now;
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_query::{Log, Time};
+
+use self::changes::Changes;
+use self::keys::Keys;
+pub use self::measurements::sort_as_if_new;
+use self::measurements::{Measurements, Refused};
+use super::parse::{Batch, RequestKey};
+use super::vocabulary::Vocabulary;
+
+pub struct Gateways {
+    keys: Keys,
+    changes: Changes,
+    measurements: Measurements,
+}
+
+impl Gateways {
+    pub fn open(data: &Path) -> Gateways {
+        Gateways { keys: Keys::open(data), changes: Changes::open(data), measurements: Measurements::open(data) }
+    }
+
+    /// Whether an `Idempotency-Key` has come with another body.
+    pub fn is_key_taken(&self, key: RequestKey) -> io::Result<bool> {
+        self.keys.is_taken(key)
+    }
+
+    /// The batch with the times that it was given, if it has come before under its key.
+    pub fn recall(&self, batch: &Batch) -> Option<Batch> {
+        let mut copy = batch.key.map(|_| batch.clone())?;
+        self.keys.recall(&mut copy).ok()?.then_some(copy)
+    }
+
+    /// Gives times to the readings that need them. `unlogged` has the last times of some sensors that are not in the log.
+    pub fn date(
+        &mut self,
+        depot: &Depot<DiskLog>,
+        arrival: Time,
+        batch: &mut Batch,
+        unlogged: &HashMap<String, Time>,
+    ) -> io::Result<()> {
+        self.changes.date(batch, arrival, |name| depot.newest_of(name))?;
+        batch.date(arrival, |name| depot.last_time_of(name).max(unlogged.get(name).copied()));
+        Ok(())
+    }
+
+    pub fn ingest(
+        &mut self,
+        depot: &mut Depot<DiskLog>,
+        now: Now,
+        vocabulary: &Vocabulary,
+        mut batch: Batch,
+    ) -> Result<Receipt, IntakeError> {
+        depot.check_ready()?;
+        let (mark, arrival) = (depot.log().tip().mark, depot.date(now));
+        self.keys.settle(batch.key, mark)?;
+        let sorting = self.measurements.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
+        if !self.keys.recall(&mut batch)? {
+            let as_sent = batch.key.map(|_| batch.clone());
+            self.date(depot, arrival, &mut batch, &HashMap::new())?;
+            as_sent.map_or(Ok(()), |as_sent| self.keys.save(as_sent, &batch, arrival, mark))?;
+        }
+        batch.extras.iter().for_each(|name| depot.note_unused_field(now, name));
+
+        let receipt = ingest_all_but(depot, now, &batch, &sorting.refused)?;
+        // A request that is refused must leave no trace.
+        self.measurements.take_back(sorting, &batch, &receipt.rejected);
+        match receipt.accepted + receipt.duplicate {
+            0 => self.keys.settle(None, mark)?,
+            _ => self.keys.confirm(),
+        }
+        Ok(receipt)
+    }
+}
+
+/// Logs a batch as if intake had itself rejected the lines of other measurements.
+fn ingest_all_but(
+    depot: &mut Depot<DiskLog>,
+    now: Now,
+    batch: &Batch,
+    refused: &Refused,
+) -> Result<Receipt, IntakeError> {
+    if refused.is_empty() {
+        return depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
+    }
+    let kept = Vec::from_iter((0..batch.iter().len()).filter(|index| !refused.contains_key(index)));
+    let items = batch.for_intake().enumerate().filter(|(index, _)| !refused.contains_key(index));
+    let mut receipt = depot.ingest_what_fits(now, items.map(|(_, item)| item), batch.is_divisible)?;
+    receipt.rest_from = receipt.rest_from.map(|index| kept[index]);
+    receipt.rejected.iter_mut().for_each(|(index, _)| *index = kept[*index]);
+    for (index, reading, why) in batch.tagged().filter_map(|(index, it, _)| Some((index, it, refused.get(&index)?))) {
+        depot.note_rejection(now, Reason::TwoMeasurements, why, reading.sensor);
+        receipt.rejected.push((index, why.clone()));
+    }
+    receipt.rejected.sort_unstable_by_key(|&(index, _)| index);
+    Ok(receipt)
+}
