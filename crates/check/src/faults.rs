@@ -104,6 +104,8 @@ pub struct Faults {
     rootless: Vec<Range<Ms>>,
     /// For each root, when it was not part of a working majority.
     pub roots_out: Vec<Vec<Range<Ms>>>,
+    /// When most roots' clocks were wrong at once. Fewer have no effect on the time.
+    misled: Vec<Range<Ms>>,
 }
 
 impl Faults {
@@ -130,7 +132,9 @@ impl Faults {
             own.chain(rootless.iter().cloned()).collect()
         };
         let roots_out = roots.iter().map(out).collect();
-        Ok(Faults { outages, pathless, rootless, roots_out })
+        let root_clocks = outages.iter().filter(|(node, outage)| *node == Node::Root && outage.fault.is_clock());
+        let misled = at_least(roots.len() / 2 + 1, root_clocks.map(|(_, outage)| outage).collect());
+        Ok(Faults { outages, pathless, rootless, roots_out, misled })
     }
 
     /// Whether the depot had a path all the time from `from` to `to`.
@@ -170,10 +174,10 @@ impl Faults {
         silences
     }
 
-    /// When the depot's clock, or that of a root, was wrong.
+    /// When the depot's clock, or most roots', were wrong.
     pub fn wrong_clocks(&self, depot: Option<usize>) -> Vec<Range<Ms>> {
-        let outages = self.of(Node::Root).chain(depot.into_iter().flat_map(|depot| self.of(Node::Depot(depot))));
-        outages.filter(|outage| outage.fault.is_clock()).map(|outage| outage.from..outage.to).collect()
+        let own = depot.into_iter().flat_map(|depot| self.of(Node::Depot(depot))).filter(|it| it.fault.is_clock());
+        own.map(|outage| outage.from..outage.to).chain(self.misled.iter().cloned()).collect()
     }
 
     /// Whether any fault is in force at `time`, or ended in the few seconds before.

@@ -12,7 +12,7 @@ use super::settlement::{MOST_BOOTS, Search};
 use tiertrack_protocol::clock::PeerClock;
 use tiertrack_protocol::message::{DepotToHub, LogTimes, Offer, Welcome};
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::CLOCKS_SECOND;
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_protocol::{Conn, Now};
 
 impl<L: Log> Depot<L> {
@@ -22,7 +22,7 @@ impl<L: Log> Depot<L> {
         let log_time = self.clock.at(now);
         let lead = Duration::between(root.at(hub.at(now.mono)), log_time);
         let is_in_doubt =
-            |until: Time| until > welcome.cursor.time && (lead > CLOCKS_SECOND || until > log_time + CLOCKS_SECOND);
+            |until: Time| until > welcome.cursor.time && (lead > CLOCK_TOLERANCE || until > log_time + CLOCK_TOLERANCE);
         // Once the root has confirmed a report, it knows the lead.
         if self.confirmed >= 0
             || !self.numbering.layout.monitors.iter().filter_map(|it| it.terms.until).any(is_in_doubt)

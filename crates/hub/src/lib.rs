@@ -46,7 +46,7 @@ pub use self::watch::to_watch;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
-use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCKS_AGREE, CLOCKS_SECOND, LEADERLESS, UNKNOWN_DEBT_WAIT};
+use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCK_TOLERANCE, HUB_CLOCK_EVERY, LEADERLESS, UNKNOWN_DEBT_WAIT};
 use tiertrack_protocol::{Conn, Effects, Event, Horizon, Memory, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
@@ -84,8 +84,10 @@ pub struct Hub {
     /// The root's horizon in the last sync, less the hub's clock then.
     horizon_offset: ClockOffset,
     wall_offset: Option<ClockOffset>,
-    /// This machine's wall clock. Its only use is as a second opinion for a root that doubts its own.
+    /// This machine's wall clock. It can second a long step of the roots' clocks, and is otherwise only checked.
     wall: Wall,
+    /// When the roots were last told of it, while they need to be.
+    clock_shown_at: Option<Mono>,
     revoked: BTreeSet<u64>,
 
     uplink: Uplink,
@@ -144,6 +146,7 @@ impl Hub {
             horizon_offset: ClockOffset::default(),
             wall_offset: None,
             wall: now.wall,
+            clock_shown_at: None,
             revoked: BTreeSet::new(),
             uplink: Uplink::new(config.roots, config.run, clock),
             watch: Watch::new(config.watched, clock),
@@ -368,20 +371,29 @@ impl Hub {
         }
     }
 
+    /// Tells the roots this machine's clock while they have no time or it is far from theirs, and once more when that is over.
+    fn show_own_clock(&mut self, roots: Option<ClockOffset>) {
+        let own = ClockOffset::new(self.wall.to_time(), self.clock);
+        let is_wanted = roots.is_none_or(|roots| (own - roots).abs() > CLOCK_TOLERANCE);
+        let is_due = match self.clock_shown_at {
+            Some(at) => !is_wanted || roots.is_none() || self.clock - at >= HUB_CLOCK_EVERY,
+            None => is_wanted,
+        };
+        if is_due {
+            self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
+            self.clock_shown_at = is_wanted.then_some(self.clock);
+        }
+    }
+
     fn hear_heartbeat(&mut self, heartbeat: RootHeartbeat) {
         let root_clock = self.uplink.root_clock();
         self.root_delay =
             root_clock.map_or(Duration::ZERO, |root| root.at(self.clock).saturating_since(heartbeat.clock));
-        if heartbeat.wall == RootHeartbeat::NO_TIME {
-            self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
-        } else {
+        let offset = (heartbeat.wall != RootHeartbeat::NO_TIME)
+            .then(|| ClockOffset::new(heartbeat.wall + self.root_delay, self.clock));
+        self.show_own_clock(offset);
+        if let Some(offset) = offset {
             // Left alone while it is close, since a number that does not change costs nothing to send.
-            let offset = ClockOffset::new(heartbeat.wall + self.root_delay, self.clock);
-            // A root that has started with a wrong clock is told so, once.
-            let is_new = self.wall_offset.is_none_or(|old| (old - offset).abs() > CLOCKS_AGREE);
-            if is_new && Duration::between(offset.at(self.clock), self.wall.to_time()).abs() > CLOCKS_SECOND {
-                self.uplink.say(&HubToRoot::WallClock(self.wall), &mut self.out);
-            }
             self.wall_offset = self.wall_offset.filter(|&old| (old - offset).abs() <= CLOCK_GRAIN).or(Some(offset));
         }
 

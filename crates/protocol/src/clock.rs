@@ -1,7 +1,7 @@
 //! Clocks that stay useful when wall clocks do not.
 //!
 //! Freshness is proved with monotonic clocks alone ([`PeerClock`]). Wall time only names windows and log times, and the
-//! clocks that do that ([`LogClock`] and [`crate::SteadyClock`]) run on the monotonic clock and are wary of steps.
+//! clocks that do that ([`LogClock`] and the root's `Timekeeper`) run on the monotonic clock and are wary of steps.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use crate::Now;
 use crate::cursor::END_OF_TIME;
 use crate::time::{ClockOffset, Duration, Mono};
 use crate::timing::{
-    CLOCKS_AGREE, CLOCKS_SECOND, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK,
+    CLOCK_TOLERANCE, CLOCKS_AGREE, DEPOT_CLOCK_WAIT, LONGEST_DOWNTIME, LONGEST_LEAP, ROOT_TIME_DELAY, SLOW_WALL_CLOCK,
 };
 
 /// Two monotonic clocks are assumed to drift apart by less than one part in this many.
@@ -121,7 +121,7 @@ impl LogClock {
             // If these two differ from the root, it is the root that has moved.
             _ if self.wall_was_right && wall >= log - CLOCKS_AGREE => log,
             _ if self.wall_agrees(now) => wall,
-            Some(root) if Duration::between(log, root).abs() > CLOCKS_SECOND => root,
+            Some(root) if Duration::between(log, root).abs() > CLOCK_TOLERANCE => root,
             _ => log,
         }
     }

@@ -116,6 +116,23 @@ impl Duration {
         Duration(self.0.abs())
     }
 
+    /// As one clock's lead on another, to the nearest of the largest unit that it has two of: "3 days ahead of", "40 seconds behind".
+    pub fn as_lead(self) -> String {
+        let units = [
+            ("years", 365 * 86_400_000),
+            ("days", 86_400_000),
+            ("hours", 3_600_000),
+            ("minutes", 60_000),
+            ("seconds", 1000),
+        ];
+        let side = if self.0 < 0 { "behind" } else { "ahead of" };
+        let counts = units
+            .into_iter()
+            .map(|(name, length)| (name, length, self.0.saturating_abs().saturating_add(length / 2) / length));
+        let mut counts = counts.filter(|&(_, length, _)| self.0.saturating_abs() >= 2 * length - length / 100);
+        counts.next().map_or("level with".to_owned(), |(name, _, count)| format!("{count} {name} {side}"))
+    }
+
     /// For sleeping. A negative length becomes zero.
     pub const fn to_std(self) -> std::time::Duration {
         std::time::Duration::from_millis(if self.0 < 0 { 0 } else { self.0 as u64 })
@@ -226,6 +243,15 @@ mod tests {
         let plain = (-5_i64, i64::MAX, 1_800_000_000_000_i64, 7_i64);
         assert_eq!(postcard::to_stdvec(&typed).unwrap(), postcard::to_stdvec(&plain).unwrap());
         assert_eq!(serde_json::to_string(&typed).unwrap(), serde_json::to_string(&plain).unwrap());
+    }
+
+    #[test]
+    fn a_lead_is_put_in_round_figures() {
+        let leads = [0, -40_200, 3_599_900, 3 * 86_400_000 - 900, -(1 << 41)].map(|millis| Duration(millis).as_lead());
+        assert_eq!(
+            leads,
+            ["level with", "40 seconds behind", "60 minutes ahead of", "3 days ahead of", "70 years behind"]
+        );
     }
 
     #[test]

@@ -260,9 +260,11 @@ pub const SUSPICION_LAPSES: Duration = secs(45);
 
 // ---- Wrong clocks ----
 
-/// One machine's word moves time no further than this: more than any time zone, far less than a wrong year.
+/// The longest step that the roots' clocks, or a hub's word to a depot, can make alone: more than any time zone, far less than a wrong year.
 pub const LONGEST_LEAP: Duration = hours(25);
-/// A clock that says that its machine was off for longer than this is not believed without a second opinion.
+/// The longest step forward that most hubs' clocks can second: a long holiday, and no wrong year.
+pub const LONGEST_SECONDED_LEAP: Duration = hours(90 * 24);
+/// A clock that says that its depot was off for longer than this is not believed without a second opinion.
 pub const LONGEST_DOWNTIME: Duration = hours(7 * 24);
 /// Nothing is forgotten by a clock's lead on the time that has been seen to pass, until that lead has lasted at least this long.
 pub const LEAD_BELIEVED_AFTER: Duration = hours(7 * 24);
@@ -274,35 +276,31 @@ pub const CLOCKS_AGREE: Duration = secs(2);
 pub const ROOT_TIME_DELAY: Duration = secs(30);
 /// How long the root must disagree with a depot's clock before the depot gives way. It is then current within 30 s.
 pub const DEPOT_CLOCK_WAIT: Duration = secs(12);
-/// How long a depot whose clock has leapt turns down welcomes that lack the root's time. A root that has one hub's word has
-/// decided after [`GATHER_VOTES`] and [`WAIT_FOR_VOTERS`]. With a [`REDIAL_EVERY`] more, the depot is current within 30 s.
+/// How long a depot whose clock has leapt turns down welcomes that lack the root's time. Rebooted roots have it once
+/// most hubs have linked to second it. With a [`REDIAL_EVERY`] more, the depot is current within 30 s.
 pub const ROOT_TIME_WAIT: Duration = secs(18);
 /// A wall clock that is behind the log by less than this is merely in need of NTP.
 pub const SLOW_WALL_CLOCK: Duration = secs(60);
 /// How far ahead of the depot's clock a reading may be.
 pub const READING_AHEAD: Duration = secs(60);
-/// A root follows a step of its wall clock at once if it is no larger than this.
+/// The contract's: roots' clocks that are this close agree, and a clock that is further from the network's time raises an alarm.
+pub const CLOCK_TOLERANCE: Duration = secs(5);
+/// The time follows a step of most roots' clocks at once if it is no larger than this.
 pub const SMALL_CLOCK_STEP: Duration = secs(2);
-/// A larger step must last this long, so that a mistake can be corrected before any log has followed it.
-pub const ROOT_CLOCK_WAIT: Duration = secs(600);
+/// A larger step must last this long, so that a mistake can be corrected before any log has followed it. With its notice and half
+/// a minute for elections, that is the ten minutes that are promised.
+pub const ROOT_CLOCK_WAIT: Duration = secs(600 - 30).minus(CLOCK_STEP_NOTICE);
 /// Depots hear of a step forward this long before answers show it: their own wait, and time for heartbeats to come down
 /// and reports to go up.
 pub const CLOCK_STEP_NOTICE: Duration = DEPOT_CLOCK_WAIT.plus(secs(18));
-/// How long a root that doubts its clock, and has nobody to ask, refuses to answer. Operators may need it in order to
-/// bring hubs back.
-pub const WAIT_FOR_VOTERS: Duration = secs(10);
-/// How long after the first answer the others are waited for. Hubs redial a root that is back at about this pace.
-pub const GATHER_VOTES: Duration = secs(2);
-/// A clock this close to a root's seconds it. That allows for a slow link, and a commit.
-pub const CLOCKS_SECOND: Duration = secs(5);
-/// How long changes wait for some machine to second a clock that fits the recorded time, or to object. Hubs have redialled by then.
-pub const WAIT_FOR_SECOND: Duration = secs(4);
-/// How long after a start the other roots' heartbeats have brought their clocks.
-pub const FIRST_OPINION: Duration = millis(500);
-/// How often a leader asks again, while no other clock has agreed with its own. It costs each hub three packets.
-pub const POLL_EVERY: Duration = secs(30);
-/// Two clocks this close are not both wrong by chance.
-pub const VOTES_AGREE: Duration = secs(60);
+/// A step's wait starts again if the leader has seen no majority for it for this long, which is more than a root takes to restart.
+pub const STEP_LAPSES: Duration = secs(30);
+/// A hub's clock seconds a step of days if it is this close. Two clocks do not make the same mistake by chance.
+pub const HUB_SECONDS_WITHIN: Duration = secs(60);
+/// A hub whose clock is wrong says so with a root's next heartbeat after this long. That costs it under 10 bytes/s.
+pub const HUB_CLOCK_EVERY: Duration = secs(10);
+/// The leader goes by that for this long, which allows for one that is missed.
+pub const HUB_CLOCK_KEPT: Duration = HUB_CLOCK_EVERY.plus(ROOT_TO_HUB_HEARTBEAT).times(2);
 
 // ---- Drill-down ----
 

@@ -9,7 +9,7 @@ use super::state::configs::Draft;
 use super::{Acknowledgement, ExcursionId, LeaderClock};
 use tiertrack_protocol::inquiry::{Question, Responses};
 use tiertrack_protocol::message::HubToRoot;
-use tiertrack_protocol::time::{Duration, Wall};
+use tiertrack_protocol::time::{Duration, Mono, Wall};
 use tiertrack_protocol::{Conn, Token, Tuning};
 
 /// Names one run of one root's [`super::Sessions`]. It is random.
@@ -62,6 +62,8 @@ pub enum Command {
         tried_on: Option<Version>,
         command: Box<Command>,
     },
+    /// From the leader, when most roots' clocks have called for a step, or the roots had no time. See [`crate::Timekeeper`].
+    SetTime(Time),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +167,10 @@ pub enum Change {
     RevokeAgain(super::Revocations),
     /// Answer at once, though depots have yet to send again what had been covered before a migration.
     CallItARestore,
+    /// Makes this root's system clock the network's time. The command is dated by that clock.
+    AcceptClock {
+        root: String,
+    },
 }
 
 impl Change {
@@ -211,16 +217,23 @@ pub struct Applied {
     pub(crate) version: u64,
     pub(crate) mail: Vec<(LinkId, Mail)>,
     pub(crate) ticked: Option<LeaderClock>,
-    /// The earliest and the latest log time at that tick of a depot that is reporting.
-    pub(crate) slowest_log: Option<Time>,
-    pub(crate) fastest_log: Option<Time>,
+    /// How many hubs the fleet had at that tick.
+    pub(crate) hubs: usize,
+    pub(crate) time_set: Option<TimeSet>,
     /// The number of a root's event that has been applied, or a root whose links the state no longer knows.
     pub(crate) heard: Option<(RootId, u64)>,
     pub(crate) disowned: Option<RootId>,
     /// A hub's answer to the inquiry with this id.
     pub(crate) responses: Option<(u64, HubId, Responses)>,
-    /// A hub's answer to a leader that doubts its clock.
-    pub(crate) wall_clock: Option<(HubId, Wall)>,
+    /// A hub's system clock, and the leader's monotonic one when that arrived.
+    pub(crate) wall_clock: Option<(HubId, Wall, Mono)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TimeSet {
+    pub time: Time,
+    /// The root whose clock an operator has accepted.
+    pub accepted_from: Option<String>,
 }
 
 #[derive(Clone, Debug)]

@@ -5,14 +5,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::Time;
+use tiertrack_query::{HubId, Time};
 
 use super::command::{Forwarded, RootId};
 use super::{Applied, Command, State};
-use crate::SteadyClock;
-use crate::Voter;
+use crate::{ClockReading, TimeSet, Timekeeper};
 use tiertrack_protocol::Now;
-use tiertrack_protocol::time::{ClockOffset, Mono, Wall};
+use tiertrack_protocol::time::{Mono, Wall};
 use tiertrack_protocol::timing::{ANSWER, ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT, TICK};
 
 /// The clock that confirmations are judged by. Another root may add its own elapsed time to `mono`, counted from before
@@ -30,18 +29,17 @@ pub struct Forward {
     pub root: RootId,
     /// Each with a lower bound on the leader's clock when it happened. Those meant for another leader are dropped.
     pub(super) events: Vec<(LeaderClock, Forwarded)>,
-    /// In a heartbeat, its machine's wall clock.
-    pub(super) wall: Option<Wall>,
+    /// In a heartbeat, its clocks.
+    pub(super) clocks: Option<ClockReading>,
 }
 
 impl Forward {
     pub fn heartbeat(root: RootId) -> Forward {
-        Forward { root, events: Vec::new(), wall: None }
+        Forward { root, events: Vec::new(), clocks: None }
     }
 
-    /// Adds the sender's own clock, as a second opinion for a leader that doubts the time.
-    pub fn with_wall_clock(self, wall: Wall) -> Forward {
-        Forward { wall: Some(wall), ..self }
+    pub fn with_clocks(self, reading: ClockReading) -> Forward {
+        Forward { clocks: Some(reading), ..self }
     }
 }
 
@@ -51,13 +49,13 @@ pub struct Receipt {
     pub(super) clock: LeaderClock,
     /// The leader's clock in the last tick that it has applied.
     pub(super) applied: Mono,
-    /// Its wall time, unless it doubts that and wants the hubs asked.
+    /// The network's time, if the roots have one.
     pub(super) wall: Option<Time>,
 }
 
 /// Make one on becoming leader, once the state is founded and has every earlier entry applied. Drop it on ceasing to lead,
-/// or if any proposal fails. Its commands must be proposed in order, with none left out. Give it [`crate::SteadyClock`]
-/// time.
+/// or if any proposal fails. Its commands must be proposed in order, with none left out. Give it the time that
+/// [`Timekeeper::read`] gives.
 pub struct Sequencer {
     epoch: u64,
     own: RootId,
@@ -65,12 +63,13 @@ pub struct Sequencer {
     deadlines: BTreeMap<RootId, Mono>,
     tick_at: Mono,
     applied: Mono,
-    /// Other machines' clocks that the leader's has yet to be given, and whether that wants the hubs asked.
-    wall_clocks: BTreeMap<Voter, Wall>,
-    is_asking: bool,
-    /// The slowest depot's log clock, at the last tick.
-    slowest_log: Option<ClockOffset>,
-    fastest_log: Option<ClockOffset>,
+    /// What the timekeeper has yet to be told: roots' and hubs' clocks, each with when it arrived, and a time that has been set.
+    root_clocks: BTreeMap<RootId, (ClockReading, Mono)>,
+    hub_clocks: Vec<(HubId, Wall, Mono)>,
+    times_set: Vec<TimeSet>,
+    /// How many hubs the fleet has.
+    hubs: usize,
+    has_time: bool,
 }
 
 impl Sequencer {
@@ -85,19 +84,26 @@ impl Sequencer {
             deadlines,
             tick_at: now.mono,
             applied: now.mono,
-            wall_clocks: BTreeMap::new(),
-            is_asking: false,
-            slowest_log: None,
-            fastest_log: None,
+            root_clocks: BTreeMap::new(),
+            hub_clocks: Vec::new(),
+            times_set: Vec::new(),
+            hubs: state.index.working_hubs as usize,
+            has_time: true,
         }
+    }
+
+    /// The same for a root whose time is kept by `keeper`, which [`Sequencer::consult`] must then be given. `now` is the machine's own.
+    pub fn with_timekeeper(epoch: u64, own: RootId, now: Now, state: &State, keeper: &mut Timekeeper) -> Sequencer {
+        keeper.take_over(now, state.clock, state.recorded_time());
+        Sequencer { has_time: keeper.check().is_ok(), ..Sequencer::new(epoch, own, now, state) }
     }
 
     pub fn clock(&self, now: Now) -> LeaderClock {
         LeaderClock { epoch: self.epoch, mono: now.mono }
     }
 
-    pub fn take(&mut self, now: Now, Forward { root, events, wall }: Forward) -> (Vec<Command>, Receipt) {
-        self.wall_clocks.extend(wall.filter(|_| root != self.own).map(|wall| (Voter::Root(root), wall)));
+    pub fn take(&mut self, now: Now, Forward { root, events, clocks }: Forward) -> (Vec<Command>, Receipt) {
+        self.root_clocks.extend(clocks.map(|reading| (root, (reading, now.mono))));
         self.deadlines.insert(root, now.mono + ROOT_SILENCE);
         let ours = events.into_iter().filter(|(clock, _)| clock.epoch == self.epoch);
         let commands = ours.map(|(clock, event)| Command::Link { root, clock, event }).collect();
@@ -106,20 +112,21 @@ impl Sequencer {
             Receipt {
                 clock: self.clock(now),
                 applied: self.applied,
-                wall: (!self.is_asking).then_some(now.wall.to_time()),
+                wall: self.has_time.then_some(now.wall.to_time()),
             },
         )
     }
 
-    /// Asks the hubs for the time for as long as `clock` wants it. Call before anything else, and after each command.
-    pub fn consult(&mut self, now: Now, clock: &mut SteadyClock) {
-        clock.note_slowest_log(now, self.slowest_log);
-        clock.note_fastest_log(self.fastest_log);
-        clock.lead(now);
-        for (voter, wall) in std::mem::take(&mut self.wall_clocks) {
-            clock.hear(now, voter, wall);
+    /// Tells `keeper` what has been heard, and returns its step, if it has one to propose. Call before each tick, and after each
+    /// command. `now` is the machine's own.
+    pub fn consult(&mut self, now: Now, keeper: &mut Timekeeper) -> Option<Command> {
+        for (root, (reading, at)) in std::mem::take(&mut self.root_clocks) {
+            keeper.hear_root(at, root, reading);
         }
-        self.is_asking = clock.is_asking();
+        self.hub_clocks.drain(..).for_each(|(hub, wall, at)| keeper.hear_hub(at, hub, wall));
+        self.times_set.drain(..).for_each(|time| keeper.set(now, time));
+        self.has_time = keeper.check().is_ok();
+        keeper.lead(now, self.hubs)
     }
 
     pub fn due_at(&self) -> Mono {
@@ -150,11 +157,10 @@ impl Sequencer {
 
     /// Call with the result of each of its commands.
     pub fn applied(&mut self, applied: &Applied) {
-        self.applied = applied.ticked.map_or(self.applied, |clock| clock.mono);
         if let Some(clock) = applied.ticked {
-            self.slowest_log = applied.slowest_log.map(|time| ClockOffset::new(time, clock.mono));
-            self.fastest_log = applied.fastest_log.map(|time| ClockOffset::new(time, clock.mono));
+            (self.applied, self.hubs) = (clock.mono, applied.hubs);
         }
-        self.wall_clocks.extend(applied.wall_clock.map(|(hub, wall)| (Voter::Hub(hub), wall)));
+        self.hub_clocks.extend(applied.wall_clock);
+        self.times_set.extend(applied.time_set.clone());
     }
 }

@@ -17,7 +17,7 @@
 //! | `links` | Every root, differently | Its own connections to hubs |
 //! | `leader` | The leader alone | Ordering events, keeping time, and noticing a silent root |
 //! | `read` | Any root that is asked | Answers for operators. It never changes the state |
-//! | `clock` | Every root, differently | Its idea of wall time |
+//! | `clock` | Every root, differently | The network's time, and whose clocks decide it |
 //! | `solo` | Tests and measurements | All of these as one root, without replication |
 
 mod clock;
@@ -28,7 +28,8 @@ mod read;
 mod solo;
 mod state;
 
-pub use self::clock::{SteadyClock, Voter};
+pub use self::clock::{ClockReading, KeptTime, NoTime, Timekeeper, Told};
+use self::command::TimeSet;
 pub use self::command::{Applied, Change, Command, Forwarded, LinkEvent, LinkId, Outcome, RootId};
 pub use self::leader::{Forward, LeaderClock, Receipt, Sequencer};
 pub use self::links::encode_queue::Job;
@@ -44,6 +45,7 @@ pub use self::state::alerts::{Account, AlertId, Cause};
 pub use self::state::assembly::{CohortParts, DepotParts, Parts};
 pub use self::state::backlog::WindowRun;
 pub use self::state::catch_up::Reached;
+pub use self::state::clock::ClockVerdict;
 pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;

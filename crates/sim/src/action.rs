@@ -19,11 +19,11 @@ use super::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::Subcommand)]
 pub enum Action {
-    /// Kill a process, so that its connections are closed and dials to it refused.
+    /// Kill a process, so that its connections are closed and dials to it refused. A root keeps the time for its next one.
     Kill {
         node: Node,
     },
-    /// Cut a machine's power, so that it is never heard from again.
+    /// Cut a machine's power, so that it is never heard from again. Its next start is a reboot.
     Unplug {
         node: Node,
     },
@@ -80,6 +80,10 @@ pub enum Action {
         node: Node,
         #[arg(allow_negative_numbers = true)]
         error: Millis,
+    },
+    /// Send `tiertrack clock accept` to a root.
+    AcceptClock {
+        root: usize,
     },
     /// Restart a depot at once, with its wall clock this wrong.
     Reboot {
@@ -323,6 +327,7 @@ impl World {
                 }
             }
             Action::SetClock { node, error } => self.clock(node).wall_error = error,
+            Action::AcceptClock { root } => self.control.accept_clock(now, root),
             Action::Reboot { depot, error } => {
                 self.stop(Node::Depot(depot), Host::Off);
                 self.survey_paths();
@@ -393,7 +398,7 @@ impl World {
 
     /// One operator makes one change at a time, through the leader.
     fn administer(&mut self, action: Action) {
-        if !self.control.takes_changes(self.now) {
+        if !self.control.takes_changes() {
             return;
         }
         let (change, edit) = match action {

@@ -29,7 +29,7 @@ impl Clock {
         Clock { origin: rng.i64(0..1_000_000), drift_ppm, wall_error }
     }
 
-    /// A new process counts from a new origin.
+    /// Its monotonic clock counts from a new origin.
     pub fn restart(&mut self, rng: &mut Rng, at: Instant) {
         self.origin = rng.i64(0..1_000_000) - self.elapsed(at);
     }

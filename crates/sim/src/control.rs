@@ -13,16 +13,19 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now};
 use tiertrack_query::{Millis, Time};
-use tiertrack_root::SteadyClock;
-use tiertrack_root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
+use tiertrack_root::{
+    Applied, Change, ClockVerdict, Command, Forward, Selection, Sequencer, Sessions, State, Timekeeper, Trouble,
+};
 
 use super::clock::{Clock, Instant, NEVER};
 use super::net::Arrival;
 use super::oracle::Edit;
+use super::roster::Node;
 
 pub struct Root {
     pub clock: Clock,
-    steady: SteadyClock,
+    /// It outlasts the process, for the time that it has kept.
+    keeper: Timekeeper,
     /// `None` while it is not running.
     pub sessions: Option<Sessions>,
     pub is_paused: bool,
@@ -34,13 +37,13 @@ pub struct Root {
 
 impl Root {
     pub fn off(clock: Clock) -> Root {
-        let (steady, unapplied) = (SteadyClock::new(clock.now(0)), Vec::new());
-        Root { clock, steady, sessions: None, is_paused: false, isolated_until: 0, wake_at: NEVER, unapplied }
+        let (keeper, unapplied) = (Timekeeper::new("", 0, clock.now(0), None), Vec::new());
+        Root { clock, keeper, sessions: None, is_paused: false, isolated_until: 0, wake_at: NEVER, unapplied }
     }
 
-    pub fn start(clock: Clock, at: Instant, id: u64) -> Root {
-        let (steady, sessions) = (SteadyClock::new(clock.now(at)), Some(Sessions::new(id, clock.now(at))));
-        Root { steady, sessions, wake_at: at, ..Root::off(clock) }
+    /// Its machine loses power, and with it the time that it had kept.
+    pub fn unplug(&mut self, at: Instant) {
+        self.keeper = Timekeeper::new("", 0, self.clock.now(at), None);
     }
 
     pub fn is_in_touch(&self, at: Instant) -> bool {
@@ -48,11 +51,11 @@ impl Root {
     }
 
     fn now(&mut self, at: Instant) -> Now {
-        self.steady.read(self.clock.now(at))
+        self.keeper.read(self.clock.now(at))
     }
 
     pub fn time(&mut self, at: Instant) -> Time {
-        self.steady.shown(self.clock.now(at))
+        self.keeper.shown(self.clock.now(at))
     }
 }
 
@@ -82,7 +85,7 @@ pub struct ControlRoom {
 }
 
 impl ControlRoom {
-    /// One command in this many is followed by a snapshot.
+    /// One command in this many is followed by a snapshot. A step of the time never is, so that it is always replayed.
     const SNAPSHOT_ODDS: u32 = 40;
 
     pub fn new(rng: Rng, roots: Vec<Root>, founding: Command, commit_delay: Millis) -> ControlRoom {
@@ -104,6 +107,17 @@ impl ControlRoom {
         }
     }
 
+    /// A root that has kept the time has only restarted, and its monotonic clock runs on. Any other has rebooted.
+    pub fn start_root(&mut self, rng: &mut Rng, at: Instant, number: usize) {
+        let (count, root) = (self.roots.len(), &mut self.roots[number]);
+        let mut rebooted = root.clock;
+        rebooted.restart(rng, at);
+        root.clock = if root.keeper.kept().is_some() { root.clock } else { rebooted };
+        let now = root.clock.now(at);
+        let keeper = Timekeeper::new(&Node::Root(number).to_string(), count, now, root.keeper.kept());
+        *root = Root { keeper, sessions: Some(Sessions::new(rng.u64(..), now)), wake_at: at, ..Root::off(root.clock) };
+    }
+
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
         let root = &mut self.roots[number];
         let sessions = root.sessions.as_mut().expect("only a running root is stepped");
@@ -119,7 +133,7 @@ impl ControlRoom {
         let (now, is_in_touch) = (root.clock.now(at), root.is_in_touch(at));
         let Some(sessions) = root.sessions.as_mut().filter(|_| is_in_touch) else { return };
         let mut commands = Vec::new();
-        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()).with_wall_clock(now.wall));
+        let mut next = is_heartbeat.then(|| Forward::heartbeat(sessions.id()).with_clocks(root.keeper.reading(now)));
         while let Some(forward) = next.take().or_else(|| sessions.forward(now)) {
             let (more, receipt) = sequencer.take(leaders_now, forward);
             commands.extend(more);
@@ -132,6 +146,7 @@ impl ControlRoom {
     pub fn send_heartbeats(&mut self, at: Instant) -> Vec<(usize, Effects)> {
         let effects = self.catch_up(at);
         (0..self.roots.len()).for_each(|root| self.forward(at, root, true));
+        self.consult(at);
         let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return effects };
         let root = &mut self.roots[leader];
         let now = root.now(at);
@@ -141,21 +156,58 @@ impl ControlRoom {
         effects
     }
 
+    fn consult(&mut self, at: Instant) {
+        let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) else { return };
+        let root = &mut self.roots[leader];
+        if let Some(step) = sequencer.consult(root.clock.now(at), &mut root.keeper) {
+            self.proposed.push_back(Proposal { commits_at: at + self.commit_delay / 4, command: step, edit: None });
+        }
+    }
+
     fn propose(&mut self, at: Instant, command: Command, edit: Option<Edit>) {
         let commits_at = at + self.rng.i64(self.commit_delay / 4..=self.commit_delay);
         self.proposed.push_back(Proposal { commits_at, command, edit });
     }
 
-    pub fn takes_changes(&mut self, at: Instant) -> bool {
+    pub fn takes_changes(&self) -> bool {
         let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
-        let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
-        !is_busy && root.steady.can_answer(root.clock.now(at)) && self.sequencer.is_some()
+        !is_busy && self.has_time()
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.leader.is_some_and(|leader| self.roots[leader].keeper.check().is_ok())
+    }
+
+    /// Why the leader answers 503, if that is for want of a time.
+    #[cfg(test)]
+    pub fn why_no_time(&self) -> Option<tiertrack_root::NoTime> {
+        self.roots[self.leader?].keeper.check().err()
+    }
+
+    /// The time that hubs are given, if any.
+    pub fn time_in_use(&mut self, at: Instant) -> Option<Time> {
+        let leader = self.leader.filter(|_| self.has_time())?;
+        Some(self.roots[leader].now(at).wall.to_time())
     }
 
     /// The time to date a change by, if the leader is sure of it.
     pub fn confirmed_time(&mut self, at: Instant) -> Option<Time> {
-        let root = &mut self.roots[self.leader?];
-        root.steady.confirmed(root.clock.now(at))
+        let root = &self.roots[self.leader?];
+        root.keeper.confirmed(root.clock.now(at))
+    }
+
+    pub fn judge_clocks(&self, at: Instant) -> Vec<(Trouble, ClockVerdict)> {
+        let leader = self.leader.map(|leader| &self.roots[leader]);
+        leader.map_or(Vec::new(), |root| self.state.judge_clocks(root.clock.now(at), &root.keeper))
+    }
+
+    /// An operator sends `tiertrack clock accept` to a root.
+    pub fn accept_clock(&mut self, at: Instant, number: usize) {
+        if self.leader.is_some() && self.roots[number].is_in_touch(at) {
+            let change = Change::AcceptClock { root: Node::Root(number).to_string() };
+            let time = self.roots[number].clock.now(at).wall.to_time();
+            self.propose(at, Command::Admin { who: "operator".to_owned(), time, change }, None);
+        }
     }
 
     /// Call only if it [`ControlRoom::takes_changes`].
@@ -183,8 +235,9 @@ impl ControlRoom {
     pub fn apply(&mut self, command: Command) -> Applied {
         self.journal.push(postcard::to_stdvec(&command).expect("a command can be serialised"));
         self.largest_command = self.largest_command.max(self.journal.last().map_or(0, Vec::len));
+        let is_step = matches!(command, Command::SetTime(_));
         let applied = self.state.apply(command);
-        if self.rng.u32(0..Self::SNAPSHOT_ODDS) == 0 {
+        if !is_step && self.rng.u32(0..Self::SNAPSHOT_ODDS) == 0 {
             (self.snapshot, self.journal) = (self.state.capture()(), Vec::new());
         }
         applied
@@ -192,12 +245,9 @@ impl ControlRoom {
 
     /// Hands a result to every root, and returns what each then does on its links.
     pub fn announce(&mut self, at: Instant, applied: Applied) -> Vec<(usize, Effects)> {
+        self.sequencer.iter_mut().for_each(|sequencer| sequencer.applied(&applied));
+        self.consult(at);
         self.pass_barriers(at);
-        if let Some((leader, sequencer)) = self.leader.zip(self.sequencer.as_mut()) {
-            let root = &mut self.roots[leader];
-            sequencer.applied(&applied);
-            sequencer.consult(root.clock.now(at), &mut root.steady);
-        }
         self.roots.iter_mut().filter(|it| it.sessions.is_some()).for_each(|it| it.unapplied.push(applied.clone()));
         self.catch_up(at)
     }
@@ -215,20 +265,10 @@ impl ControlRoom {
     /// Followers learn the leader's time from their read barriers.
     fn pass_barriers(&mut self, at: Instant) {
         let Some(leader) = self.leader else { return };
-        let Root { clock, steady, .. } = &mut self.roots[leader];
-        let time = steady.told(clock.now(at));
-        for (_, Root { clock, steady, .. }) in self.roots.iter_mut().enumerate().filter(|(number, _)| *number != leader)
-        {
-            steady.check(clock.now(at), self.state.recorded_time());
-            steady.follow(clock.now(at), time, Duration::ZERO);
+        let told = self.roots[leader].keeper.told(self.roots[leader].clock.now(at));
+        for (_, root) in self.roots.iter_mut().enumerate().filter(|(no, root)| *no != leader && root.is_in_touch(at)) {
+            root.keeper.follow(root.clock.now(at), told.clone(), Duration::ZERO);
         }
-    }
-
-    /// Has a root that has just started compare its clock with the state.
-    pub fn doubts_its_clock(&mut self, at: Instant, number: usize) -> bool {
-        let Root { clock, steady, .. } = &mut self.roots[number];
-        steady.check(clock.now(at), self.state.recorded_time());
-        steady.is_asking()
     }
 
     pub fn lose_leader(&mut self) {
@@ -240,17 +280,11 @@ impl ControlRoom {
 
     /// Call once every earlier command has been applied.
     pub fn elect(&mut self, at: Instant, number: usize) -> Result<()> {
-        // A lone root believes the clock that it founds the network by.
-        if let ([root], 1) = (&mut self.roots[..], self.state.version()) {
-            root.steady.check(root.clock.now(at), None);
-        }
-        self.doubts_its_clock(at, number);
         self.recover(at)?;
-        let root = &mut self.roots[number];
-        let now = root.now(at);
+        let (root, epoch) = (&mut self.roots[number], self.rng.u64(1..));
         let own = root.sessions.as_ref().expect("only a running root is elected").id();
-        let sequencer = self.sequencer.insert(Sequencer::new(self.rng.u64(1..), own, now, &self.state));
-        sequencer.consult(root.clock.now(at), &mut root.steady);
+        self.sequencer =
+            Some(Sequencer::with_timekeeper(epoch, own, root.clock.now(at), &self.state, &mut root.keeper));
         (self.leader, self.heartbeat_at) = (Some(number), at);
         Ok(())
     }
@@ -280,7 +314,14 @@ impl ControlRoom {
 
     /// The time that answers are given at.
     pub fn time(&mut self, at: Instant) -> Time {
-        self.roots[self.leader.unwrap_or(0)].time(at)
+        self.answering_root().time(at)
+    }
+
+    /// The leader, or else a root that has kept the time.
+    fn answering_root(&mut self) -> &mut Root {
+        let keeper = || self.roots.iter().position(|root| root.keeper.kept().is_some());
+        let number = self.leader.or_else(keeper).unwrap_or(0);
+        &mut self.roots[number]
     }
 
     #[cfg(test)]
@@ -292,13 +333,13 @@ impl ControlRoom {
     pub fn can_judge(&mut self, at: Instant) -> bool {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let (now, time) = (root.now(at), root.time(at));
-        root.steady.can_answer(root.clock.now(at))
+        root.keeper.check().is_ok()
             && self.sequencer.as_ref().is_some_and(|leader| self.state.can_judge(time, &[leader.clock(now)]))
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
-        let root = &mut self.roots[self.leader.unwrap_or(0)];
+        let root = self.answering_root();
         let (now, time) = (root.now(at), root.time(at));
         let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
         Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())

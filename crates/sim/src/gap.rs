@@ -38,7 +38,7 @@ pub enum Gap {
     /// `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`
     ResetShownLate,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
-    /// `known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow`
+    /// a limit that docs/api.md states, and that `a_link_that_is_always_slow_errs_towards_stale` shows
     StaleEarlyOnSlowLink,
     /// A depot with a path is stale because its disk has no room for its first note, or for that of a reset, a restore or a new period:
     /// `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`

@@ -38,6 +38,7 @@ mod sensors;
 mod site;
 mod storage;
 mod tap;
+mod timekeeping;
 mod trial;
 mod truth;
 mod world;
@@ -148,7 +149,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
-    let others = others.chain(plan.with_everything());
+    let others = others.chain(plan.with_everything()).chain(plan.with_root_clock_steps());
     let plans = [plan].into_iter().chain(others);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
     outcome = outcome.and(rewind_with_lost_disks(args, seed));
@@ -218,6 +219,12 @@ mod tests {
         [99_310_264, 99_317_500, 99_304_567, 99_306_768].into_iter().for_each(assert_passes);
     }
 
+    /// A change of timing drew these anew before they had been traced.
+    #[test]
+    fn the_seeds_that_ended_a_rule_wrongly_and_had_a_stale_depot_pass() {
+        [101_008_204, 101_005_422].into_iter().for_each(assert_passes);
+    }
+
     /// The scripted case shows only the wait, which breaks no promise by itself.
     #[test]
     #[should_panic(expected = "a depot with a path is stale")]
@@ -229,12 +236,6 @@ mod tests {
     #[should_panic(expected = "an excursion is missing")]
     fn known_issue_a_seed_misses_an_excursion() {
         assert_passes(101_014_755);
-    }
-
-    #[test]
-    #[should_panic(expected = "a rule ends wrongly")]
-    fn known_issue_a_seed_ends_a_rule_wrongly() {
-        assert_passes(101_008_204);
     }
 
     #[test]
@@ -271,11 +272,5 @@ mod tests {
     #[should_panic(expected = "a row is not current")]
     fn known_issue_a_seed_has_a_row_that_is_not_current() {
         assert_passes(101_023_459);
-    }
-
-    #[test]
-    #[should_panic(expected = "a depot with a path is stale")]
-    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
-        assert_passes(101_005_422);
     }
 }

@@ -56,7 +56,7 @@ impl World {
         if (0..self.relays.len()).any(is_away) {
             self.oracle.truths.iter_mut().for_each(|truth| truth.has_missed_a_hub = true);
         }
-        let leader = self.control.leader.map(Node::Root);
+        let leader = self.control.leader.filter(|_| self.control.has_time()).map(Node::Root);
         for depot in 0..self.sites.len() {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !self.oracle.roster.depots[depot].retired;

@@ -258,12 +258,12 @@ impl Rewinds {
     }
 
     fn administer(&mut self, change: Change) -> Result<()> {
-        while !self.world.control.takes_changes(self.world.now) {
+        while !self.world.control.takes_changes() {
             self.run_for(50)?;
         }
         let command = Command::Admin { who: "operator".to_owned(), time: self.time(), change };
         self.world.control.administer(self.world.now, command, None);
-        while !self.world.control.takes_changes(self.world.now) {
+        while !self.world.control.takes_changes() {
             self.world.run_for(1)?;
         }
         Ok(())

@@ -106,6 +106,8 @@ impl World {
         self.oracle.go_back_to(oracle);
         self.store.roots_restored(&checked);
         self.progress.disturb(self.now);
+        self.timekeeping.is_unbounded = true;
+        self.check_the_year_at_roots();
         roots.into_iter().try_for_each(|root| self.start(root))
     }
 

@@ -122,6 +122,8 @@ fn count(world: &mut World) -> Counts {
         ("rows_held", oracle.rows_held),
         ("throttled_snapshots", world.throttled_snapshots),
         ("disk_resets", oracle.truths.iter().map(|truth| truth.resets.len() as u64).sum()),
+        ("time_steps", world.timekeeping.steps),
+        ("wrong_clocks_named", world.timekeeping.wrong_clocks_named),
         ("copies_refused", world.refused_copies()),
         ("logs_trimmed", trimmed),
         ("readings_archived", world.store.found),

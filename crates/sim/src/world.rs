@@ -30,6 +30,7 @@ use super::roster::Node;
 use super::site::Site;
 use super::storage::RootBackup;
 use super::tap::{Tap, Tracer};
+use super::timekeeping::{Occasion, Timekeeping};
 
 pub struct Relay {
     pub process: Option<Hub>,
@@ -72,6 +73,7 @@ pub struct World {
     pub store: Store,
     pub oracle: Oracle,
     pub progress: Progress,
+    pub timekeeping: Timekeeping,
     pub root_backup: Option<RootBackup>,
     /// Faults that wait for a move, each with the most that it then waits; and the one that a move has set off.
     pub ambushes: Vec<(Millis, Action)>,
@@ -115,6 +117,7 @@ impl World {
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
+            timekeeping: Timekeeping::new(),
             root_backup: None,
             ambushes: Vec::new(),
             sprung: None,
@@ -221,11 +224,7 @@ impl World {
                 relay.process = Some(process.with_reported(std::mem::take(&mut relay.reported)));
                 relay.wake_at = now;
             }
-            Node::Root(root) => {
-                let root = &mut self.control.roots[root];
-                root.clock.restart(&mut self.rng, now);
-                *root = Root::start(root.clock, now, self.rng.u64(..));
-            }
+            Node::Root(root) => self.control.start_root(&mut self.rng, now, root),
         }
         Ok(())
     }
@@ -246,12 +245,19 @@ impl World {
                 relay.process.take().into_iter().for_each(|it| relay.reported = it.reported().clone());
                 self.store.hub_stopped(hub);
             }
-            Node::Root(root) => self.control.roots[root].sessions = None,
+            Node::Root(root) => {
+                self.control.roots[root].sessions = None;
+                if host == Host::Off {
+                    self.control.roots[root].unplug(self.now);
+                    self.timekeeping.rebooted(root);
+                }
+            }
         }
     }
 
     pub fn lose_leader(&mut self) {
         self.control.lose_leader();
+        self.timekeeping.interrupt();
         self.election_at = self.now + self.rng.i64(300..2500);
     }
 
@@ -462,6 +468,7 @@ impl World {
             self.progress.moved_at = Some(self.now);
         }
         self.terms_begun += u64::from(matches!(proposal.command.message(), Some(HubToRoot::Report(it)) if it.seq == 1));
+        let occasion = Occasion::of(&proposal.command);
         let applied = self.control.apply(proposal.command);
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
         if let Some(edit) = proposal.edit {
@@ -481,6 +488,7 @@ impl World {
             }
         }
         let effects = self.control.announce(self.now, applied);
+        self.check_time(occasion)?;
         self.perform_at_roots(effects)?;
         let all_windows = self.now >= self.audit_at;
         if all_windows {

@@ -1,4 +1,4 @@
-//! Machines that boot with their clocks years out.
+//! Machines that boot with their clocks years out, and roots whose clocks step together.
 //!
 //! Some seeds are run a second time with these faults added, so every seed still has its plain run too.
 
@@ -7,7 +7,7 @@ use fastrand::Rng;
 use tiertrack_query::{Millis, Time};
 
 use super::action::Action;
-use super::clock::{DAY, EPOCH, Instant, YEAR};
+use super::clock::{DAY, EPOCH, HOUR, Instant, YEAR};
 use super::net::Host;
 use super::pick;
 use super::plan::{Ending, Plan};
@@ -37,11 +37,43 @@ impl Plan {
         plan.steps.sort_by_key(|step| step.0);
         Some(plan)
     }
+
+    /// One seed in sixteen is run again with steps of most roots' clocks, on top of its own faults. Some last for long enough to be
+    /// followed, some meet a reboot of every root, and some an operator.
+    pub fn with_root_clock_steps(&self) -> Option<Plan> {
+        if self.seed % 16 != 5 || self.ending != Ending::Healed {
+            return None;
+        }
+        let (rng, mut plan) =
+            (&mut Rng::with_seed(self.seed ^ 0xc10c_5000), Plan { true_clocks: false, ..self.clone() });
+        let (mut at, roots) = (rng.i64(5000..60_000), (0..self.roots).map(Node::Root));
+        for _ in 0..rng.u32(1..=2) {
+            let error = pick(rng, &[-HOUR, -40_000, -4000, 1500, 4000, 40_000, HOUR, -30 * HOUR, 30 * HOUR]);
+            let stepping = roots.clone().take(rng.usize(self.roots / 2 + 1..=self.roots));
+            plan.steps.extend(stepping.map(|node| (at + rng.i64(0..3000), Action::SetClock { node, error })));
+            at += rng.i64(3000..20_000);
+            match rng.u32(0..4) {
+                0 => at += 620_000,
+                1 => plan.steps.extend(roots.clone().map(|node| (at, Action::Unplug { node }))),
+                2 => plan.steps.extend(roots.clone().map(|node| (at, Action::Kill { node }))),
+                _ => plan.steps.extend((error.abs() <= HOUR).then_some((at, Action::AcceptClock { root: 0 }))),
+            }
+            plan.steps.extend(roots.clone().map(|node| (at + rng.i64(1..8000), Action::Start { node })));
+            at += rng.i64(10_000..70_000);
+        }
+        plan.steps.extend(roots.map(|node| (at, Action::SetClock { node, error: 0 })));
+        plan.steps.extend(rng.bool().then_some((at + 2000, Action::AcceptClock { root: 0 })));
+        plan.steps.sort_by_key(|step| step.0);
+        Some(plan)
+    }
 }
 
 impl World {
     /// Fails unless the new process has met the wrong clock.
     pub fn boot_years_out(&mut self, node: Node, error: Millis) -> Result<()> {
+        if matches!(node, Node::Root(_)) && self.timekeeping.is_unbounded {
+            return Ok(());
+        }
         self.stop(node, Host::Off);
         self.survey_paths();
         self.clock(node).wall_error = error;
@@ -49,7 +81,7 @@ impl World {
         let at = self.now;
         let has_met_it = match node {
             Node::Depot(depot) => self.sites[depot].process.as_ref().is_some_and(|it| it.check_ready().is_err()),
-            Node::Root(root) => self.control.doubts_its_clock(at, root),
+            Node::Root(root) => is_years_out(self.control.roots[root].time(at), at),
             Node::Copy(_) => false,
             Node::Hub(hub) => {
                 self.relays[hub].process.as_ref().is_some_and(|it| is_years_out(it.wall_clock().to_time(), at))
@@ -57,6 +89,12 @@ impl World {
         };
         ensure!(has_met_it, "a fault had no effect: {node} did not notice a clock that is out by {error} ms");
         Ok(())
+    }
+
+    /// Founding and restoring accept the roots' clocks, so the operator who does either first looks at the date.
+    pub fn check_the_year_at_roots(&mut self) {
+        let clocks = self.control.roots.iter_mut().map(|root| &mut root.clock);
+        clocks.filter(|clock| clock.wall_error.abs() > MOST_ERROR).for_each(|clock| clock.wall_error = 0);
     }
 }
 

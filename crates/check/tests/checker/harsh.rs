@@ -214,9 +214,9 @@ fn a_wrong_year_excuses_no_rejection_and_no_time_that_is_years_out() {
             .contains(&Clock)
     );
 
-    let mut run = HONEST.clone();
-    run.outages.push(outage("r1", Fault::WrongYear, 100, 150));
-    let answers_behind = |error: Ms| {
+    let answers_behind = |wrong: &[&str], error: Ms| {
+        let mut run = HONEST.clone();
+        run.outages.extend(wrong.iter().map(|root| outage(root, Fault::WrongYear, 100, 150)));
         let found = found_in_events(&run, |events| {
             for event in events {
                 if let Event::Received { root: 0, frame, .. } = event
@@ -228,7 +228,8 @@ fn a_wrong_year_excuses_no_rejection_and_no_time_that_is_years_out() {
         });
         found.contains(&Clock)
     };
-    assert_eq!([3_600_000, YEAR].map(answers_behind), [false, true]);
+    assert_eq!([3_600_000, YEAR].map(|error| answers_behind(&["r1", "r2"], error)), [false, true]);
+    assert!(answers_behind(&["r1"], 3_600_000), "one root's clock is no excuse");
 }
 
 #[test]

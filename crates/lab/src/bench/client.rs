@@ -38,6 +38,8 @@ pub struct Node {
     pub pid: Option<i32>,
     pub log: PathBuf,
     pub data: PathBuf,
+    #[serde(default)]
+    pub tls: PathBuf,
     pub command: Vec<String>,
     pub host: String,
     pub listen: Option<String>,

@@ -22,6 +22,8 @@ const RIGGED_DEPOTS: usize = 50;
 const STEP_SHOWS_WITHIN: Ms = 4000;
 /// Long enough that the node is owed progress while its clock is still wrong.
 const WRONG_YEAR: Range<Ms> = GRACE + 10_000..2 * GRACE;
+/// The alarm `clock` takes 15 s, and this leaves room for the node's other faults and the roots'.
+pub const CLOCK_NAMED_WITHIN: Ms = 4 * GRACE;
 /// How long a node is down when it is stopped only so that something can be done to it.
 const RESTART: Range<Ms> = 1000..3000;
 /// Three roots must all have caught up between a fault that is fitted in and the next of chaos's own.
@@ -89,6 +91,7 @@ impl Planner<'_> {
         self.clones(&restores);
         self.damaged_depots();
         self.wrong_years(&depots);
+        self.lasting_wrong_clocks(&depots);
         self.keep_clock_faults_that_can_show();
     }
 
@@ -118,7 +121,7 @@ impl Planner<'_> {
             let root = planner.rng.random_range(0..roots);
             planner.add(Target::Root(root), fault, from, length);
         });
-        // A running root can tell a step by its monotonic clock. One that starts with a wrong clock cannot.
+        // A root that starts with a wrong clock must go by the time that it or the others have kept.
         for Planned { target, fault, during } in self.planned.clone() {
             if matches!(target, Target::Root(_)) && fault.kills() && self.rng.random_bool(0.5) {
                 self.add(target, Fault::Clock, during.start, during.end - during.start + 2 * REST);
@@ -279,6 +282,24 @@ impl Planner<'_> {
                     }
                 }
             });
+        }
+    }
+
+    /// One root, one hub and one depot have a wrong clock for long enough to be named, if any has the time to spare. A root's overlaps
+    /// with the others' short faults, so that most roots' clocks are wrong for a while.
+    fn lasting_wrong_clocks(&mut self, depots: &[Target]) {
+        let (roots, hubs) = ((0..self.plan.roots()).map(Target::Root), (0..self.fleet.hubs.len()).map(Target::Hub));
+        for nodes in [roots.collect(), hubs.collect(), depots.to_vec()] {
+            let starts = (REST..self.end).step_by(REST as usize);
+            for (from, &node) in starts.flat_map(|from| nodes.iter().map(move |node| (from, node))) {
+                let during = from..from + CLOCK_NAMED_WITHIN;
+                let is_away = |it: &Planned| {
+                    it.target == node && matches!(it.fault, Fault::Drop | Fault::Clone) && overlap(&it.during, &during)
+                };
+                if !self.planned.iter().any(is_away) && self.add_all(&[(node, Fault::Clock, during)]) {
+                    break;
+                }
+            }
         }
     }
 

@@ -24,7 +24,7 @@ use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub};
 use tiertrack_protocol::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono};
 use tiertrack_protocol::timing::{
-    ANSWER, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
+    ANSWER, CLOCK_TOLERANCE, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
     SILENCE_WHILE_BEHIND, TICK, WIRED_LOSS,
 };
 use tiertrack_protocol::wire::{Decoder, Encoder, WireError};
@@ -71,10 +71,10 @@ struct Session {
     /// The number of its last event that the hub may be waiting for an answer to.
     awaited: u64,
     applied: (u64, u64),
-    /// When a heartbeat was last sent, when the next is due, and whether the last gave the time and said that there is a leader.
+    /// When a heartbeat was last sent, when the next is due, the time that the last gave, and whether it said that there is a leader.
     heartbeat_sent_at: Mono,
     heartbeat_due_at: Mono,
-    told_time: bool,
+    told_time: Option<ClockOffset>,
     told_leader: bool,
     /// It is catching up, and was last told that there is no budget to spare.
     awaits_spare: bool,
@@ -208,10 +208,14 @@ impl Sessions {
     /// Sends the heartbeats that are due.
     pub fn answer(&mut self, now: Now, state: &State) {
         let (has_leader, has_spare) = (self.has_leader(now), state.has_spare_budget());
+        let has_stepped = |told: Option<ClockOffset>| match told.zip(self.wall_offset) {
+            Some((told, present)) => (present - told).abs() > CLOCK_TOLERANCE,
+            None => told != self.wall_offset,
+        };
         let has_news = |link: &Session| {
             (link.awaits_spare && has_spare)
                 || link.told_leader != has_leader
-                || (link.is_active && link.told_time != self.wall_offset.is_some())
+                || (link.is_active && has_stepped(link.told_time))
         };
         let is_due = |link: &Session| link.has_said_hello && (link.heartbeat_due_at <= now.mono || has_news(link));
         for conn in self.links.iter().filter(|(_, link)| is_due(link)).map(|(&conn, _)| conn).collect::<Vec<_>>() {
@@ -237,7 +241,7 @@ impl Sessions {
         };
         let events = self.unapplied.range(self.forwarded..).map(stamp).collect();
         self.forwarded = self.unapplied.len();
-        Some(Forward { root: self.id, events, wall: None })
+        Some(Forward { root: self.id, events, clocks: None })
     }
 
     /// Takes the leader's answer to events or to a heartbeat, or `None` if there was none.
@@ -442,7 +446,7 @@ impl Sessions {
             applied: (0, 0),
             heartbeat_sent_at: now.mono,
             heartbeat_due_at: Mono::NEVER,
-            told_time: true,
+            told_time: self.wall_offset,
             told_leader: true,
             awaits_spare: false,
             waiting: Vec::new(),
@@ -643,7 +647,7 @@ impl Sessions {
             }
         }
         self.encoder.send(conn, heartbeat, messages);
-        (link.heartbeat_sent_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset.is_some(), has_leader);
+        (link.heartbeat_sent_at, link.told_time, link.told_leader) = (now.mono, self.wall_offset, has_leader);
         link.awaits_spare &= !has_spare;
         link.heartbeat_due_at = if link.is_active { now.mono + ROOT_TO_HUB_HEARTBEAT } else { Mono::NEVER };
     }

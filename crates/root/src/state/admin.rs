@@ -37,6 +37,9 @@ impl State {
         if let Change::CallItARestore = change {
             return self.call_it_a_restore(who, time);
         }
+        if let Change::AcceptClock { root } = change {
+            return self.accept_clock(who, time, root);
+        }
         let before = self.catalog.clone();
         let (version, access) = (before.version, self.access.counts());
         let (what, outcome) = match self.make(change, time) {
@@ -120,8 +123,8 @@ impl State {
                 self.follow_rules();
                 format!("deleted rule {name}")
             }
-            Change::Acknowledge { .. } | Change::CallItARestore => {
-                unreachable!("it changes nothing that depots hear of, and is made apart")
+            Change::Acknowledge { .. } | Change::CallItARestore | Change::AcceptClock { .. } => {
+                unreachable!("it changes no config, and is made apart")
             }
             Change::ApplyFleet(fleet) => {
                 let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;

@@ -57,6 +57,10 @@ pub enum Trouble {
     ReadingsLost(String),
     /// The named depot needs a reset, and cannot have it until other depots are back or retired.
     Waiting(String),
+    /// The named node's system clock is over 5 s from the network's time.
+    DepotClock(String),
+    HubClock(String),
+    RootClock(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +94,7 @@ impl Trouble {
         use Subject::*;
         let expiring =
             |node| ("expiring", "TiertrackCertificateExpiring", "warning", "has not renewed its certificate", node);
+        let clock = |node| ("clock", "TiertrackClockWrong", "warning", "has a wrong clock", node);
         let (kind, alert_name, severity, summary, subject) = match self {
             Self::Breached(row) => ("breached", "TiertrackBreached", "critical", "is past its limit", Row(row)),
             Self::PossiblyBreached(row) => {
@@ -115,6 +120,9 @@ impl Trouble {
             Self::DepotExpiring(depot) => expiring(Depot(depot)),
             Self::HubExpiring(hub) => expiring(Hub(hub)),
             Self::RootExpiring(root) => expiring(Root(root)),
+            Self::DepotClock(depot) => clock(Depot(depot)),
+            Self::HubClock(hub) => clock(Hub(hub)),
+            Self::RootClock(root) => clock(Root(root)),
             Self::ArchiveBehind(hub) => {
                 ("archive_behind", "TiertrackArchiveBehind", "warning", "is behind with the archive", Hub(hub))
             }

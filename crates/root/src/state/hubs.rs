@@ -268,7 +268,7 @@ impl State {
                 let suspect = self.index.hubs.get(&name).copied().filter(|&it| self.hubs[it as usize].is_up());
                 suspect.into_iter().for_each(|suspect| self.tell(suspect, RootToHub::Probe));
             }
-            HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time)),
+            HubToRoot::WallClock(time) => self.applied.wall_clock = Some((hub, time, arrival.0.mono)),
             HubToRoot::Tell { id, responses } => self.applied.responses = Some((id, hub, responses)),
             HubToRoot::Facts(nodes) => {
                 self.hear_facts(hub, nodes);

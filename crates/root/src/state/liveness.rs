@@ -8,7 +8,6 @@ use tiertrack_query::Time;
 
 use crate::LeaderClock;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::STALE_AFTER;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Liveness {
@@ -34,11 +33,6 @@ impl Liveness {
     /// out, and a new leader with another time the other.
     pub fn log_time(&self, covered: Time, now: Mono, time: Time) -> Time {
         (covered + (now - self.heard_at)).min(time + self.lead).max(covered + 1)
-    }
-
-    /// Where its log time has got to since `covered`, if it is reporting.
-    pub(super) fn running_from(&self, covered: Time, now: Mono) -> Option<Time> {
-        (covered >= 0 && !self.is_older(now, STALE_AFTER)).then(|| covered + (now - self.heard_at))
     }
 
     pub(super) fn note_lead(&mut self, covered: Time, roots: Time, epoch: u64) {

@@ -23,6 +23,7 @@ pub(super) mod assembly;
 pub(super) mod backlog;
 mod budget;
 pub(super) mod catch_up;
+pub(super) mod clock;
 pub(super) mod cohort;
 pub(super) mod configs;
 pub(super) mod derived;
@@ -63,6 +64,7 @@ use tiertrack_query::{Catalog, Cell, DepotId, Time};
 use self::backlog::Backlog;
 use self::budget::Budget;
 use self::catch_up::CatchUp;
+use self::clock::ClockRecord;
 use self::cohort::{Cohort, Depot};
 use self::derived::extremes::Extremes;
 use self::derived::index::Index;
@@ -142,6 +144,8 @@ pub struct State {
     pub(super) remnants: Shared<Vec<Remnant>>,
     #[serde(default)]
     catch_up: CatchUp,
+    #[serde(default)]
+    pub(super) clock: ClockRecord,
 
     /// Derived from the rest.
     #[serde(skip)]
@@ -203,6 +207,7 @@ impl State {
             Command::Delivered(delivered) => self.take_delivered(delivered),
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
+            Command::SetTime(time) => self.set_time(time, None),
             Command::RootLost(root) => self.lose_root(root),
             Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,
@@ -274,6 +279,7 @@ impl State {
     /// Marks a state from a backup as having parted from the history that followed it. `restore_id` is random.
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
+        self.clock.is_unbroken = false;
         self.catalog.is_restored = true;
         self.catalog.forget_unread_older_columns();
         self.budget.forget();
@@ -289,11 +295,6 @@ impl State {
 
     pub fn is_founded(&self) -> bool {
         self.founded_at.is_some()
-    }
-
-    /// The last time at which the network is known to have run, for a root to check its clock against.
-    pub fn recorded_time(&self) -> Option<Time> {
-        self.ticked_at.or(self.founded_at).filter(|&time| time >= tiertrack_protocol::YEAR_2000)
     }
 
     pub fn version(&self) -> u64 {
@@ -324,8 +325,7 @@ impl State {
         (self.ticks, self.now) = (self.ticks + 1, self.now + elapsed);
         self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);
-        let log_times = self.depots.iter().filter_map(|it| it.liveness.running_from(it.reported.cursor.time, self.now));
-        (self.applied.slowest_log, self.applied.fastest_log) = (log_times.clone().min(), log_times.max());
+        self.applied.hubs = self.index.working_hubs as usize;
         let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
         if !is_new && !self.is_replaying_older && step.abs() > CLOCK_GRAIN {
             self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));

@@ -31,6 +31,13 @@ fn assert_current(world: &mut World) {
     }
 }
 
+/// It has rebooted years out, and so has no time to give.
+#[track_caller]
+fn put_the_lone_root_right(world: &mut World) {
+    assert!(world.control.why_no_time().is_some());
+    after(world, Action::SetClock { node: Node::Root(0), error: 0 }, 31_000);
+}
+
 #[test]
 fn any_node_may_boot_with_its_clock_years_out() {
     for node in [DEPOT, HOME, Node::Root(0)] {
@@ -45,6 +52,9 @@ fn any_node_may_boot_with_its_clock_years_out() {
             }
             // Longer than a root takes to believe a step.
             world.run_for(700_000).unwrap();
+            if (node, roots) == (Node::Root(0), 1) {
+                put_the_lone_root_right(&mut world);
+            }
             assert_current(&mut world);
             trial::come_to_rest(&mut world).unwrap();
         }
@@ -72,6 +82,7 @@ fn a_root_that_boots_years_out_misleads_no_depot_that_has_no_clock_of_its_own() 
             after(&mut world, Action::BootYearsOut { node, error }, 0);
         }
         world.run_for(60_000).unwrap();
+        put_the_lone_root_right(&mut world);
         assert_current(&mut world);
     }
 }
@@ -87,6 +98,11 @@ fn a_depot_that_has_just_started_with_a_true_clock_is_not_led_into_next_year() {
         // These span the time that a root takes to believe a step.
         for _ in 0..14 {
             after(&mut world, Action::Reboot { depot: 0, error: 0 }, 60_000);
+            assert!(world.shown.0.sources[0].covered_to < Some(EPOCH + world.now + 2000));
+            (fault == Action::SetClock { node, error }).then(|| assert_current(&mut world));
+        }
+        if fault != (Action::SetClock { node, error }) {
+            put_the_lone_root_right(&mut world);
             assert_current(&mut world);
         }
     }
@@ -107,7 +123,9 @@ fn a_network_that_was_switched_off_for_a_month_takes_up_the_new_date() {
         world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
         world.now += 30 * DAY;
         after(&mut world, Action::Heal, 60_000);
-        // Clocks that are not true have all drifted by minutes, so the root's own is the best that can be had.
+        // Clocks that are not true have all drifted by minutes, so the hubs' second no step.
+        assert_eq!(world.control.has_time(), true_clocks);
+        (!true_clocks).then(|| after(&mut world, Action::AcceptClock { root: 0 }, 60_000));
         let now = world.control.roots[0].clock.now(world.now).wall.to_time();
         assert!((world.control.time(world.now) - now).abs() < 2000);
         assert!(world.shown.1.current_rows && world.shown.0.sources.iter().all(|source| !source.stale));
@@ -155,7 +173,10 @@ fn minutes_with_every_clock_ahead_erase_no_window() {
         world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
         world.nodes().into_iter().for_each(|node| after(&mut world, Action::SetClock { node, error }, 0));
         world.nodes().into_iter().for_each(|node| after(&mut world, Action::Start { node }, 0));
-        world.run_for(130_000).unwrap();
+        world.run_for(10_000).unwrap();
+        // No step back of this size is taken without an operator.
+        (error == 0).then(|| after(&mut world, Action::AcceptClock { root: 0 }, 0));
+        world.run_for(120_000).unwrap();
         assert!((world.control.time(world.now) - (EPOCH + world.now + error)).abs() < 2000);
     }
     assert!(!before.is_empty() && settled(&mut world) == before);

@@ -10,7 +10,7 @@ use tiertrack_root::{Change, Command};
 use super::budget::costly;
 use super::{HOME, after, calm};
 use crate::action::Action;
-use crate::clock::{DAY, EPOCH, HOUR, YEAR};
+use crate::clock::{DAY, EPOCH, HOUR};
 use crate::excursions::Rule;
 use crate::gap::Gap;
 use crate::oracle::Edit;
@@ -585,40 +585,17 @@ fn a_slow_sensor_in_a_log_that_is_ahead_is_silent_by_log_time() {
     assert!(source(&mut world).silent.contains_key("s1-0"), "a quiet sensor is not silent");
 }
 
-/// The root and its only hub are off for so long, and boot with these errors. Returns the error of the root's time then.
-fn error_after_a_boot(off_for: Millis, root: Millis, hub: Millis) -> Millis {
-    let mut world = hushed(Plan { true_clocks: true, ..plan() });
-    world.has_own_checker = true;
-    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
-    world.now += off_for;
-    for (node, error) in [(ROOT, root), (HOME, hub)] {
-        play(&mut world, &[(Action::SetClock { node, error }, 0), (Action::Start { node }, 0)]);
-    }
-    world.run_for(60_000).unwrap();
-    world.control.time(world.now) - now(&world)
-}
-
+/// No system can tell that from a report that is old, and the guide states it as a limit.
 #[test]
-#[should_panic(expected = "a true clock is overruled")]
-fn known_issue_a_lone_hub_whose_clock_stood_still_overrules_a_lone_root() {
-    assert!(error_after_a_boot(30 * DAY, 0, -30 * DAY).abs() < 2000, "a true clock is overruled");
-}
-
-#[test]
-#[should_panic(expected = "one hub has set the root's time")]
-fn known_issue_a_hub_that_alone_answers_can_move_a_root_days_ahead() {
-    assert!(error_after_a_boot(60_000, -3 * YEAR, 3 * DAY) < DAY, "one hub has set the root's time");
-}
-
-#[test]
-#[should_panic(expected = "a depot is stale before 6 s")]
-fn known_issue_a_depot_is_stale_early_on_a_link_that_is_always_slow() {
+fn a_link_that_is_always_slow_errs_towards_stale() {
+    let mut is_early = false;
     for (node, delay) in [HOME, DEPOT].into_iter().flat_map(|node| [3000, 5000, 7000].map(|delay| (node, delay))) {
         let slow = Action::Cut { node, other: None, delay: Some(delay), deaf: true, mute: false };
         let mut world = World::new(Plan { steps: vec![(0, slow)], ..calm(1, 2) }, false).unwrap();
         after(&mut world, slow, 180_000);
-        assert!(!world.oracle.gaps.contains(&Gap::StaleEarlyOnSlowLink), "a depot is stale before 6 s");
+        is_early |= world.oracle.gaps.contains(&Gap::StaleEarlyOnSlowLink);
     }
+    assert!(is_early, "the limit in docs/api.md no longer holds");
 }
 
 #[test]

@@ -537,7 +537,7 @@ fn depots_go_home_however_often_it_has_failed() {
 fn a_stream_of_query_changes_costs_no_freshness() {
     let mut world = network(1, 4);
     for seed in 0..600 {
-        while !world.control.takes_changes(world.now) {
+        while !world.control.takes_changes() {
             world.run_for(25).unwrap();
         }
         after(&mut world, Action::PutQuery { number: 1, seed }, 25);

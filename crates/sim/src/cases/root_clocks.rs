@@ -1,12 +1,13 @@
-//! Plans in which one root's clock is wrong, and every other machine's is true.
+//! Plans in which roots' clocks are wrong, or step. [`crate::timekeeping`] checks the time and the alarm throughout.
 
 use tiertrack_query::Millis;
-use tiertrack_root::{Selection, SelectionError};
+use tiertrack_root::{ClockVerdict, NoTime, Selection, SelectionError, Subject, Trouble};
 
 use super::resets::play;
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR, YEAR};
+use crate::pick;
 use crate::plan::Plan;
 use crate::roster::Node;
 use crate::world::World;
@@ -17,10 +18,29 @@ fn network(roots: usize, hubs: usize) -> World {
     world
 }
 
-fn reboot(world: &mut World, node: Node, error: Millis, millis: Millis) {
+fn restart(world: &mut World, node: Node, error: Millis, millis: Millis) {
     after(world, Action::Kill { node }, 0);
     after(world, Action::SetClock { node, error }, 0);
     after(world, Action::Start { node }, millis);
+}
+
+fn reboot(world: &mut World, node: Node, error: Millis, millis: Millis) {
+    after(world, Action::Unplug { node }, 0);
+    restart(world, node, error, millis);
+}
+
+fn error_of_time(world: &mut World) -> Millis {
+    world.control.time(world.now) - (EPOCH + world.now)
+}
+
+/// The nodes that the alarm `clock` names.
+fn named(world: &World) -> Vec<String> {
+    let wrong = world.control.judge_clocks(world.now).into_iter().filter(|it| matches!(it.1, ClockVerdict::Wrong(_)));
+    let name = |trouble: &Trouble| match trouble.describe().subject {
+        Subject::Root(name) | Subject::Hub(name) | Subject::Depot(name) => name.to_owned(),
+        Subject::Row(_) => unreachable!("a row has no clock"),
+    };
+    wrong.map(|(trouble, _)| name(&trouble)).collect()
 }
 
 fn make_lead(world: &mut World, root: usize) {
@@ -54,70 +74,117 @@ fn a_root_with_a_wrong_clock_shows_the_true_time_whether_it_follows_or_leads() {
         make_lead(&mut world, 1);
         world.run_for(700_000).unwrap();
         assert_true_time(&mut world);
+        assert_eq!(named(&world), ["r1"]);
     }
 }
 
 #[test]
-fn a_lone_roots_wrong_clock_is_overruled_by_its_hubs_for_as_long_as_it_is_wrong() {
-    for (error, is_at_boot) in [(15_000, true), (-40_000, true), (HOUR, true), (HOUR, false)] {
+fn a_lone_roots_wrong_clock_is_named_and_then_followed_whatever_its_hubs_say() {
+    for (error, restarts) in [(15_000, true), (-40_000, true), (HOUR, true), (HOUR, false), (-DAY, false)] {
         let (mut world, node) = (network(1, 2), Node::Root(0));
-        match is_at_boot {
-            true => reboot(&mut world, node, error, 40_000),
-            false => after(&mut world, Action::SetClock { node, error }, 40_000),
+        match restarts {
+            true => restart(&mut world, node, error, 480_000),
+            false => after(&mut world, Action::SetClock { node, error }, 480_000),
         }
         assert_true_time(&mut world);
-        world.run_for(700_000).unwrap();
-        assert_true_time(&mut world);
+        assert_eq!(named(&world), ["r0"]);
+        world.run_for(120_000).unwrap();
+        assert!((error_of_time(&mut world) - error).abs() < 2000);
+        assert_eq!(named(&world)[..2], ["h0", "h1"]);
     }
 }
 
 #[test]
-fn a_lone_root_never_believes_a_step_that_its_only_hub_has_not_made() {
-    for error in [HOUR, -DAY] {
-        let mut world = network(1, 1);
-        after(&mut world, Action::SetClock { node: Node::Root(0), error }, 700_000);
-        assert_true_time(&mut world);
-        assert!(world.oracle.gaps.is_empty());
-    }
-}
-
-/// A root that is a day behind leads while one hub is up, and may pass its time to one that is years out. That one leads next,
-/// and the first comes back with a true clock. Returns whether the wrong time was passed on.
-fn lead_with_wrong_clocks_in_turn(down_for: Millis) -> bool {
+fn a_step_is_followed_within_ten_minutes_through_elections_and_restarts() {
     let mut world = network(3, 2);
-    let [first, second, third] = [0, 1, 2].map(Node::Root);
-    for node in [Node::Hub(1), first, second, third] {
-        after(&mut world, Action::Unplug { node }, 0);
+    (0..2).for_each(|root| after(&mut world, Action::SetClock { node: Node::Root(root), error: HOUR }, 0));
+    for root in (0..3).cycle().take(12) {
+        assert!(world.now > 520_000 || error_of_time(&mut world).abs() < 2000);
+        play(
+            &mut world,
+            &[(Action::Kill { node: Node::Root(root) }, 2000), (Action::Start { node: Node::Root(root) }, 48_000)],
+        );
     }
-    world.run_for(down_for).unwrap();
-    reboot(&mut world, first, -DAY + HOUR, 0);
-    reboot(&mut world, second, 10 * YEAR, 0);
-    make_lead(&mut world, 0);
-    world.run_for(30_000).unwrap();
-    let was_passed_on = world.control.roots[1].time(world.now) < EPOCH - HOUR;
-    make_lead(&mut world, 1);
-    reboot(&mut world, first, 0, 0);
-    after(&mut world, Action::Heal, 70_000);
-    assert_true_time(&mut world);
-    was_passed_on
-}
-
-/// After so long the one hub's clock no longer fits the recorded time, and so breaks no tie.
-#[test]
-fn a_wrong_time_that_was_passed_from_leader_to_leader_ends_when_the_clocks_are_true() {
-    assert!(lead_with_wrong_clocks_in_turn(70_000), "the wrong time was not passed on");
+    assert!((error_of_time(&mut world) - HOUR).abs() < 2000);
 }
 
 #[test]
-fn a_wrong_time_is_not_passed_on_if_a_hubs_clock_fits_the_recorded_time() {
-    assert!(!lead_with_wrong_clocks_in_turn(0));
+fn a_root_that_was_down_through_a_step_does_not_bring_the_old_time_back() {
+    let (mut world, roots) = (network(3, 2), [0, 1, 2].map(Node::Root));
+    after(&mut world, Action::Kill { node: roots[2] }, 3000);
+    roots.into_iter().for_each(|node| after(&mut world, Action::SetClock { node, error: HOUR }, 0));
+    after(&mut world, Action::AcceptClock { root: 0 }, 40_000);
+    (0..2).for_each(|root| reboot(&mut world, roots[root], HOUR, 0));
+    after(&mut world, Action::Start { node: roots[2] }, 10_000);
+    assert!((error_of_time(&mut world) - HOUR).abs() < 2000);
+}
+
+/// The same seed is run twice. The second time, every hub's and depot's clock is stepped at random.
+#[test]
+fn no_hubs_or_depots_clock_has_any_effect_on_the_time() {
+    for seed in 0..12 {
+        let errors = |is_scrambled: bool| {
+            let mut world =
+                World::new(Plan { seed, roots: [1, 3][seed as usize % 2], true_clocks: true, ..calm(3, 3) }, false)
+                    .unwrap();
+            (world.plan.true_clocks, world.feeding) = (false, false);
+            let (rng, mut errors) = (&mut fastrand::Rng::with_seed(seed), Vec::new());
+            for _ in 0..6 {
+                let error = pick(rng, &[-YEAR, -HOUR, 8000, HOUR, 3 * DAY, YEAR]);
+                let others = world.nodes().into_iter().filter(|node| !matches!(node, Node::Root(_)) && is_scrambled);
+                others.for_each(|node| after(&mut world, Action::SetClock { node, error }, 0));
+                let (error, wait) = (pick(rng, &[0, 0, 40_000, -HOUR]), pick(rng, &[20_000, 20_000, 620_000]));
+                let fault = pick(rng, &[restart, reboot]);
+                (0..world.plan.roots).for_each(|root| fault(&mut world, Node::Root(root), error, 0));
+                world.run_for(wait).unwrap();
+                errors.push(error_of_time(&mut world));
+            }
+            errors
+        };
+        let (plain, scrambled) = (errors(false), errors(true));
+        assert!(plain.iter().zip(&scrambled).all(|(a, b)| (a - b).abs() <= 50), "{plain:?} and {scrambled:?}");
+    }
 }
 
 #[test]
-fn no_rule_is_dated_by_a_clock_that_is_about_to_be_overruled() {
+fn a_lone_root_that_reboots_years_out_has_no_time_until_its_clock_is_right() {
+    for error in [-EPOCH, -3 * YEAR, YEAR] {
+        let (mut world, node) = (network(1, 2), Node::Root(0));
+        reboot(&mut world, node, error, 700_000);
+        assert!(matches!(world.control.why_no_time(), Some(NoTime::TooFar(_))));
+        after(&mut world, Action::SetClock { node, error: 0 }, 30_000);
+        assert_true_time(&mut world);
+    }
+}
+
+/// A root that is nearly a day behind leads while one hub is up, and one that is years out leads next. No two agree, so neither has a time.
+#[test]
+fn a_wrong_time_is_not_passed_from_leader_to_leader() {
+    for down_for in [0, 70_000] {
+        let mut world = network(3, 2);
+        let [first, second, third] = [0, 1, 2].map(Node::Root);
+        for node in [Node::Hub(1), first, second, third] {
+            after(&mut world, Action::Unplug { node }, 0);
+        }
+        world.run_for(down_for).unwrap();
+        reboot(&mut world, first, -DAY + HOUR, 0);
+        reboot(&mut world, second, 10 * YEAR, 0);
+        for leader in [0, 1] {
+            make_lead(&mut world, leader);
+            world.run_for(30_000).unwrap();
+            assert!(matches!(world.control.why_no_time(), Some(NoTime::NoMajority(_))));
+        }
+        reboot(&mut world, first, 0, 0);
+        after(&mut world, Action::Heal, 70_000);
+        assert_true_time(&mut world);
+    }
+}
+
+#[test]
+fn no_rule_is_dated_by_the_wrong_clock_of_a_root_that_has_restarted() {
     for error in [40_000, HOUR] {
         let mut world = network(1, 2);
-        reboot(&mut world, Node::Root(0), error, 0);
+        restart(&mut world, Node::Root(0), error, 0);
         let since = loop {
             after(&mut world, Action::PutRule { number: 9, seed: 1 }, 50);
             if let Some((_, rule)) = world.control.state.catalog().rules.named("x9") {
@@ -156,74 +223,41 @@ fn a_root_that_has_not_heard_the_new_leaders_clock_does_not_show_its_depots_as_s
     assert_eq!([stale(heard), stale(present)], [Err(SelectionError::UnknownLeader), Ok(false)]);
 }
 
-/// The depot starts with an empty log while the root is 40 s slow, and the hub that could outvote the root is away.
+/// The depot starts with an empty log while the root is 40 s slow, and the root's clock is then put right.
 #[test]
 fn a_depot_that_took_a_roots_slow_time_hears_of_its_correction_before_answers_show_it() {
     let (mut world, root, depot) = (network(1, 2), Node::Root(0), 0);
     play(
         &mut world,
-        &[(Action::Kill { node: root }, 43_000), (Action::Wipe { depot }, 0), (Action::cut(HOME, None), 800)],
+        &[(Action::Unplug { node: root }, 43_000), (Action::Wipe { depot }, 0), (Action::cut(HOME, None), 800)],
     );
     play(&mut world, &[(Action::SetClock { node: root, error: -40_000 }, 500), (Action::Start { node: root }, 500)]);
-    play(&mut world, &[(Action::Start { node: Node::Depot(depot) }, 26_000), (Action::Mend { node: HOME }, 90_000)]);
+    play(&mut world, &[(Action::Start { node: Node::Depot(depot) }, 26_000), (Action::Mend { node: HOME }, 0)]);
+    after(&mut world, Action::SetClock { node: root, error: 0 }, 600_000);
     assert_true_time(&mut world);
 }
 
-/// The root's clock is an hour ahead, and that of one of its two hubs an hour behind.
-fn boot_among_clocks_that_all_differ(down_for: Millis) -> World {
-    let mut world = network(1, 2);
-    after(&mut world, Action::SetClock { node: HOME, error: -HOUR }, 0);
-    after(&mut world, Action::Kill { node: Node::Root(0) }, down_for);
-    reboot(&mut world, Node::Root(0), HOUR, 45_000);
-    world
-}
-
+/// The root's clock is an hour ahead, and that of one of its two hubs an hour behind. The oracle has depots current in time.
 #[test]
-fn where_no_two_clocks_agree_at_boot_the_one_that_fits_the_recorded_time_is_taken() {
-    assert_true_time(&mut boot_among_clocks_that_all_differ(20_000));
-}
-
-/// Everything is off for so long. The root boots with a true clock, one hub carries on from where it stopped, and the other is a year
-/// behind. Each depot boots with this error, or stays off. Returns the error of the root's time then.
-fn error_beside_a_hub_whose_clock_stood_still(off_for: Millis, depots: [Option<Millis>; 2]) -> Millis {
-    let mut world = network(1, 2);
-    (world.has_own_checker, world.feeding) = (true, false);
-    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
-    world.now += off_for;
-    let depots = (0..).zip(depots).filter_map(|(depot, error)| Some((Node::Depot(depot), error?)));
-    for (node, error) in [(Node::Root(0), 0), (HOME, -off_for), (Node::Hub(1), -YEAR)].into_iter().chain(depots) {
-        play(&mut world, &[(Action::SetClock { node, error }, 0), (Action::Start { node }, 0)]);
+fn depots_follow_a_root_that_boots_ahead_where_no_two_clocks_agree() {
+    for down_for in (70_000..82_000).step_by(500).chain([20_000]) {
+        let mut world = network(1, 2);
+        after(&mut world, Action::SetClock { node: HOME, error: -HOUR }, 0);
+        after(&mut world, Action::Unplug { node: Node::Root(0) }, down_for);
+        reboot(&mut world, Node::Root(0), HOUR, 45_000);
+        assert!((error_of_time(&mut world) - HOUR).abs() < 2000);
+        assert_eq!(named(&world)[..2], ["h0", "h1"]);
     }
-    world.run_for(90_000).unwrap();
-    world.control.time(world.now) - (EPOCH + world.now)
-}
-
-#[test]
-fn a_hub_whose_clock_stood_still_overrules_no_true_root_unless_the_logs_stood_still_too() {
-    for off_for in [62_000, 100_000, HOUR] {
-        for depots in [[Some(0); 2], [Some(-off_for), Some(0)], [Some(0), None], [None; 2]] {
-            let error = error_beside_a_hub_whose_clock_stood_still(off_for, depots);
-            assert!(error.abs() < 2000, "a true clock is overruled by {error} after {off_for}, with {depots:?}");
-        }
-    }
-}
-
-/// To every node, this looks like a short stop after which the root has booted an hour ahead.
-#[test]
-#[should_panic(expected = "a true clock is overruled")]
-fn known_issue_a_true_root_is_overruled_if_a_hubs_clock_and_every_depots_stood_still() {
-    let error = error_beside_a_hub_whose_clock_stood_still(HOUR, [Some(-HOUR); 2]);
-    assert!(error.abs() < 2000, "a true clock is overruled");
 }
 
 /// Everything is off for so long. Then the root, the two hubs and the two depots boot, each with this error and after this delay, or
-/// stay off. Returns the greatest error of the root's time from 20 s after its boot to 150 s, and the last.
-fn errors_after_a_stop(off_for: Millis, boots: [Option<(Millis, Millis)>; 5]) -> (Millis, Millis) {
+/// stay off. Returns it after 150 s, and the greatest error of the root's time from 20 s on.
+fn after_a_stop(off_for: Millis, boots: [Option<(Millis, Millis)>; 5]) -> (World, Millis) {
     let mut world = network(1, 2);
     (world.has_own_checker, world.feeding) = (true, false);
     world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
     world.now += off_for;
-    let (mut greatest, mut last) = (0, 0);
+    let mut greatest = 0;
     for elapsed in (0..150_000).step_by(1000) {
         for (node, boot) in [Node::Root(0), HOME, Node::Hub(1), Node::Depot(0), Node::Depot(1)].into_iter().zip(boots) {
             if let Some((error, _)) = boot.filter(|&(_, delay)| delay == elapsed) {
@@ -232,54 +266,57 @@ fn errors_after_a_stop(off_for: Millis, boots: [Option<(Millis, Millis)>; 5]) ->
         }
         world.run_for(1000).unwrap();
         if elapsed >= 20_000 {
-            last = (world.control.time(world.now) - (EPOCH + world.now)).abs();
-            greatest = greatest.max(last);
+            greatest = greatest.max(error_of_time(&mut world).abs());
         }
     }
-    (greatest, last)
+    (world, greatest)
 }
 
 const TRUE: Option<(Millis, Millis)> = Some((0, 0));
-const STOOD_STILL: Option<(Millis, Millis)> = Some((-HOUR, 0));
 
+/// A machine with no battery carries on from where it stopped.
 #[test]
-fn the_only_hub_that_is_up_does_not_overrule_a_root_that_every_log_agrees_with() {
-    for other_hub in [None, Some((0, 25_000))] {
-        for other_depot in [TRUE, None] {
-            let errors = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, other_hub, TRUE, other_depot]);
-            assert!(errors.0 < 2000, "a true clock is overruled by {errors:?}, with {other_hub:?} and {other_depot:?}");
+fn no_hubs_or_depots_whose_clocks_stood_still_overrule_a_true_root() {
+    for off_for in [62_000, 100_000, HOUR] {
+        let stood_still = Some((-off_for, 0));
+        for other_hub in [None, Some((0, 25_000)), Some((-YEAR, 0)), stood_still] {
+            let late = Some((0, 25_000));
+            for depots in
+                [[TRUE; 2], [stood_still, TRUE], [stood_still, late], [stood_still; 2], [TRUE, None], [None; 2]]
+            {
+                let (world, error) = after_a_stop(off_for, [TRUE, stood_still, other_hub, depots[0], depots[1]]);
+                let named = named(&world);
+                assert!(
+                    error < 2000 && named[0] == "h0",
+                    "{error} and {named:?}, with {off_for}, {other_hub:?} and {depots:?}"
+                );
+            }
         }
     }
 }
 
+/// It looks just like an hour's stop beside a hub whose clock stood still.
 #[test]
-fn the_only_hub_that_is_up_overrules_a_root_that_boots_ahead_though_one_log_is_as_far_ahead() {
+fn a_lone_root_that_boots_ahead_is_believed_and_the_hub_that_differs_is_named() {
     let ahead = Some((HOUR, 0));
-    for depots in [[TRUE, TRUE], [ahead, TRUE], [None, None]] {
-        let errors = errors_after_a_stop(5000, [ahead, TRUE, None, depots[0], depots[1]]);
-        assert!(errors.0 < 2000, "{errors:?} with {depots:?}");
+    for depots in [[TRUE, TRUE], [ahead, TRUE], [ahead, Some((0, 20_000))], [None, None]] {
+        let (world, error) = after_a_stop(5000, [ahead, TRUE, None, depots[0], depots[1]]);
+        let named = named(&world);
+        assert!((error - HOUR).abs() < 2000 && named[0] == "h0", "{error} and {named:?}, with {depots:?}");
     }
 }
 
-/// To every node, this looks like a short stop after which the root and one depot have booted an hour ahead.
 #[test]
-#[should_panic(expected = "a true clock is overruled")]
-fn known_issue_the_only_hub_that_is_up_overrules_a_true_root_if_its_clock_and_one_depots_stood_still() {
-    let (_, last) = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, None, STOOD_STILL, TRUE]);
-    assert!(last < 2000, "a true clock is overruled");
-}
-
-/// The logs are weighed only once, as the poll at boot closes.
-#[test]
-#[should_panic(expected = "a true clock stays overruled")]
-fn known_issue_a_true_depot_that_boots_late_does_not_put_an_overruled_root_right() {
-    let (_, last) = errors_after_a_stop(HOUR, [TRUE, STOOD_STILL, Some((-YEAR, 0)), STOOD_STILL, Some((0, 25_000))]);
-    assert!(last < 2000, "a true clock stays overruled");
-}
-
-/// The root waits for a majority that never comes, and its depots then take as long again to follow its own clock.
-#[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_depots_are_slow_to_follow_a_root_that_boots_ahead_where_no_two_clocks_agree() {
-    (70_000..82_000).step_by(500).for_each(|down_for| drop(boot_among_clocks_that_all_differ(down_for)));
+fn a_lone_hub_neither_holds_a_true_root_back_nor_moves_a_wrong_one_on() {
+    let (stood_still, thief) = (Some((-30 * DAY, 0)), Some((3 * DAY, 0)));
+    for (off_for, root, hub) in [(30 * DAY, 0, stood_still), (60_000, -3 * YEAR, thief)] {
+        let mut world = after_a_stop(off_for, [Some((root, 0)), hub, None, None, None]).0;
+        assert!(world.control.why_no_time().is_some(), "one hub has set the root's time");
+        play(
+            &mut world,
+            &[(Action::SetClock { node: Node::Root(0), error: 0 }, 0), (Action::AcceptClock { root: 0 }, 30_000)],
+        );
+        let own = world.control.roots[0].clock.now(world.now).wall.to_time();
+        assert!((world.control.time(world.now) - own).abs() < 100 && named(&world) == ["h0"]);
+    }
 }

@@ -265,7 +265,7 @@ fn a_backup_brings_back_its_last_readings_though_the_depot_restarted_before_thei
     }
 }
 
-/// A root that is still asking its hubs for the time, since one is off, has none to give them for their depots.
+/// A root that has rebooted years out has no time to give its hubs for their depots, until its clock is put right.
 #[test]
 fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the_time() {
     for [hub, late_hub] in [[0, 1], [1, 0]].map(|hubs| hubs.map(Node::Hub)) {
@@ -276,7 +276,8 @@ fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the
         world.sites[1].disk().has_open_cut = true;
         let booted_at = EPOCH + world.now;
         play(&mut world, &[Node::Root(0), DEPOT].map(|node| (Action::BootYearsOut { node, error: -3 * YEAR }, 0)));
-        play(&mut world, &[(Action::Start { node: hub }, 10_000), (Action::Start { node: late_hub }, 50_000)]);
+        play(&mut world, &[(Action::Start { node: hub }, 10_000), (Action::Start { node: late_hub }, 0)]);
+        play(&mut world, &[(Action::SetClock { node: Node::Root(0), error: 0 }, 50_000)]);
         assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at), "the range ends before the loss does");
         assert!(world.control.state.cursor(1).time > booted_at + 50_000);
     }

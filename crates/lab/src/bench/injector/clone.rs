@@ -2,13 +2,11 @@
 
 use std::net::TcpListener;
 use std::process::{Child, Command};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use serde_json::Value;
 
 use super::proof;
-use crate::bench::client::{Api, Node, Nodes, Role};
+use crate::bench::client::Api;
 use crate::bench::network::{Network, spawn};
 
 /// It is killed when this is dropped.
@@ -49,31 +47,4 @@ impl Drop for DepotClone {
         let _ = self.process.kill();
         let _ = self.process.wait();
     }
-}
-
-/// Whether a reply from `/api/v1/alarms` names the depot as copied. No other alarm will do: `readings_lost` follows a copy that succeeds.
-fn names_as_copied(alarms: &Value, depot: &str) -> bool {
-    let mut all = ["active", "cleared"].iter().filter_map(|list| alarms[list].as_array()).flatten();
-    all.any(|alarm| alarm["depot"] == depot && alarm["kind"] == "copied")
-}
-
-/// Ends when some root shows the alarm for a copy of the depot.
-pub fn alarm(nodes: &Nodes, depot: &Node) -> impl Future<Output = Result<()>> + use<> {
-    let (name, roots): (_, Vec<_>) = (depot.name.clone(), nodes.of(Role::Root).map(|it| nodes.api(it).1).collect());
-    async move {
-        for root in roots.iter().cycle() {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            let Ok(alarms) = root.get("/api/v1/alarms").await else { continue };
-            if names_as_copied(&serde_json::from_str(&alarms)?, &name) {
-                break;
-            }
-        }
-        Ok(())
-    }
-}
-
-#[test]
-fn no_other_alarm_passes_for_that_of_a_copy() {
-    let shown = |kind| names_as_copied(&serde_json::json!({"active": [{"depot": "d1", "kind": kind}]}), "d1");
-    assert_eq!(["copied", "readings_lost", "rejecting"].map(shown), [true, false, false]);
 }

@@ -2,6 +2,7 @@
 //!
 //! Each fault must also [prove](proof) that it took effect. One that cannot is a violation, and fails the run.
 
+mod alarms;
 mod clone;
 mod files;
 mod proof;
@@ -49,6 +50,8 @@ const LEADER_WITHIN: Duration = Duration::from_secs(5);
 const TRIM_WITHIN: Duration = Duration::from_secs(62);
 /// How far a wrong clock is ahead.
 const CLOCK_ERRORS: [Ms; 9] = [-86_400_000, -3_600_000, -90_000, -5000, -1500, 1500, 5000, 90_000, 3_600_000];
+/// The same for one that must raise the alarm.
+const LASTING_CLOCK_ERRORS: [Ms; 4] = [-3_600_000, -8000, 8000, 90_000];
 const YEAR: Ms = 365 * 86_400_000;
 /// The root that is given the backup. The others join it.
 const FIRST_ROOT: Target = Target::Root(0);
@@ -184,6 +187,11 @@ impl Injector<'_> {
             }
         }
         outages.sort_by_key(|outage| outage.from);
+        let wrong_clocks = Vec::from_iter(outages.iter().filter(|it| it.fault.is_clock()).map(|it| it.node.clone()));
+        if !wrong_clocks.is_empty() && self.has_every_root() {
+            let failure = (Kind::Alarm, "the alarm `clock` is not only for wrong clocks".to_owned());
+            books.check_later(failure, GRACE, alarms::only_for(&self.network.nodes, "clock", wrong_clocks));
+        }
         let Books { mut found, later, .. } = books;
         later.join_all().await.into_iter().for_each(|more| found.merge(more));
         Ok((outages, found))
@@ -262,7 +270,16 @@ impl Injector<'_> {
             Fault::Clock | Fault::WrongYear => {
                 // A machine whose clock has no battery boots in the first minutes of 1970.
                 let years = [60_000 - now() / 1000 * 1000, -3 * YEAR, YEAR, 10 * YEAR];
-                let errors = if fault == Fault::Clock { &CLOCK_ERRORS[..] } else { &years };
+                let is_lasting = during.end - during.start >= harsh::CLOCK_NAMED_WITHIN;
+                let errors = match fault {
+                    Fault::Clock if is_lasting => &LASTING_CLOCK_ERRORS[..],
+                    Fault::Clock => &CLOCK_ERRORS,
+                    _ => &years,
+                };
+                if is_lasting {
+                    let failure = (Kind::Alarm, format!("no alarm says that the clock of {name} is wrong"));
+                    books.check_later(failure, during.end - during.start, alarms::raised(nodes, "clock", name));
+                }
                 let error = *errors.choose(&mut dice).expect("there are some");
                 self.network.rig(node)?.set_clock(error as f64 / 1000.0)?;
                 active.clock = Some(ClockProbe::start(nodes.api(&nodes.nodes[node]).1, error));
@@ -272,6 +289,8 @@ impl Injector<'_> {
             Fault::PowerLoss => {
                 self.network.signal(node, Signal::KILL);
                 active.canary = Some(Canary::write(data)?);
+                // The machine's boot id stays the same, so this is how a root comes to have rebooted.
+                std::fs::remove_file(tiertrack::daemon::root::kept_time::file(&nodes.nodes[node].tls)).ok();
                 block_in_place(|| self.network.rig(node)?.cut_power())?;
             }
             Fault::Pause => self.network.signal(node, Signal::STOP),
@@ -304,7 +323,7 @@ impl Injector<'_> {
             Fault::Clone => {
                 active.clone = Some(DepotClone::start(self.network, node)?);
                 let failure = (Kind::Alarm, format!("no alarm says that there is a copy of {name}"));
-                books.check_later(failure, during.end - during.start + GRACE, clone::alarm(nodes, &nodes.nodes[node]));
+                books.check_later(failure, during.end - during.start + GRACE, alarms::raised(nodes, "copied", name));
             }
             // The firewall makes the cuts, and a depot that has a short retention trims by itself.
             Fault::Drop | Fault::Cut | Fault::Mute | Fault::Deaf | Fault::CutFromRoots | Fault::Trim => {}

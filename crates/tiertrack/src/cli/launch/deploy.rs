@@ -228,6 +228,8 @@ fn unit(node: &Node, settings: &Path, config: &Folder, state: &Folder, archive: 
     }
     format!(
         include_str!("unit.service"),
+        // Roots that have all rebooted choose the network's time by their clocks.
+        time_sync = if node.role == Role::Root { "Wants=time-sync.target\nAfter=time-sync.target\n" } else { "" },
         role = node.role,
         name = node.name.replace('%', "%%"),
         command = command.join(" "),

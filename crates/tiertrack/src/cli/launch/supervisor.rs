@@ -51,9 +51,14 @@ impl Supervisor {
         }
         loop {
             self.await_ready(&mut unready, REMINDER).await?;
-            let Some(&index) = unready.last() else { return Ok(()) };
-            let Node { name, log, .. } = &self.nodes[index];
-            tracing::info!("still waiting for {name}; its log is {}", log.display());
+            let Some(&last) = unready.last() else { return Ok(()) };
+            // The others may be waiting only for the roots.
+            for index in unready.iter().copied().filter(|&it| it == last || self.nodes[it].role == Role::Root) {
+                let Node { name, log, http, .. } = &self.nodes[index];
+                if let Some(why) = unreadiness(http.clone()).await {
+                    tracing::info!("still waiting for {name} at {http}: {why}; its log is {}", log.display());
+                }
+            }
         }
     }
 
@@ -123,8 +128,7 @@ impl Supervisor {
         while let Some(&index) = unready.last().filter(|_| Instant::now() < deadline) {
             let url = self.nodes[index].http.clone();
             let probe = async {
-                let ready =
-                    spawn_blocking(move || Client::new(&url, "").stream("/-/ready").is_ok()).await.unwrap_or(false);
+                let ready = unreadiness(url).await.is_none();
                 if !ready {
                     sleep(POLL).await;
                 }
@@ -139,6 +143,12 @@ impl Supervisor {
         }
         Ok(())
     }
+}
+
+/// Why the node at this URL is not ready, unless it is.
+async fn unreadiness(url: String) -> Option<String> {
+    let probe = spawn_blocking(move || Client::new(&url, "").stream("/-/ready").err().map(|error| error.to_string()));
+    probe.await.unwrap_or_else(|error| Some(error.to_string()))
 }
 
 fn spawn(node: &Node) -> anyhow::Result<tokio::process::Child> {

@@ -16,6 +16,7 @@ use super::plan::{members, read_fleet};
 use super::ports::Ports;
 use super::supervisor::Supervisor;
 use super::{Folder, Network, Plan, Site};
+use crate::daemon::root::kept_time;
 use crate::node;
 use crate::pki::Role;
 use crate::workload::generate::Workload;
@@ -140,6 +141,10 @@ impl Launch {
         if let Some(host) = &args.host {
             nodes.retain(|node| node.host == *host);
             ensure!(!nodes.is_empty(), "the plan has no nodes on {host}");
+        }
+        // Starting a whole network is as good as rebooting its machines. A laptop may have slept without its monotonic clock.
+        for root in nodes.iter().filter(|node| node.role == Role::Root && args.plan.is_none()) {
+            unless_missing(fs::remove_file(kept_time::file(&root.tls)))?;
         }
         let traces = match args.no_sensors {
             true => None,

@@ -7,6 +7,7 @@ mod answers;
 mod archive;
 pub mod backup;
 pub mod cert;
+mod clock;
 mod connection;
 mod excursions;
 mod export;
@@ -57,6 +58,9 @@ pub enum Command {
     Record(archive::record::Args),
     /// Write a printable report from the archive, on a sensor, a depot or a label.
     Report(archive::report::Args),
+    /// Put the network's time right.
+    #[command(subcommand)]
+    Clock(clock::Command),
     /// Check the archive.
     #[command(subcommand)]
     Archive(archive::Command),
@@ -77,6 +81,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(command) => export::run(command),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),
+        Command::Clock(command) => clock::run(command),
         Command::Archive(command) => archive::run(command),
     }
 }

@@ -10,12 +10,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiertrack_group::{Group, Machine, Older, Unavailable};
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
-use tiertrack_protocol::timing::WAIT_FOR_SECOND;
 use tiertrack_protocol::{Now, time};
 use tiertrack_query::Time;
-use tiertrack_root::SteadyClock;
 use tiertrack_root::{Applied, Command, Forward, LeaderClock, Outcome, State};
-use tokio::sync::{mpsc, oneshot};
+use tiertrack_root::{KeptTime, Timekeeper, Told};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::alarms::Health;
 use super::feed::Feed;
@@ -61,7 +60,6 @@ impl Machine for Replicated {
 
 /// What any root may ask of the leader.
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a request is made and sent at once, never kept")]
 pub(super) enum LeaderRequest {
     Commit(Command),
     Forward(Forward),
@@ -81,7 +79,9 @@ pub struct Root {
     pub(super) feed: Arc<Feed>,
     pub(super) trends: Arc<Trends>,
     pub(super) alarm_health: Arc<Health>,
-    pub(super) clock: Arc<Mutex<SteadyClock>>,
+    pub(super) clock: Arc<Mutex<Timekeeper>>,
+    /// What is to be saved of that.
+    pub(super) kept_time: watch::Sender<Option<KeptTime>>,
     pub(super) registrar: Arc<Registrar>,
     pub(super) revocations: Arc<Record>,
     pub(super) turns: Arc<Turns>,
@@ -93,7 +93,7 @@ impl Root {
     pub(super) fn new(
         name: String,
         group: Group<Replicated>,
-        clock: Arc<Mutex<SteadyClock>>,
+        clock: Arc<Mutex<Timekeeper>>,
         inquirers: mpsc::Sender<Inquirer>,
         registrar: Registrar,
         revocations: Record,
@@ -105,6 +105,7 @@ impl Root {
             trends: Arc::default(),
             alarm_health: Arc::default(),
             clock,
+            kept_time: watch::Sender::default(),
             turns: Arc::default(),
             leaders: Arc::default(),
             inquirers,
@@ -140,34 +141,29 @@ impl Root {
 
     /// Passes a read barrier, or fails with 503.
     pub async fn be_sure(&self) -> Result<Sure, ApiError> {
-        let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        let (clock, wall) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
-        self.leaders.lock().hear(clock, barrier.asked, Instant::now());
-        self.check_clock(wall, barrier.asked).await?;
+        let sure = self.pass_barrier().await?;
+        if self.glance(State::is_founded).await {
+            self.clock.lock().check().map_err(ApiError::unavailable)?;
+        }
         let (time, leaders) = (self.time(), self.leader_clocks());
         match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
             (_, false) => Err(ApiError::unavailable("waiting for depots to confirm in again, after a restart")),
-            _ => Ok(Sure { asked: barrier.asked }),
+            _ => Ok(sure),
         }
     }
 
-    /// Fails while this root does not know the time. `leaders` is the leader's time, if that knows it, read since `asked`.
-    async fn check_clock(&self, leaders: Option<(Time, bool)>, asked: Instant) -> Result<(), ApiError> {
-        // A state that has yet to be founded has nothing to check the clock against.
-        let Some(recorded) = self.glance(|state| state.is_founded().then(|| state.recorded_time())).await else {
-            return Ok(());
-        };
-        let (leads, now) = (self.leads(), clock::now());
-        let mut clock = self.clock.lock();
-        clock.check(now, recorded);
+    /// The part of being sure that needs no time. The barrier brings the leader's clocks, which a follower goes by.
+    pub(super) async fn pass_barrier(&self) -> Result<Sure, ApiError> {
+        let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
+        let (clock, told): (_, Told) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        self.leaders.lock().hear(clock, barrier.asked, Instant::now());
+        let (leads, mut keeper) = (self.leads(), self.clock.lock());
         if !leads {
-            clock.follow(now, leaders, time::Duration::from_millis(asked.elapsed().as_millis() as i64));
+            keeper.follow(clock::now(), told, time::Duration::from_millis(barrier.asked.elapsed().as_millis() as i64));
         }
-        match clock.can_answer(now) {
-            true => Ok(()),
-            false => Err(ApiError::unavailable("this root is not yet sure of its clock; asking other nodes")),
-        }
+        self.kept_time.send_if_modified(|saved| std::mem::replace(saved, keeper.kept()) != keeper.kept());
+        Ok(Sure { asked: barrier.asked })
     }
 
     /// Looks at the local state, which is current only after [`Root::be_sure`]. Reports wait meanwhile, so
@@ -190,17 +186,11 @@ impl Root {
         }
     }
 
-    /// The group's time, once other machines have confirmed it. After a start that takes a moment, which is waited for.
+    /// The time to date a change by, where that decides which readings count.
     pub(super) async fn confirmed_time(&self) -> Result<Time, ApiError> {
-        let deadline = Instant::now() + WAIT_FOR_SECOND.to_std() + PATIENCE;
-        while Instant::now() < deadline {
-            self.be_sure().await?;
-            if let Some(time) = self.clock.lock().confirmed(clock::now()) {
-                return Ok(time);
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        Err(ApiError::unavailable("this change needs the true time, and no hub has confirmed the roots' clock yet"))
+        self.be_sure().await?;
+        let why = "the network's time is stepping forward, and this change must wait for that; ask again in 30 s";
+        self.clock.lock().confirmed(clock::now()).ok_or_else(|| ApiError::unavailable(why))
     }
 
     pub(super) async fn commit(&self, command: Command) -> Result<Outcome, ApiError> {

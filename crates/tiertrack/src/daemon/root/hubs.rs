@@ -146,7 +146,8 @@ pub(super) async fn send_heartbeats(
     loop {
         leaders.mark_unchanged();
         let heartbeat = Forward::heartbeat(shared_status.id.load(Ordering::Relaxed));
-        if let Some(receipt) = send(root.clone(), heartbeat.with_wall_clock(clock::now().wall)).await {
+        let clocks = root.clock.lock().reading(clock::now());
+        if let Some(receipt) = send(root.clone(), heartbeat.with_clocks(clocks)).await {
             receipts.send_replace(Some(receipt));
         }
         tokio::select! {

@@ -19,7 +19,7 @@ use serde::Serialize;
 use tiertrack_group::{Leader, Question, Unavailable};
 use tiertrack_protocol::{Traffic, Tuning};
 use tiertrack_query::Time;
-use tiertrack_root::SteadyClock;
+use tiertrack_root::Timekeeper;
 use tiertrack_root::{Change, Command, LeaderClock, Sequencer};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -56,7 +56,7 @@ impl SharedStatus {
     }
 
     /// The leader's clocks, for a read barrier to carry back.
-    pub fn stamp(&self, wall: &Mutex<SteadyClock>) -> Vec<u8> {
+    pub fn stamp(&self, wall: &Mutex<Timekeeper>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
         postcard::to_stdvec(&(clock, wall.lock().told(now))).expect("numbers can be serialised")
@@ -91,8 +91,6 @@ pub(super) struct Leadership {
     pub questions: mpsc::Receiver<Question>,
     pub shared_status: Arc<SharedStatus>,
     pub founding: Option<Founding>,
-    /// It was given no peers.
-    pub is_alone: bool,
 }
 
 impl Leadership {
@@ -103,10 +101,6 @@ impl Leadership {
             if !self.root.read(|state| state.is_founded()).await {
                 let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
                 let command = founding.command(self.root.now().wall.to_time()).context("cannot found the network")?;
-                // A lone root has nobody to ask yet.
-                if self.is_alone {
-                    self.root.clock.lock().check(clock::now(), None);
-                }
                 if let Command::Found { admin, .. } = &command {
                     let is_revoked = self.root.revocations.has_token(admin).await;
                     ensure!(!is_revoked, "the token in --token-file has been revoked; put a new one there");
@@ -152,10 +146,7 @@ impl Leadership {
         let (epoch, own) = (rand::random_range(1..=u64::MAX), self.shared_status.id.load(Ordering::Relaxed));
         let mut sequencer = self
             .root
-            .read(move |state| {
-                root.clock.lock().check(clock::now(), state.recorded_time());
-                Sequencer::new(epoch, own, root.now(), state)
-            })
+            .read(move |state| Sequencer::with_timekeeper(epoch, own, clock::now(), state, &mut root.clock.lock()))
             .await;
         *self.shared_status.epoch.lock() = epoch;
 
@@ -166,10 +157,10 @@ impl Leadership {
         };
         let (mut in_flight, mut leaders, mut proposed_at) = (pin!(Fuse::terminated()), group.leader(), Instant::now());
         loop {
-            sequencer.consult(clock::now(), &mut self.root.clock.lock());
             while let Ok(question) = self.questions.try_recv() {
                 self.hear(&mut sequencer, question, &mut queue, &mut changes);
             }
+            queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()).map(|command| (command, None)));
             let now = self.root.now();
             if sequencer.due_at() <= now.mono {
                 queue.extend(sequencer.tick(now).into_iter().map(|command| (command, None)));
@@ -200,6 +191,8 @@ impl Leadership {
                     };
                     for (applied, asker) in outputs.into_iter().zip(askers) {
                         sequencer.applied(&applied);
+                        // So a clock that has been accepted is in use before its operator hears that.
+                        queue.extend(sequencer.consult(clock::now(), &mut self.root.clock.lock()).map(|command| (command, None)));
                         asker.into_iter().for_each(|asker| reply(asker, &applied.outcome));
                     }
                 }

@@ -20,6 +20,7 @@ mod feed;
 mod handle;
 mod history;
 mod hubs;
+pub mod kept_time;
 mod leader;
 mod leaders;
 mod memory;
@@ -41,7 +42,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use tiertrack_group::{Config, Group};
 use tiertrack_protocol::Tuning;
-use tiertrack_root::SteadyClock;
+use tiertrack_root::Timekeeper;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -183,8 +184,10 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let server = Server::bind(&args.node.http)?;
 
     let (peers, shared_status) = (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new()));
-    let clock = Arc::new(parking_lot::Mutex::new(SteadyClock::new(crate::clock::now())));
-    let (stamper, wall, is_alone) = (shared_status.clone(), clock.clone(), others.is_empty());
+    let keeper =
+        Timekeeper::new(&args.node.name, others.len() + 1, crate::clock::now(), kept_time::load(&args.node.tls));
+    let clock = Arc::new(parking_lot::Mutex::new(keeper));
+    let (stamper, wall) = (shared_status.clone(), clock.clone());
     let (group, questions, member) = Group::new(Config {
         name: args.node.name.clone(),
         peers: others,
@@ -216,12 +219,12 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let mut duties = JoinSet::new();
     duties.spawn_on(peers.serve(peer_port, root.clone()), consensus.handle());
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
-    let leadership = consensus.spawn(
-        Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding, is_alone }.run(),
-    );
+    let leadership = consensus
+        .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
     let routes = api::router(root.clone(), registry).merge(page::router());
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
+    duties.spawn(kept_time::keep_saved(args.node.tls.clone(), root.kept_time.subscribe()));
     duties.spawn(root.clone().keep_revocations());
     duties.spawn(root.clone().serve_visits(visits));
     duties.spawn(root.clone().renew_own(dialer, args.peers));

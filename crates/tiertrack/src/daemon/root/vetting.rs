@@ -70,6 +70,7 @@ impl Root {
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
             | Change::CallItARestore
+            | Change::AcceptClock { .. }
             | Change::Acknowledge { .. } => {}
             Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
             _ => self.keep_pace(&self.turns.paced[0]).await,
@@ -81,6 +82,7 @@ impl Root {
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
             | Change::CallItARestore
+            | Change::AcceptClock { .. }
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,
@@ -118,7 +120,11 @@ impl Root {
     }
 
     async fn dated(&self, who: &Author, change: Change) -> Result<Command, ApiError> {
-        let time = if change.needs_true_time() { self.confirmed_time().await? } else { self.time() };
+        let time = match change {
+            Change::AcceptClock { .. } => crate::clock::now().wall.to_time(),
+            _ if change.needs_true_time() => self.confirmed_time().await?,
+            _ => self.time(),
+        };
         Ok(Command::Admin { who: who.name.clone(), time, change })
     }
 

@@ -8,6 +8,7 @@
 //! and how long the judge has been waiting.
 
 mod alertmanager;
+mod clocks;
 mod contact;
 mod health;
 mod judge;

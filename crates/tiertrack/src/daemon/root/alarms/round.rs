@@ -37,6 +37,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         .with_copies(copied)
         .with_waits(waits)
         .with_roots(root.group.troubles());
+    signs.of.extend(super::clocks::signs(root, signs.time));
     signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
     // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
     let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);

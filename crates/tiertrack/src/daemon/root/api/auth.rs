@@ -29,7 +29,11 @@ impl Viewer {
 
     /// Unlike [`Viewer::admit`], this does not show that the root may answer.
     pub(super) async fn identify(root: &Root, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
-        let sure = root.be_sure().await?;
+        Self::look_up(root, root.be_sure().await?, hash, since).await
+    }
+
+    /// Nor does this show that the roots have a time.
+    pub(super) async fn look_up(root: &Root, sure: Sure, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
         let found = root.glance(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
             (_, Role::Send(_)) => Err(ApiError::forbidden("this token can only send readings to its depot")),

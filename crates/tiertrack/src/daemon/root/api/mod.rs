@@ -5,6 +5,7 @@ pub(crate) mod access;
 pub(crate) mod alarms;
 mod answers;
 mod auth;
+pub(crate) mod clock;
 pub(crate) mod excursions;
 mod fleet;
 mod inquiries;
@@ -82,6 +83,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(access::audit))
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::invite))
+        .routes(routes!(clock::accept))
         .routes(routes!(operations::status))
         .routes(routes!(operations::backup))
         .routes(routes!(migration::call_it_a_restore))

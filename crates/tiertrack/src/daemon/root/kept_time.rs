@@ -1,0 +1,84 @@
+//! The file in which a root keeps the network's time for its next process, so that a restart chooses none.
+//!
+//! It counts from the monotonic clock, so it names the boot that it is good for, and needs no sync. It is with the certificate
+//! because that outlives the data.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_root::KeptTime;
+use tokio::sync::watch;
+
+use super::handle::blocking;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    boot: String,
+    time: KeptTime,
+    /// The CRC-32 of `time` as JSON.
+    checksum: u32,
+}
+
+/// Without it, a root is taken to have rebooted.
+pub fn file(tls: &Path) -> PathBuf {
+    tls.join("time")
+}
+
+/// Names the origin of the monotonic clock, where the system can. A container may have one of its own.
+fn boot() -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    Some(Vec::from_iter(boot.split_whitespace().chain(offsets.split_whitespace())).join(" "))
+}
+
+fn checksum(time: &KeptTime) -> u32 {
+    crc32fast::hash(&serde_json::to_vec(time).expect("numbers can be serialised"))
+}
+
+pub(super) fn load(tls: &Path) -> Option<KeptTime> {
+    let note: Note = serde_json::from_slice(&fs::read(file(tls)).ok()?).ok()?;
+    (note.checksum == checksum(&note.time) && Some(note.boot) == boot()).then_some(note.time)
+}
+
+fn save(tls: &Path, time: KeptTime) -> std::io::Result<()> {
+    let Some(boot) = boot() else { return Ok(()) };
+    let draft = file(tls).with_extension("new");
+    fs::write(&draft, serde_json::to_vec(&Note { boot, time, checksum: checksum(&time) })?)?;
+    fs::rename(draft, file(tls))
+}
+
+/// Saves each change, for as long as the root runs.
+pub(super) async fn keep_saved(tls: PathBuf, mut times: watch::Receiver<Option<KeptTime>>) {
+    loop {
+        let (tls, time) = (tls.clone(), *times.borrow_and_update());
+        if let Err(error) = blocking(move || time.map_or(Ok(()), |time| save(&tls, time))).await {
+            tracing::warn!(%error, "cannot save the network's time, so a restart would count as a reboot");
+        }
+        if times.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_loaded_only_if_it_is_whole_and_of_this_boot() {
+        let folder = tempfile::tempdir().unwrap();
+        let time = serde_json::json!({"era": 1_800_000_000_000_i64, "offset": 1_799_999_000_000_i64, "unshown": null, "step": null});
+        let time: KeptTime = serde_json::from_value(time).unwrap();
+        assert_eq!(load(folder.path()), None);
+        save(folder.path(), time).unwrap();
+        assert_eq!(load(folder.path()), Some(time));
+
+        let note = fs::read_to_string(file(folder.path())).unwrap();
+        for other in [note.replace(&boot().unwrap(), "another boot"), note.replace("1799999", "1798999"), String::new()]
+        {
+            fs::write(file(folder.path()), other).unwrap();
+            assert_eq!(load(folder.path()), None);
+        }
+    }
+}
