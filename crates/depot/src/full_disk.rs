@@ -3,8 +3,8 @@
 //! Seals can do without room, so the depot goes on reporting. The log also keeps some room in reserve. That goes to a new note,
 //! and failing all else to the seal of a report that trimming is waiting for. If
 //! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged: all that is
-//! reported then was logged under the note that a restart would find. A change of the fleet is dated by the last seal, so
-//! until that is saved it is **put off**: reports name the fleet that the saved note has, and its date moves on with each seal.
+//! reported then was logged under the note that a restart would find. Until then a change of the fleet is **put off**: reports name
+//! the fleet that the log has [heard of](super::hearing), and the ends of the sensors that it retires move on with each seal.
 
 use std::io;
 use std::sync::Arc;
@@ -40,8 +40,8 @@ impl<L: Log> Depot<L> {
     /// Dates a change of the fleet that is put off by the last seal. Comes before any use of that date.
     pub(super) fn put_off_fleet(&mut self) {
         let (Unsaved::PutOff(last_end), Some(note)) = (self.unsaved, &mut self.note) else { return };
-        if note.fleets.last_change() < self.sealed {
-            note.fleets.put_off(self.sealed);
+        let ends = self.numbering.incarnations.all.iter().filter_map(|it| it.ended);
+        if ends.filter(|&end| end > last_end).any(|end| end < self.sealed) {
             let incarnations = Arc::make_mut(&mut Arc::make_mut(&mut self.numbering).incarnations);
             let ends = incarnations.all.iter_mut().filter_map(|it| it.ended.as_mut());
             ends.filter(|end| **end > last_end).for_each(|end| *end = self.sealed);
@@ -54,28 +54,27 @@ impl<L: Log> Depot<L> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
         let Some(old) = &mut self.note else { return Err(error) };
         let before = std::mem::replace(&mut self.unsaved, Unsaved::Dated);
-        let SavedConfig { config, names, fleets, period_changes, incarnations, calendar, homes, .. } = note.clone();
+        let SavedConfig { config, names, inherited, incarnations, calendar, homes, .. } = note.clone();
         // What restored roots are told of its sensors must outlast a restart.
         let in_force = &self.numbering.incarnations;
         let is_routine = incarnations.restore_id() == in_force.restore_id && !in_force.is_unsettled;
-        let renewed =
-            SavedConfig { config, names, fleets, period_changes, incarnations, calendar, homes, ..old.clone() };
+        let renewed = SavedConfig { config, names, inherited, incarnations, calendar, homes, ..old.clone() };
         if is_full(&error) && is_routine && *note == renewed {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
-            let fleets = if before.is_put_off() { renewed.fleets } else { old.fleets.clone() };
-            let mut undated =
-                SavedConfig { config: renewed.config, homes: renewed.homes, calendar, fleets, ..old.clone() };
+            let mut undated = SavedConfig {
+                config: renewed.config,
+                homes: renewed.homes,
+                calendar,
+                inherited: renewed.inherited,
+                ..old.clone()
+            };
             // A restart that finds the note of release 0.2.0 is like a later upgrade.
             if note.incarnations.load(&note.config.layout).is_some_and(|new| new.only_fills_in(in_force)) {
                 (undated.names, undated.incarnations) = (renewed.names, renewed.incarnations);
             }
             if *note == undated {
                 self.unsaved = before.max(Unsaved::Undated);
-            } else if before < Unsaved::Dated
-                && note.config.layout.fleet > old.config.layout.fleet
-                // The rules go by the date of a change of period, so that cannot move.
-                && note.period_changes.iter().all(|change| old.period_changes.contains(change))
-            {
+            } else if before < Unsaved::Dated && note.config.layout.fleet > old.config.layout.fleet {
                 let last_end = in_force.all.iter().filter_map(|it| it.ended).max().unwrap_or(-1);
                 self.unsaved = if before.is_put_off() { before } else { Unsaved::PutOff(last_end) };
             }
@@ -101,7 +100,6 @@ impl<L: Log> Depot<L> {
         let bytes = note.to_bytes();
         self.write(true, |log| log.save_note(&bytes))?;
         self.unsaved = Unsaved::Nothing;
-        self.unwritten_seal.take_if(|it| it.1 <= note.fleets.last_change());
         Ok(())
     }
 
@@ -122,7 +120,7 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn write(&mut self, may_use_reserve: bool, write: impl Fn(&mut L) -> io::Result<()>) -> io::Result<()> {
+    pub(super) fn write(&mut self, may_use_reserve: bool, write: impl Fn(&mut L) -> io::Result<()>) -> io::Result<()> {
         let Err(error) = write(&mut self.log) else { return Ok(()) };
         self.note_if_full(&error);
         if is_full(&error) && may_use_reserve && self.log.release_reserve() { write(&mut self.log) } else { Err(error) }

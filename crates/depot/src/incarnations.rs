@@ -20,9 +20,8 @@
 use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Claim, Layout, Lineage, Profile, SensorNo, Time, Tip};
+use tiertrack_query::{Claim, Facts, Layout, Lineage, Profile, SensorNo, Time, Tip};
 
-use super::fleet_history::FleetHistory;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::Offer;
 
@@ -227,9 +226,15 @@ impl Incarnations {
 
     /// Dates the ends of those in such a note, which has the time of only its last changes of fleet. Before those, a sensor is taken
     /// to have ended with its last reading. One with a period may have worked for long after that, and gets the latest time that it can.
-    pub fn with_older_ends(mut self, layout: &Layout, fleets: &FleetHistory, tip: &Tip) -> Incarnations {
+    pub fn with_older_ends(mut self, layout: &Layout, facts: &Facts, tip: &Tip) -> Incarnations {
+        // The last log time before a version was in force, or else a later one if that has been forgotten. It says which.
+        let before = |version| {
+            let mut changes = facts.heard.windows(2).map(|pair| (pair[0].1.fleet, pair[1].0 - 1));
+            let exact = changes.clone().rfind(|it| it.0 < version).map(|it| (it.1, true));
+            exact.or(changes.next().map(|it| (it.1, false)))
+        };
         for (sensor, &no) in layout.sensors.iter().zip(&self.in_log) {
-            let Some((change, is_exact)) = sensor.retired.and_then(|version| fleets.before(version)) else { continue };
+            let Some((change, is_exact)) = sensor.retired.and_then(before) else { continue };
             let last = tip.last.get(usize::from(no)).copied().flatten().map(|it| it.logged_at);
             let end = last.filter(|_| !is_exact && sensor.profile().period.is_none()).unwrap_or(change);
             self.all[usize::from(no)].ended = Some(end).max(last);
@@ -482,8 +487,11 @@ mod tests {
     fn older_end(period: Option<Time>, later_changes: &[Time]) -> Option<Time> {
         let profile = Some(Box::new(Profile { period, ..Profile::default() }));
         let sensors = vec![Sensor { name: "a".into(), added: 0, retired: Some(1), profile }];
-        let (layout, mut fleets) = (Layout { sensors, ..Layout::default() }, FleetHistory::default());
-        (0..).zip([&[16], later_changes].concat()).for_each(|(version, time)| fleets.end(version, time, time - 1));
+        let layout = Layout { sensors, ..Layout::default() };
+        // Its note has forgotten all but the last change.
+        let (fleet, ended) = (later_changes.len() as u32, *later_changes.last().unwrap_or(&16));
+        let heard = |fleet| tiertrack_query::Heard { fleet, ..Default::default() };
+        let fleets = Facts { heard: vec![(-1, heard(fleet)), (ended + 1, heard(fleet + 1))], ..Facts::default() };
         let tip = Tip { last: vec![Some(Logged { logged_at: 15, time: 15, value: 0 })], ..Tip::default() };
         let noted = Incarnations::by_position(&[], &layout, 1).unwrap().with_older_ends(&layout, &fleets, &tip);
         noted.follow(&layout, 1, 90).unwrap().all[0].ended

@@ -1,6 +1,6 @@
 //! Readings on their way into the log.
 //!
-//! Each sensor's times must rise, so a reading that is sent again is recognised and never logged twice. That goes by name,
+//! A batch is sorted by time. From one batch to the next each sensor's times must rise, so a reading that is sent again is recognised and never logged twice. That goes by name,
 //! so it holds across a relabel too.
 
 use std::collections::{HashMap, HashSet};
@@ -189,11 +189,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// Logs what is new in `batch`, atomically and durably. An item that the caller could not parse keeps its index.
-    pub fn ingest<'a>(
-        &mut self,
-        now: Now,
-        batch: impl IntoIterator<Item = Result<Incoming<'a>, Malformed<'a>>>,
-    ) -> Result<Receipt, IntakeError> {
+    pub fn ingest<'a>(&mut self, now: Now, batch: impl IntoIterator<Item = Item<'a>>) -> Result<Receipt, IntakeError> {
         self.ingest_what_fits(now, batch, false)
     }
 
@@ -201,37 +197,26 @@ impl<L: Log> Depot<L> {
     pub fn ingest_what_fits<'a>(
         &mut self,
         now: Now,
-        batch: impl IntoIterator<Item = Result<Incoming<'a>, Malformed<'a>>>,
+        batch: impl IntoIterator<Item = Item<'a>>,
         may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
         self.check_ready()?;
         let (clock, layout) = (self.clock.at(now), self.numbering.layout.clone());
         let mut receipt = Receipt { fleet: layout.fleet, ..Receipt::default() };
-        let (mut fresh, mut earlier) = (Vec::new(), Earlier::default());
-        let mut spread = Spread::new(&layout);
+        let items = Vec::from_iter(batch);
+        let (verdicts, taken) = self.judge_what_fits(now, &items, may_leave_rest)?;
+        receipt.rest_from = (taken < items.len()).then_some(taken);
 
-        for (index, item) in batch.into_iter().enumerate() {
-            let incoming = match item {
-                Ok(incoming) => incoming,
-                Err(malformed) => {
-                    receipt.rejected.push((index, malformed.why.clone()));
-                    self.note_malformed(now, malformed);
-                    continue;
+        let mut fresh = Vec::new();
+        for (index, verdict) in verdicts {
+            match (verdict, &items[index]) {
+                (Verdict::New(reading), _) => fresh.push(reading),
+                (Verdict::Duplicate, _) => receipt.duplicate += 1,
+                (Verdict::Rejected(_, why), Err(malformed)) => {
+                    receipt.rejected.push((index, why));
+                    self.note_malformed(now, malformed.clone());
                 }
-            };
-            match self.judge(now, incoming, &earlier, &mut spread)? {
-                Verdict::New(reading) => {
-                    earlier.last.insert(incoming.sensor, reading.time);
-                    earlier.all.insert((incoming.sensor, reading.time, reading.value));
-                    fresh.push(reading);
-                }
-                Verdict::Duplicate => receipt.duplicate += 1,
-                Verdict::Rejected(Reason::BatchTooWide, _) if may_leave_rest && !fresh.is_empty() => {
-                    receipt.rest_from = Some(index);
-                    break;
-                }
-                Verdict::Rejected(reason, why) => {
-                    let Incoming { sensor: name, time, value } = incoming;
+                (Verdict::Rejected(reason, why), &Ok(Incoming { sensor: name, time, value })) => {
                     if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
                         self.rejections.note_unknown_sensor(clock, name);
                     }
@@ -243,16 +228,53 @@ impl<L: Log> Depot<L> {
                 }
             }
         }
+        receipt.rejected.sort_by_key(|rejected| rejected.0);
 
         if !fresh.is_empty() {
-            self.save_unsaved_note()?;
-            let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
             self.clock.commit();
+            self.log_heard(clock)?;
+            let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
             self.log.append(logged_at, self.boot, &fresh).inspect_err(|error| self.note_if_full(error))?;
             self.has_no_room = false;
             (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
         }
         Ok(receipt)
+    }
+
+    /// The verdict on each of the first so many items, in the order in which they are judged.
+    fn judge_what_fits(
+        &self,
+        now: Now,
+        mut items: &[Item],
+        may_leave_rest: bool,
+    ) -> Result<(Vec<(usize, Verdict)>, usize), IntakeError> {
+        'attempt: loop {
+            let (mut earlier, mut spread) = (Earlier::default(), Spread::new(&self.numbering.layout));
+            let (order, mut verdicts) = (in_order_of_time(items), Vec::with_capacity(items.len()));
+            for &index in &order {
+                let verdict = match &items[index] {
+                    Ok(incoming) => self.judge(now, *incoming, &earlier, &mut spread)?,
+                    Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
+                };
+                match (&verdict, &items[index]) {
+                    (Verdict::New(reading), Ok(incoming)) => {
+                        earlier.last.insert(incoming.sensor, reading.time);
+                        earlier.all.insert((incoming.sensor, reading.time, reading.value));
+                    }
+                    (Verdict::Rejected(Reason::BatchTooWide, _), _) if may_leave_rest && !earlier.all.is_empty() => {
+                        if order.is_sorted() {
+                            return Ok((verdicts, index));
+                        }
+                        // What is left has to be the end of the batch as it was given.
+                        items = &items[..items.len() / 2];
+                        continue 'attempt;
+                    }
+                    _ => {}
+                }
+                verdicts.push((index, verdict));
+            }
+            return Ok((verdicts, items.len()));
+        }
     }
 
     fn judge(
@@ -308,6 +330,19 @@ impl<L: Log> Depot<L> {
             Ok(Verdict::New(Reading { sensor, time, value }))
         }
     }
+}
+
+type Item<'a> = Result<Incoming<'a>, Malformed<'a>>;
+
+/// The items' places. A batch in which no sensor's time falls keeps its order, and of two readings with one time the first stays first.
+fn in_order_of_time(items: &[Item]) -> Vec<usize> {
+    let (mut order, mut lasts) = (Vec::from_iter(0..items.len()), HashMap::new());
+    let mut readings = items.iter().flatten();
+    let is_sorted = readings.clone().is_sorted_by_key(|it| it.time);
+    if !is_sorted && readings.any(|it| lasts.insert(it.sensor, it.time).is_some_and(|last| it.time < last)) {
+        order.sort_by_key(|&index| items[index].as_ref().map_or(Time::MIN, |it| it.time));
+    }
+    order
 }
 
 enum Verdict {

@@ -8,8 +8,8 @@ mod counted;
 mod counting_history;
 mod drill_down;
 mod elsewhere;
-mod fleet_history;
 mod full_disk;
+mod hearing;
 mod incarnations;
 mod intake;
 mod last_times;
@@ -43,12 +43,11 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Layout, Log, Mark, Millis, SensorNo, Time, Tip, is_gone};
+use tiertrack_query::{Facts, Floor, Layout, Log, Mark, Millis, Time, Tip, Version, is_gone};
 
 use self::archive::Archiver;
 use self::counted::Counted;
 use self::counting_history::CountingHistory;
-use self::fleet_history::FleetHistory;
 use self::full_disk::Unsaved;
 use self::incarnations::{Incarnations, SavedIncarnations};
 pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, READ_ELSEWHERE, Receipt};
@@ -103,8 +102,8 @@ pub struct SavedConfig {
     restore_id: u64,
     /// Release 0.2.0 had this for `incarnations`: the log's sensors in order, or none if they were just the config's.
     names: Vec<String>,
-    fleets: FleetHistory,
-    period_changes: Vec<(SensorNo, Time)>,
+    /// What release 0.3.0 kept here of changes of the fleet, until the log has it.
+    inherited: Option<Facts>,
     history: CountingHistory,
     #[serde(with = "tiertrack_query::format::added")]
     calendar: Calendar,
@@ -120,19 +119,27 @@ impl SavedConfig {
         postcard::to_stdvec(&(NOTE_VERSION, self)).expect("a note can be serialised")
     }
 
-    /// A digest depends on the format, so one that another release worked out names nothing.
-    pub fn with_fresh_digest(self) -> SavedConfig {
+    /// Finishes a note that has been converted from another release's.
+    pub fn converted(mut self) -> SavedConfig {
+        // A digest depends on the format, so one that another release worked out names nothing.
         let DepotConfig { layout, tokens, revoked, .. } = (*self.config).clone();
-        SavedConfig { config: DepotConfig::new(layout, tokens, revoked).into(), ..self }
+        self.config = DepotConfig::new(layout, tokens, revoked).into();
+        // A note that has no numbering is refused when the depot starts.
+        if let (Ok(numbering), Some(facts)) = (self.numbering(&Tip::default()), &mut self.inherited) {
+            (facts.roots, facts.periods) =
+                (numbering.incarnations.restore_id, hearing::changed_periods(facts, &numbering.layout));
+            facts.heard.iter_mut().for_each(|it| it.1.sensors = numbering.layout.sensors.len() as u32);
+        }
+        self
     }
 
     fn numbering(&self, tip: &Tip) -> io::Result<Numbering> {
         let incarnations = match self.incarnations.is_empty() {
             true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id)
-                .map(|it| it.with_older_ends(&self.config.layout, &self.fleets, tip)),
+                .map(|it| it.with_older_ends(&self.config.layout, &self.inherited.clone().unwrap_or_default(), tip)),
             false => self.incarnations.load(&self.config.layout),
         };
-        Ok(Numbering::new(&self.config.layout, incarnations)?.with_period_changes(self.period_changes.clone()))
+        Numbering::new(&self.config.layout, incarnations)
     }
 }
 
@@ -168,8 +175,7 @@ pub struct Depot<L> {
     offer_round: (u32, Option<tiertrack_protocol::Digest>),
     /// Nothing more may be logged at or before this.
     sealed: Time,
-    /// What `sealed` was before it was raised with no write, and what it was raised to. The next seal makes that last, and so does a
-    /// note that dates a change of the fleet by it.
+    /// What `sealed` was before it was raised with no write, and what it was raised to. The next write makes that last.
     unwritten_seal: Option<(Time, Time)>,
     /// The last log time of earlier boots, or of readings that were logged again.
     inherited: Time,
@@ -202,6 +208,10 @@ pub struct Depot<L> {
     has_no_room: bool,
     /// What of the note the disk had no room for. Nothing is logged until it has been saved.
     unsaved: Unsaved,
+    /// The log is known to owe no record of the note's config.
+    has_logged_heard: bool,
+    /// Until the log has heard of restored roots, the last version of the fleet that means the same to them.
+    shared_fleet: Option<Version>,
     supplier: Supplier,
     archiver: Archiver,
     last_times: LastTimes,
@@ -228,7 +238,8 @@ impl<L: Log> Depot<L> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
         let numbering = note.as_ref().map(|note| note.numbering(log.tip())).transpose()?.unwrap_or_default();
-        let fleet_changed_at = note.as_ref().map_or(-1, |note| note.fleets.last_change());
+        let fleet_changed_at =
+            note.as_ref().and_then(|note| note.inherited.as_ref()?.heard.last()).map_or(-1, |last| last.0 - 1);
         let settled_to = note.as_ref().and_then(|note| note.history.settlement(note.floor)).map_or(-1, Settlement::end);
         // The next batch ends an open cut, so a slow clock must not date that before the readings that were lost.
         let lost_to = log.open_cut_reaches().unwrap_or(-1);
@@ -236,7 +247,7 @@ impl<L: Log> Depot<L> {
         let fall_back_at = now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT };
         let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
         note.iter().for_each(|note| parents.recall_homes(&note.homes));
-        Ok(Depot {
+        let mut depot = Depot {
             boot: config.boot,
             retention: config.retention,
             longest_for: config.longest_for,
@@ -268,6 +279,8 @@ impl<L: Log> Depot<L> {
             is_full: false,
             has_no_room: false,
             unsaved: Unsaved::Nothing,
+            has_logged_heard: false,
+            shared_fleet: None,
             supplier: Supplier::default(),
             archiver: Archiver::new(now.mono),
             last_times: LastTimes::default(),
@@ -286,7 +299,9 @@ impl<L: Log> Depot<L> {
             out: Outbox::default(),
             note,
             log,
-        })
+        };
+        depot.numbering = depot.with_periods(depot.numbering.clone());
+        Ok(depot)
     }
 
     /// How long to wait after a start before taking readings, so that their log times are true. At most 2.5 s.
@@ -594,11 +609,11 @@ impl<L: Log> Depot<L> {
         }
         let mut numbering = self.renumber(now, &config.layout, welcome.restore_id, false)?;
         self.end_sensors_at(cursor, &mut numbering);
-        let numbering = Arc::new(numbering);
+        let numbering = self.with_periods(numbering.into());
         if cursor.is_at_floor() {
             self.settle(&welcome, cursor.floor, &config, &numbering)?;
         }
-        let resumed = loop {
+        let mut resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
                 Err(error) if is_gone(&error) => break None,
                 Err(error) if self.log.recover(&error)? => {}
@@ -620,12 +635,16 @@ impl<L: Log> Depot<L> {
             }
             self.archiver.owe(&self.history, start);
             let floor = self.raised_floor(start.floor, welcome.restore_id);
-            self.save_note(config, numbering, floor, welcome.restore_id)?;
+            self.save_note(config, numbering.clone(), floor, welcome.restore_id)?;
             if intact {
                 self.end_open_cut(now, welcome.heartbeat)?;
             }
             let time = if self.log.last_time().is_some() { start.time } else { self.clock.at(now) - SEAL_LEASE };
             self.seal(time.max(start.time).max(0))?;
+            self.log_heard_if_possible()?;
+            if intact && self.numbering.period_changes != numbering.period_changes {
+                resumed = self.resume(conn, hub, &welcome, self.numbering.clone())?;
+            }
         }
         let Some((session, opening)) = resumed else {
             tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
@@ -727,11 +746,15 @@ impl<L: Log> Depot<L> {
             }
         }
         self.put_off_fleet();
+        let facts = self.facts();
         let must_settle_again = self.session.as_ref().is_some_and(|it| self.must_settle_again(it.cursor));
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from, is_first) = (session.conn, session.cursor, !session.has_reported);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
-        if must_settle_again || loss <= from.time && from.time <= self.confirmed {
+        if !session.has_periods_of(&self.numbering) {
+            self.seek_again(now.mono, conn);
+            return Ok(());
+        } else if must_settle_again || loss <= from.time && from.time <= self.confirmed {
             // The welcome that this brings is answered with `Lost`.
             self.seek_again(now.mono, conn);
             return Ok(());
@@ -747,7 +770,6 @@ impl<L: Log> Depot<L> {
             session.await_beat(now.mono);
             return Ok(());
         }
-        let fleets = &self.note.as_ref().expect("a session follows a note").fleets;
         let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
         self.rejections.inherit(from.rejecting, longest_period);
         let rejecting = self.rejections.report(to, self.confirmed);
@@ -757,7 +779,7 @@ impl<L: Log> Depot<L> {
             (&self.archiver, &mut self.last_times, &mut self.tallying),
             (to, limit),
             (self.boot, self.first_mark),
-            (fleets, rejecting),
+            (&facts, rejecting),
         );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
@@ -831,6 +853,7 @@ impl<L: Log> Depot<L> {
     fn seal(&mut self, time: Time) -> io::Result<()> {
         if time > self.sealed {
             self.save_note_for_seal()?;
+            self.log_heard_if_possible()?;
         }
         if self.log.last_time().is_none_or(|last| time > last + SEAL_LEASE) {
             self.write_seal(time)?;
@@ -862,6 +885,10 @@ impl<L: Log> Depot<L> {
             // The change is taken all the same, since it may be what makes room.
             tracing::error!(%error, "cannot seal the log before a change of the fleet");
         }
+        self.seal_without_write(time);
+    }
+
+    fn seal_without_write(&mut self, time: Time) {
         if time > self.sealed {
             let firm = self.unwritten_seal.map_or(self.sealed, |it| it.0);
             (self.sealed, self.unwritten_seal) = (time, Some((firm, time)));
@@ -910,7 +937,7 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    fn renumber(&self, now: Now, layout: &Arc<Layout>, restore_id: u64, will_offer: bool) -> io::Result<Numbering> {
+    fn renumber(&mut self, now: Now, layout: &Arc<Layout>, restore_id: u64, will_offer: bool) -> io::Result<Numbering> {
         // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
         let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         let ended = self.sealed.max(self.log.last_time().unwrap_or(-1));
@@ -921,9 +948,10 @@ impl<L: Log> Depot<L> {
         };
         let numbering = Numbering::new(layout, follow(usize::MAX).or_else(|| follow(in_use)))?;
         // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.
-        let just_past = (!self.clock.is_tentative()).then(|| self.clock.at(now) - 1);
-        let time = just_past.max(self.log.last_time()).map_or(self.sealed, |time| time.max(self.sealed));
-        Ok(numbering.after(&self.numbering, time, self.confirmed))
+        if !self.clock.is_tentative() && self.changes_periods(&numbering.layout) {
+            self.seal_without_write(self.clock.at(now) - 1);
+        }
+        Ok(numbering)
     }
 
     fn save_history(&mut self) -> io::Result<()> {
@@ -938,24 +966,19 @@ impl<L: Log> Depot<L> {
         floor: Floor,
         restore_id: u64,
     ) -> io::Result<()> {
-        let mut fleets = self.note.as_ref().map(|old| old.fleets.clone()).unwrap_or_default();
-        if self.unsaved.is_put_off() {
-            // The fleet in memory has never been in force.
-            fleets.put_off(self.sealed);
-        } else if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
-            // No log time is shared by batches of two versions.
+        if self.note.is_some() && self.numbering.layout.fleet != config.layout.fleet {
+            // The sensors that it retires have ended by then.
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
-            fleets.end(self.numbering.layout.fleet, self.sealed, self.confirmed);
         }
+        let inherited = self.note.as_ref().and_then(|old| old.inherited.clone());
+        let inherited = inherited.filter(|_| self.log.tip().facts.heard.is_empty());
         let (names, incarnations) = (Vec::new(), numbering.incarnations.save().into());
-        let period_changes = numbering.period_changes.clone();
         let note = SavedConfig {
             config,
             floor,
             restore_id,
             names,
-            fleets,
-            period_changes,
+            inherited,
             history: self.history.clone(),
             calendar: self.ageing.saved,
             incarnations,
@@ -963,7 +986,8 @@ impl<L: Log> Depot<L> {
         };
         if self.note.as_ref() != Some(&note) {
             self.write_or_keep(&note)?;
-            (self.note, self.numbering) = (Some(note), numbering);
+            (self.note, self.numbering, self.has_logged_heard) = (Some(note), numbering, false);
+            self.numbering = self.with_periods(self.numbering.clone());
         }
         Ok(())
     }

@@ -4,16 +4,13 @@
 //! will give their numbers to others. The log cannot be rewritten, so a sensor keeps its number there for good, and each
 //! layout is translated. No sensor can then inherit another's readings. [`super::incarnations`] says which is which.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
 use tiertrack_query::{Layout, Profile, Sensor, SensorNo, Time};
 
 use super::incarnations::Incarnations;
-
-/// Changes of period that are kept though the root has confirmed them, since restored roots may not have. That is 150 KB in a note.
-const MOST_CONFIRMED_CHANGES: usize = 16_384;
 
 #[derive(Clone, Default)]
 pub(super) struct Numbering {
@@ -65,26 +62,15 @@ impl Numbering {
 
     /// Has the rules judge each reading by whether its sensor had a period when it was logged.
     pub fn with_period_changes(mut self, period_changes: Vec<(SensorNo, Time)>) -> Numbering {
-        if !period_changes.is_empty() {
+        if period_changes != self.period_changes {
             for monitor in &mut Arc::make_mut(&mut self.layout).monitors {
-                let own = period_changes.iter().filter(|change| monitor.sensors.contains(&change.0));
+                let sensors = HashSet::<_>::from_iter(&monitor.sensors);
+                let own = period_changes.iter().filter(|change| sensors.contains(&change.0));
                 monitor.period_changes = own.copied().collect();
                 monitor.period_changes.sort_by_key(|change| change.1);
             }
         }
         Numbering { period_changes, ..self }
-    }
-
-    /// Takes over from `old`, which is in force to `time` and no further. These roots need no cursor at or before `confirmed`.
-    pub fn after(self, old: &Numbering, time: Time, confirmed: Time) -> Numbering {
-        let has_period = |sensor: &Sensor| sensor.profile().period.is_some();
-        let pairs = (0..SensorNo::MAX).zip(old.layout.sensors.iter().zip(&self.layout.sensors));
-        let new = pairs.filter(|(_, (old, new))| has_period(old) != has_period(new)).map(|(no, _)| (no, time));
-        // They are dropped only with a change of fleet, when the note has to be written anyway.
-        let may_go = |change: &&(SensorNo, Time)| change.1 < confirmed && old.layout.fleet != self.layout.fleet;
-        let dropped = old.period_changes.iter().take_while(may_go).count().saturating_sub(MOST_CONFIRMED_CHANGES);
-        let changes = old.period_changes[dropped..].iter().copied().chain(new).collect();
-        self.with_period_changes(changes)
     }
 
     /// Every number that the name has had here.
@@ -108,32 +94,4 @@ impl Numbering {
 
 fn malformed(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the layout has {what}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Of one sensor under this version of the fleet.
-    fn numbering(fleet: u32, period: Option<i64>) -> Numbering {
-        let profile = period.map(|_| Box::new(Profile { period, ..Profile::default() }));
-        let sensors = vec![Sensor { name: "door".into(), profile, ..Sensor::default() }];
-        let layout = Layout { fleet, sensors, ..Layout::default() }.into();
-        Numbering::new(&layout, Incarnations::by_position(&[], &layout, 1)).unwrap()
-    }
-
-    /// The door loses its period, the fleet changes again, and a backup from before both is restored.
-    #[test]
-    fn a_change_of_period_is_kept_for_restored_roots_though_it_was_confirmed_before_the_next_fleet() {
-        let without = numbering(1, None).after(&numbering(0, Some(900_000)), 20, 10);
-        let later = numbering(2, None).after(&without, 40, 30);
-        assert_eq!(numbering(0, Some(900_000)).after(&later, 60, 5).period_changes, [(0, 20), (0, 60)]);
-    }
-
-    #[test]
-    fn only_the_oldest_confirmed_changes_of_period_are_dropped() {
-        let all = Vec::from_iter((0..MOST_CONFIRMED_CHANGES as Time + 10).map(|time| (0, time)));
-        let (old, end) = (numbering(1, None).with_period_changes(all.clone()), all.len() as Time);
-        assert_eq!(numbering(2, None).after(&old, end, end - 7).period_changes, all[3..]);
-    }
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tiertrack_query::{Claim, Layout, Log, SensorNo, Time};
 
 use super::Depot;
-use super::fleet_history::FleetHistory;
 use super::numbering::Numbering;
 use tiertrack_protocol::message::{DepotToHub, Offer, Welcome};
 use tiertrack_protocol::{Conn, DepotConfig, LostRange, Now};
@@ -35,8 +34,7 @@ impl<L: Log> Depot<L> {
         // A restore may have made these roots forget a column, which they have now been given with other texts.
         let is_refilled = !was_declined && layout.labels.filled_in > cursor.fleet && old.has_other_texts(layout);
         let may_offer = is_restored || old.is_unsettled || is_refilled;
-        let is_in_force = !self.unsaved.is_put_off();
-        let Some(note) = self.note.as_mut().filter(|_| may_offer) else { return Ok(false) };
+        let Some(note) = self.note.as_ref().filter(|_| may_offer) else { return Ok(false) };
         let (floor, restore_id) = (note.floor, note.restore_id);
         self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
         if is_restored {
@@ -45,11 +43,9 @@ impl<L: Log> Depot<L> {
             let own = &note.config.layout;
             let is_same = own.applied.is_some()
                 && (own.applied, own.fleet, &own.sensors) == (layout.applied, layout.fleet, &layout.sensors);
-            // So has an earlier one of theirs. Saving the note will end that.
-            let is_earlier = own.fleet > cursor.fleet && is_in_force && has_led_to(own, layout);
-            let until = if is_same || is_earlier { note.fleets.last_change() } else { self.sealed };
-            note.fleets = FleetHistory::default();
-            note.fleets.end(cursor.fleet, until, self.confirmed);
+            // So has an earlier one of theirs.
+            let shared = if is_same || has_led_to(own, layout) { own.fleet } else { 0 };
+            self.shared_fleet = Some(self.shared_fleet.map_or(shared, |earlier| earlier.min(shared)));
         }
 
         let mut numbering = self.renumber(now, layout, welcome.restore_id, true)?;
@@ -68,7 +64,7 @@ impl<L: Log> Depot<L> {
             }
             settled.is_unsettled = false;
             let settled = settled.follow(layout, welcome.restore_id, self.sealed);
-            numbering = Numbering::new(layout, settled)?.with_period_changes(numbering.period_changes);
+            numbering = Numbering::new(layout, settled)?;
         }
         self.save_note(config.clone(), numbering.into(), floor, restore_id)?;
         if claims.is_empty() {

@@ -19,6 +19,11 @@ impl<L: Log> Depot<L> {
         self.history.settlement(floor)
     }
 
+    /// Whether this disk has heard of a floor.
+    pub fn was_ever_reset(&self) -> bool {
+        self.note.as_ref().is_some_and(|note| note.floor != Floor::NONE)
+    }
+
     pub fn log_order(&self) -> LogOrder {
         self.note.as_ref().map(|note| self.history.log_order(note.floor)).unwrap_or_default()
     }

@@ -7,13 +7,14 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip};
+use tiertrack_query::{
+    Allowance, Evaluator, ExcursionEvent, Facts, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip,
+};
 
 use super::archive::Archiver;
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::drill_down::DrillDown;
-use super::fleet_history::FleetHistory;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
 use super::recount::Recount;
@@ -124,6 +125,11 @@ impl Session {
             recount,
         };
         Ok((session, DepotToHub::Opening { session: welcome.session, values, silent }))
+    }
+
+    /// It has not, once a change of period that a full disk had put off has been logged.
+    pub fn has_periods_of(&self, numbering: &Numbering) -> bool {
+        self.numbering.period_changes == numbering.period_changes
     }
 
     pub fn hub_clock(&self) -> PeerClock {
@@ -269,7 +275,7 @@ impl Session {
         (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
         (to, limit): (Time, Time),
         (boot, first_mark): (u64, Option<Mark>),
-        (fleets, rejecting): (&FleetHistory, Reasons),
+        (facts, rejecting): (&Facts, Reasons),
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
         let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
@@ -308,7 +314,7 @@ impl Session {
         let time = self.evaluator.time();
         self.recount.add_to_entries(&self.numbering.layout, time, &mut entries);
         // What is logged again is still of the fleet that it was first logged under.
-        let fleet_at = |time| fleets.at(log.log.logged_by(time), self.numbering.layout.fleet);
+        let fleet_at = |time| facts.fleet_at(log.log.logged_by(time)).map_or(layout.fleet, |it| it.min(layout.fleet));
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
         self.cursor = Cursor {
             time,

@@ -296,11 +296,11 @@ impl Settlement {
         let known = |no| self.early.first(no).into_iter().chain(self.elsewhere.first(no));
         let lowest = |no| known(no).map(|first| first - 1).fold(self.floor_of(no), Time::min);
         let counts = |tip: &Tip| (0..tip.last.len() as SensorNo).any(|no| last_time(tip, no) > lowest(no));
-        let count = search.near((search.first(shared_to, end + 1, counts)? - 1).max(shared_to))?.1.mark.count;
-        let (shared, mut doubt) = (search.near(shared_to)?.1.mark.count, None);
+        let count = search.near((search.first(shared_to, end + 1, counts)? - 1).max(shared_to))?.1.readings();
+        let (shared, mut doubt) = (search.near(shared_to)?.1.readings(), None);
         if count > shared {
-            self.after = search.near(search.first(shared_to, end, |tip| tip.mark.count >= count)?)?.0;
-            doubt = Some((search.first(shared_to, self.after, |tip| tip.mark.count > shared)?, self.after));
+            self.after = search.near(search.first(shared_to, end, |tip| tip.readings() >= count)?)?.0;
+            doubt = Some((search.first(shared_to, self.after, |tip| tip.readings() > shared)?, self.after));
         }
         log.replay(self.after, end, &mut |logged_at, batch| {
             let is_in_doubt = |&Replayed { reading: Reading { sensor, time, .. }, .. }| {
@@ -541,14 +541,8 @@ impl Search<'_> {
         // An image may have been made between two batches of one log time.
         if tip.mark.count > count && !self.gaps.iter().any(|gap| gap.holds(time)) {
             (time, tip) = (time - 1, self.near(time - 1)?.1);
-            self.log.replay(time, time + 1, &mut |logged_at, batch| {
-                for &Replayed { reading: Reading { sensor, time, value }, .. } in batch {
-                    if tip.mark.count < count {
-                        tip.last.resize(tip.last.len().max(usize::from(sensor) + 1), None);
-                        tip.last[usize::from(sensor)] = Some(Logged { logged_at, time, value });
-                        tip.mark.count += 1;
-                    }
-                }
+            self.log.batches(time, time + 1, &mut |_, batch| {
+                let _ = tip.apply(&batch.part(0, count.saturating_sub(tip.mark.count) as usize), |_| ());
                 ControlFlow::Continue(())
             })?;
         }

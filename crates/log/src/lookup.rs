@@ -46,7 +46,7 @@ impl Index {
                 None if head.gap.is_some() => break,
                 batch => batch.ok_or_else(|| segment.damage(crate::Fault::Short))?,
             };
-            count = count.saturating_add(batch.readings.len() as u64);
+            count = count.saturating_add(batch.len() as u64);
             sorted.extend(batch.readings.iter().filter(|reading| wanted(reading)).map(key));
         }
         sorted.sort_unstable();

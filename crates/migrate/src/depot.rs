@@ -42,7 +42,7 @@ pub fn note(old: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         _ => return Ok(None),
     };
     let note = value.and_then(Value::read::<SavedConfig>).map_err(|error| error.within("note"))?;
-    Ok(Some(note.with_fresh_digest().to_bytes()))
+    Ok(Some(note.converted().to_bytes()))
 }
 
 /// Those of 0.1.0 are from before fleets had versions, periods and mappings.

@@ -18,6 +18,8 @@ pub struct Facts {
     /// How many records were not readings in order, and the log time of the last.
     pub count: u64,
     pub last_at: Option<Time>,
+    /// The restore id of the roots whose versions these are.
+    pub roots: u64,
     /// Each with the log time from which it was in force, oldest first.
     pub heard: Vec<(Time, Heard)>,
     /// The sensors that have a period now, in order.
@@ -31,13 +33,16 @@ impl Facts {
         match record {
             Record::Heard(heard) => self.heard.push((logged_at, *heard)),
             Record::Periods(runs) => {
-                // The first say only how things stood when the log began.
-                if !self.heard.is_empty() {
-                    self.period_changes.extend(runs.iter().map(|&run| (logged_at, run)));
-                }
+                self.period_changes.extend(self.among_known(runs).into_iter().map(|run| (logged_at, run)));
                 self.periods = runs_of(sensors_in(&self.periods).symmetric_difference(&sensors_in(runs)).copied());
             }
             Record::Inherited(facts) => *self = Facts { count: self.count, ..Facts::clone(facts) },
+            &Record::NewRoots { id, shared } => {
+                self.roots = id;
+                for (_, heard) in &mut self.heard {
+                    (heard.version, heard.fleet) = (0, if heard.fleet <= shared { heard.fleet } else { 0 });
+                }
+            }
             _ => {}
         }
         self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));
@@ -49,10 +54,21 @@ impl Facts {
         self.heard.last().map(|it| it.1)
     }
 
-    /// The version of the fleet that was in force at a log time. `None` if the log has heard of none.
-    pub fn fleet_at(&self, time: Time) -> Option<Version> {
+    /// What was in force at a log time. `None` if the log has heard nothing.
+    pub fn heard_by(&self, time: Time) -> Option<Heard> {
         let later = self.heard.partition_point(|it| it.0 <= time);
-        self.heard.get(later.saturating_sub(1)).map(|it| it.1.fleet)
+        self.heard.get(later.saturating_sub(1)).map(|it| it.1)
+    }
+
+    pub fn fleet_at(&self, time: Time) -> Option<Version> {
+        self.heard_by(time).map(|heard| heard.fleet)
+    }
+
+    /// Leaves out the sensors that the log has yet to hear of. Those begin with their periods, which is no change.
+    pub fn among_known(&self, runs: &[SensorRun]) -> Vec<SensorRun> {
+        let Some(last) = self.last_heard().and_then(|heard| heard.sensors.checked_sub(1)) else { return Vec::new() };
+        let last = SensorNo::try_from(last).unwrap_or(SensorNo::MAX);
+        runs.iter().filter(|run| run.0 <= last).map(|run| (run.0, run.1.min(last))).collect()
     }
 
     /// The log time from which the depot has known of this version of the catalog. `None` if it has yet to hear of it.

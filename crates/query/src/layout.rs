@@ -115,6 +115,11 @@ impl Layout {
         Layout { version, sensors, measures, predicates, monitors, ..Layout::default() }
     }
 
+    /// The last version whose place in a log matters. A query covers the same readings wherever it was heard of.
+    pub fn last_to_be_heard(&self) -> Version {
+        self.fleet
+    }
+
     /// Whether a sensor is out of `latest` at a log time, at which this version of the fleet is in force.
     pub fn is_over(&self, sensor: SensorNo, fleet: Version, time: Time) -> bool {
         self.sensors.get(usize::from(sensor)).is_some_and(|it| it.is_retired_by(fleet))

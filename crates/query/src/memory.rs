@@ -58,6 +58,11 @@ impl MemoryLog {
         Some(gap)
     }
 
+    /// As if its note, and perhaps its totals, had been deleted.
+    pub fn without_note(self, or_totals: bool) -> MemoryLog {
+        MemoryLog { note: None, totals: self.totals.filter(|_| !or_totals), ..self }
+    }
+
     fn is_sound(&self, batch: &Entry) -> bool {
         !self.damaged.iter().any(|gap| gap.holds(batch.kept.logged_at))
     }

@@ -74,6 +74,9 @@ pub enum Record {
     Inherited(Box<Facts>),
     /// So many readings of a sensor were refused for one reason. Their times and values lay in these ranges. No value depends on it.
     Rejected { sensor: SensorNo, reason: u8, count: u32, first: Time, last: Time, least: i64, greatest: i64 },
+    /// The versions from here on are those of the roots with this restore id. Of the earlier ones, only those of the fleet up to
+    /// `shared` mean the same to them.
+    NewRoots { id: u64, shared: Version },
 }
 
 /// Why a reading is pending.
@@ -90,10 +93,12 @@ pub enum Doubt {
 /// How much of the catalog a depot has heard of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heard {
-    /// The last version that changed the fleet, or ended one of the depot's rules.
+    /// It has heard of every change to its layout up to this version.
     pub version: Version,
     /// The last that changed the fleet.
     pub fleet: Version,
+    /// How many sensors the log has numbers for.
+    pub sensors: u32,
 }
 
 impl Mark {

@@ -201,7 +201,7 @@ mod tests {
 
     #[test]
     fn every_kind_of_record_comes_back_as_it_was() {
-        let (late, heard) = (reading(3, 50, -7), Heard { version: 9, fleet: 4 });
+        let (late, heard) = (reading(3, 50, -7), Heard { version: 9, fleet: 4, sensors: 40 });
         let others = vec![
             Record::Late { reading: late, before: None, after: reading(3, 90, 1) },
             Record::Late { reading: reading(3, 60, 0), before: Some(late), after: reading(3, 90, 1) },
@@ -215,6 +215,7 @@ mod tests {
             Record::Break { newest: 80 },
             Record::Inherited(Box::new(Facts { heard: vec![(5, heard)], ..Facts::default() })),
             Record::Rejected { sensor: 1, reason: 2, count: 3, first: 4, last: 5, least: -6, greatest: 7 },
+            Record::NewRoots { id: u64::MAX, shared: 3 },
         ];
         let batches = [
             Batch { logged_at: 100, boot: u64::MAX, readings: Vec::new(), others: others.clone() },

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tiertrack_query::{Batch, BatchVisitor, Gap, Log, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
+use tiertrack_query::{Batch, BatchVisitor, Gap, Log, Mark, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
@@ -36,12 +36,24 @@ pub struct Disk {
     pub cut_ended_at: Option<Time>,
     /// Damaged files that are not its own, as when a backup is copied over a damaged folder. Negative if its own have been removed.
     pub stray_files: i16,
+    /// Of each record that is not a reading: its log time, its mark, and the boot of the last reading before it.
+    others: Vec<(Time, Mark, u64)>,
 }
 
 impl Disk {
     /// A backup, on a disk that has nothing wrong with it.
     pub fn copy(&self) -> Disk {
-        Disk { log: self.log.clone(), trimmed: self.trimmed, saved_to: self.saved_to, ..Disk::default() }
+        Disk {
+            log: self.log.clone(),
+            trimmed: self.trimmed,
+            saved_to: self.saved_to,
+            others: self.others.clone(),
+            ..Disk::default()
+        }
+    }
+
+    pub fn copy_without_note(&self, or_totals: bool) -> Disk {
+        Disk { log: self.log.clone().without_note(or_totals), ..self.copy() }
     }
 
     pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
@@ -50,7 +62,19 @@ impl Disk {
 
     #[cfg(test)]
     pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
-        self.log.damage_at_end(after, to)
+        let before = self.log.tip().mark.count;
+        let gap = self.log.damage_at_end(after, to)?;
+        self.others.retain(|it| !gap.holds(it.0));
+        let later = self.others.iter_mut().filter(|it| it.0 > gap.to);
+        later.for_each(|it| it.1.count -= before - self.log.tip().mark.count);
+        Some(gap)
+    }
+
+    /// What one of its marks would be if the log had only its readings, which are all that the truth follows.
+    pub fn of_readings(&self, mark: Mark) -> Mark {
+        let others = &self.others[..self.others.partition_point(|it| it.1.count <= mark.count)];
+        let boot = others.last().filter(|last| last.1 == mark).map_or(mark.boot, |last| last.2);
+        Mark { count: mark.count - others.len() as u64, boot }
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
@@ -75,12 +99,17 @@ impl Disk {
 impl Log for Disk {
     fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
         let (logged_at, readings) = (batch.logged_at, &batch.readings);
-        if self.refuses_seals && readings.is_empty() {
+        if self.refuses_seals && batch.is_empty() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.write(|disk| {
             disk.unacknowledged = (disk.failed && !readings.is_empty()).then(|| (logged_at, readings.to_vec()));
             disk.cut_ended_at = std::mem::take(&mut disk.has_open_cut).then_some(logged_at).or(disk.cut_ended_at);
+            let last = disk.log.tip().mark.after(&batch.part(0, readings.len()));
+            let boot = disk.of_readings(last).boot;
+            let marks =
+                (1..=batch.others.len() as u64).map(|place| Mark { count: last.count + place, boot: batch.boot });
+            disk.others.extend(marks.map(|mark| (logged_at, mark, boot)));
             disk.log.append_batch(batch.clone())
         })
     }

@@ -41,6 +41,7 @@ mod tap;
 mod timekeeping;
 mod trial;
 mod truth;
+mod without_note;
 mod world;
 mod wrong_boots;
 

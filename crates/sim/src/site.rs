@@ -35,6 +35,8 @@ pub struct Site {
     pub logged_under_old_labels: u64,
     /// The log time of its upload of old readings, if it has had one.
     pub history_logged_at: Option<tiertrack_query::Time>,
+    /// Of every report, from any of its disks.
+    pub cursors: Vec<tiertrack_protocol::Cursor>,
 }
 
 impl Site {
@@ -57,10 +59,15 @@ impl Site {
             warm_at: 0,
             wake_at: NEVER,
             history_logged_at: None,
+            cursors: Vec::new(),
             feed_at: rng.i64(0..1000),
             rejected_at: None,
             logged_under_old_labels: 0,
         }
+    }
+
+    pub fn log(&self) -> &Disk {
+        self.process.as_ref().map_or(&self.idle_disk, Depot::log)
     }
 
     pub fn disk(&mut self) -> &mut Disk {

@@ -17,6 +17,9 @@ const AFTERMATH: Millis = 42_000;
 /// A throttled catch-up can take this long.
 const REST_WITHIN: Millis = 20 * 60_000;
 
+/// Each costs three more passes over the log.
+const CURSORS_WITHOUT_NOTE: usize = 2;
+
 /// How much of each thing a run exercised.
 pub type Counts = BTreeMap<String, u64>;
 
@@ -36,7 +39,10 @@ pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
     guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
         play(&mut world).with_context(|| format!("at {:.3} s", world.now as f64 / 1000.0))?;
-        Ok(Summary { exercised: count(&mut world), gaps: world.oracle.gaps })
+        let compared = world.check_values_without_notes(CURSORS_WITHOUT_NOTE)?;
+        let mut exercised = count(&mut world);
+        exercised.insert("cursors_checked_without_note".into(), compared);
+        Ok(Summary { exercised, gaps: world.oracle.gaps })
     })
 }
 

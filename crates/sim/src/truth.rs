@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tiertrack_depot::Receipt;
 use tiertrack_protocol::answers::Source;
 use tiertrack_protocol::{Cursor, LostRange};
-use tiertrack_query::{Gap, Millis, Reading, Time, Version};
+use tiertrack_query::{Gap, Mark, Millis, Reading, Time, Version};
 
 use super::clock::{EPOCH, Instant};
 use super::gap::{self, Gaps};
@@ -57,6 +57,9 @@ pub struct History {
     is_curable: bool,
     trimmed: Option<Gap>,
 }
+
+/// A report's mark, and what that would be if its log had only readings.
+type Marks = Option<(Mark, Mark)>;
 
 /// A reading that the root has covered.
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +105,7 @@ pub struct DepotTruth {
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
     /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
-    reports: VecDeque<(Time, Moment, usize, Option<Claim>)>,
+    reports: VecDeque<(Time, Moment, usize, Option<Claim>, Marks)>,
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
     doubted: HashSet<Key>,
@@ -386,7 +389,7 @@ impl DepotTruth {
         let new = lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
         for &(from, to) in new {
             ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
-            let is_gone = |(_, _, disk, claim): &(Time, Moment, usize, Option<Claim>)| {
+            let is_gone = |(_, _, disk, claim, _): &(Time, Moment, usize, Option<Claim>, Marks)| {
                 let (disk, at) = (&self.disks[*disk], |time| Claim::counted_at(claim.as_ref(), time));
                 let doubt = claim.as_ref().and_then(Claim::in_doubt).filter(|_| self.may_doubt(disk));
                 let gaps = || {
@@ -404,9 +407,9 @@ impl DepotTruth {
         Ok(())
     }
 
-    pub fn reported(&mut self, time: Time, at: Moment, is_of_copy: bool, claim: Option<Claim>) {
+    pub fn reported(&mut self, time: Time, at: Moment, is_of_copy: bool, claim: Option<Claim>, marks: Marks) {
         let disk = if is_of_copy { self.rival } else { Some(self.current) };
-        self.reports.extend(disk.map(|disk| (time, at, disk, claim)));
+        self.reports.extend(disk.map(|disk| (time, at, disk, claim, marks)));
     }
 
     pub fn last_logged_at(&self) -> Option<Time> {
@@ -449,7 +452,9 @@ impl DepotTruth {
             ensure!(is_unaware || logged_at > self.covered_to, "logged into covered time: at {logged_at}");
         }
         let (mut accepted, mut duplicate) = (0, 0);
-        for (index, &reading) in batch.iter().enumerate() {
+        let mut by_time = Vec::from_iter(batch.iter().enumerate());
+        by_time.sort_by_key(|it| it.1.time);
+        for (index, &reading) in by_time {
             let (disk, sensor) = (self.disk(), usize::from(reading.sensor));
             let is_old = Some(reading.time) <= disk.last_times.get(sensor).copied().flatten();
             let is_same =
@@ -616,14 +621,15 @@ impl DepotTruth {
         let prefix = |disk: &History, claim: Option<&Claim>| {
             disk.logged.partition_point(|logged| Claim::counted_at(claim, logged.logged_at) <= to)
         };
-        let is_named = |disk: &History, length: usize| {
+        let is_named = |disk: &History, length: usize, marks: Marks| {
             let boot = disk.logged[..length].last().map_or(0, |last| last.boot);
-            cursor.mark.is_some_and(|mark| (mark.count, mark.boot) == (length as u64, boot))
+            marks.is_some() && marks == cursor.mark.zip(Some(Mark { count: length as u64, boot }))
         };
         // A copy can hold the same readings as the disk that it replaced, and know nothing of what that one reported.
         let senders = self.reports.iter().filter(|report| report.0 == to);
-        let mut senders = senders.map(|(_, _, disk, claim)| (*disk, prefix(&self.disks[*disk], claim.as_ref()), claim));
-        let sender = senders.rfind(|&(disk, length, _)| is_named(&self.disks[disk], length));
+        let mut senders = senders
+            .map(|(_, _, disk, claim, marks)| (*disk, prefix(&self.disks[*disk], claim.as_ref()), claim, *marks));
+        let sender = senders.rfind(|&(disk, length, _, marks)| is_named(&self.disks[disk], length, marks));
         let sender = sender.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
         let (number, claim, (last, from)) = (sender.0, sender.2.clone(), self.counted);
         let carries_on = || self.disks[number].logged.starts_with(&self.disks[last].logged[..from]);

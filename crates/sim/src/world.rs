@@ -434,7 +434,9 @@ impl World {
                         // And none, if a sensor passes for active there only by a reading from before the depot's start.
                         let vouches = !report.behind || report.confirmed > Mono::ZERO;
                         let at = (now - short.max(0), vouches);
-                        self.oracle.truths[depot].reported(report.cursor.time, at, is_copy, claim);
+                        let marks = report.cursor.mark.map(|mark| (mark, site.log().of_readings(mark)));
+                        self.sites[depot].cursors.push(report.cursor);
+                        self.oracle.truths[depot].reported(report.cursor.time, at, is_copy, claim, marks);
                     }
                 }
             }

@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tiertrack_log::DiskLog;
-use tiertrack_query::{Log, MAX_VALUE, MemoryLog, Reading, Replayed, Time};
+use tiertrack_query::{Batch, Heard, Log, MAX_VALUE, Mark, MemoryLog, Reading, Record, Replayed, Time};
 
 use crate::faulty_disk::FaultyDisk;
 
 #[derive(Clone, Debug)]
 pub enum Op {
     Append(Time, u64, Vec<Reading>),
+    /// A batch with other records too.
+    Mixed(Batch),
     Trim(Time),
     Note(Vec<u8>),
 }
@@ -21,6 +23,7 @@ impl Op {
     pub fn apply(&self, log: &mut dyn Log) -> io::Result<()> {
         match self {
             Op::Append(logged_at, boot, readings) => log.append(*logged_at, *boot, readings),
+            Op::Mixed(batch) => log.append_batch(batch.clone()),
             Op::Trim(time) => log.trim(*time),
             Op::Note(note) => log.save_note(note),
         }
@@ -32,7 +35,7 @@ pub fn open(disk: &FaultyDisk) -> io::Result<DiskLog> {
     DiskLog::on(Arc::new(disk.clone()), 150)
 }
 
-/// Seals, shared log times, late readings, changes of boot, trims and notes.
+/// Seals, shared log times, late readings, changes of boot and of fleet, trims and notes.
 pub fn ops(rng: &mut Rng, count: usize, largest_batch: usize) -> Vec<Op> {
     let (mut now, mut boot, mut times) = (1000, 1, [0; 6]);
     let op = |_| match rng.u8(..12) {
@@ -48,7 +51,13 @@ pub fn ops(rng: &mut Rng, count: usize, largest_batch: usize) -> Vec<Op> {
                 let value = [0, rng.i64(-50..50) * 100, rng.i64(-MAX_VALUE..=MAX_VALUE)][rng.usize(..3)];
                 Reading { sensor: sensor as u16 * 3, time: times[sensor], value }
             };
-            Op::Append(now, boot, (0..size).map(reading).collect())
+            let readings = (0..size).map(reading).collect();
+            if now % 5 > 0 {
+                return Op::Append(now, boot, readings);
+            }
+            let heard = Record::Heard(Heard { version: now as u32, fleet: kind.into(), sensors: 18 });
+            let others = vec![Record::Periods(vec![(kind.into(), 15)]), heard];
+            Op::Mixed(Batch { logged_at: now, boot, readings, others })
         }
     };
     (0..count).map(op).collect()
@@ -68,6 +77,16 @@ pub fn replayed(log: &dyn Log, after: Time, to: Time) -> io::Result<Vec<(Time, V
         ControlFlow::Continue(())
     })?;
     Ok(batches)
+}
+
+fn written(log: &dyn Log, after: Time, to: Time) -> Vec<(Mark, Batch)> {
+    let mut batches = Vec::new();
+    let visit = &mut |mark, batch: &Batch| {
+        batches.push((mark, batch.clone()));
+        ControlFlow::Continue(())
+    };
+    log.batches(after, to, visit).unwrap();
+    batches
 }
 
 impl Model {
@@ -104,6 +123,7 @@ impl Model {
             let to = time + rng.i64(0..500);
             assert_eq!(log.tip_at(time).unwrap(), self.log.tip_at(time).unwrap());
             assert_eq!(replayed(log, time, to).unwrap(), replayed(&self.log, time, to).unwrap());
+            assert_eq!(written(log, time, to), written(&self.log, time, to));
 
             let reading = readings[rng.usize(..readings.len())].reading;
             assert!(log.contains(reading).unwrap());

@@ -264,3 +264,50 @@ fn restored_roots_are_told_when_an_earlier_fleet_of_theirs_came_into_force() {
     after(&mut world, Action::RestoreRoots, 0);
     after(&mut world, Action::Start { node }, 60_000);
 }
+
+/// A door stands open throughout. It gains and loses its period, the other sensor is relabelled, and the depot is cut off and restarts.
+#[test]
+fn with_the_note_deleted_every_value_at_every_cursor_is_the_same() {
+    let mut plan = Plan::quiet(&[1], 2, calm(1, 1).questions);
+    plan.rules.insert("x0".into(), Rule { condition: Condition::Value(Ordering::Greater, 1), held_for: 5000 });
+    let mut world = World::new(plan, false).unwrap();
+    world.feeding = false;
+    world.run_for(20_000).unwrap();
+    let profile = |seed| Action::SetProfile { depot: 0, sensor: 0, seed };
+    let (depot, relabel) = (Node::Depot(0), Action::Relabel { depot: 0, sensor: 1 });
+    for action in [
+        profile(5),
+        relabel,
+        Action::cut(depot, None),
+        profile(0),
+        Action::Mend { node: depot },
+        Action::Kill { node: depot },
+        relabel,
+        Action::Start { node: depot },
+        profile(5),
+    ] {
+        after(&mut world, action, 8000);
+        for (sensor, value) in [(0, 0), (0, 9000), (1, 4000)] {
+            read(&mut world, (0, sensor), value, 2000);
+        }
+    }
+    let facts = &tiertrack_query::Log::tip(world.sites[0].log()).facts;
+    assert!(facts.heard.len() >= 5 && facts.period_changes.len() >= 2, "{facts:?}");
+    let cursors = world.sites[0].cursors.len() as u64;
+    assert!(cursors > 40);
+    assert_eq!(world.check_values_without_notes(usize::MAX).unwrap(), cursors);
+}
+
+#[test]
+fn a_batch_that_is_sent_newest_first_counts_whole() {
+    let mut world = hushed(BTreeMap::new(), None);
+    let warm =
+        |age: i64| Reading { sensor: 0, time: EPOCH + world.now - 1000 * age, value: if age == 0 { 0 } else { 9000 } };
+    let (batch, oracle) = (Vec::from_iter((0..10).chain([4]).map(warm)), &mut world.oracle);
+    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    world.run_for(5000).unwrap();
+    assert_eq!(world.shown.0.sources[0].readings, 10);
+    let runs =
+        Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|(id, it)| (id.start, it.end)));
+    assert_eq!(runs, [(batch[9].time, Some(batch[0].time))]);
+}

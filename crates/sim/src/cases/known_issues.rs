@@ -74,11 +74,11 @@ fn all_rows(world: &mut World, query: usize) -> Vec<Row> {
 
 /// Has the depot log a reading of its first sensor, dated this far ahead, and lets time pass.
 pub(super) fn read(world: &mut World, ahead: Millis, value: i64, millis: Millis) {
-    let before = world.sites[1].disk().tip().mark.count;
+    let before = world.sites[1].disk().tip().readings();
     let (batch, oracle) = ([Reading { sensor: 0, time: now(world) + ahead, value }], &mut world.oracle);
     let verdict = world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false);
     assert!(verdict.is_ok() || world.has_own_checker, "{verdict:?}");
-    assert_eq!(world.sites[1].disk().tip().mark.count, before + 1, "the depot did not log it");
+    assert_eq!(world.sites[1].disk().tip().readings(), before + 1, "the depot did not log it");
     world.run_for(millis).unwrap();
 }
 

@@ -271,10 +271,8 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_its_retirement_after_damage
     retire_after_damage(false);
 }
 
-/// The seal that dates the retirement is only in memory.
 #[test]
-#[should_panic(expected = "it is never listed")]
-fn known_issue_a_period_confirms_no_run_at_a_damaged_depot_that_restarts_while_it_is_retired() {
+fn a_period_confirms_a_run_at_a_damaged_depot_that_restarts_while_it_is_retired() {
     retire_after_damage(true);
 }
 

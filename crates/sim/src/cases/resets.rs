@@ -590,10 +590,9 @@ fn known_issue_a_backup_is_reset_for_nothing_if_the_damaged_files_were_removed_b
     assert_eq!(outcome(world).0.readings, 5);
 }
 
-/// The range might as well be one that this disk listed for readings of which earlier roots could not be told.
+/// The log has a record of the restore, so the backup does not fit the cursor.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_from_before_a_restore_of_the_roots_brings_nothing_back_without_the_damaged_files() {
+fn a_backup_from_before_a_restore_of_the_roots_brings_its_readings_back_without_the_damaged_files() {
     let mut world = damaged_after_a_backup(50);
     play(&mut world, &[(Action::BackupRoots, 0), (Action::RestoreRoots, 40_000), (RESTORE, 0)]);
     world.sites[1].disk().stray_files = 1;

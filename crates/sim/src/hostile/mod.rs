@@ -118,7 +118,7 @@ fn recover(world: &mut World) -> Result<()> {
 }
 
 fn check_untouched(world: &mut World, depot: usize, answers: &Answers) -> Result<()> {
-    let (source, logged) = (&answers.sources[depot], world.sites[depot].disk().tip().mark.count);
+    let (source, logged) = (&answers.sources[depot], world.sites[depot].disk().tip().readings());
     let is_whole = !source.stale && source.reset_at.is_none() && source.readings == logged;
     ensure!(is_whole, "another depot was harmed: it logged {logged}, and shows {source:?}");
     let rows = &answers.answers.iter().find(|answer| answer.query == TALLY).context("no tally")?.rows;

@@ -77,8 +77,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let damaged = new_damage(&dir, &mended)?;
             anyhow::ensure!(damaged.is_empty(), "{} is damaged at its end", damaged.join(", "));
             let span = times.map(|(first, last)| format!(", logged from {first} to {last}")).unwrap_or_default();
-            println!("sound: {readings} readings kept of {} ever logged{span}", reader.tip().mark.count);
-            if let more @ 1.. = mended.tip().mark.count.saturating_sub(reader.tip().mark.count) {
+            println!("sound: {readings} readings kept of {} ever logged{span}", reader.tip().readings());
+            if let more @ 1.. = mended.tip().readings().saturating_sub(reader.tip().readings()) {
                 println!("{more} more are only in a mirror, as they can be in a copy of a running depot's folder");
             }
             for (file, gap) in reader.damaged_gaps()?.into_iter().filter(|(_, gap)| gap.after < gap.to) {

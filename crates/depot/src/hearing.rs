@@ -1,0 +1,107 @@
+//! Where in the log each change of the fleet came into force.
+//!
+//! The catalog says what changed, but not where in a depot's log. So the depot logs that it has heard, and values then depend on nothing
+//! but the log and the catalog. A new config goes to the note first. The records are then **owed** until the log has them, which is before
+//! any reading is logged under it. Until then, as on a full disk or after a crash, reports go on naming the fleet that the log has.
+//!
+//! A log with no readings has no values, so it owes nothing until its first.
+
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_query::{Batch, Facts, Heard, Layout, Log, Record, SensorNo, SensorRun, Time, runs_of, sensors_in};
+
+use super::Depot;
+use super::full_disk::{Unsaved, is_full};
+use super::numbering::Numbering;
+
+impl<L: Log> Depot<L> {
+    /// The log's facts, as far as they mean anything to the present roots.
+    pub(super) fn facts(&self) -> Arc<Facts> {
+        let mut facts = self.log.tip().facts.clone();
+        self.owed_of_the_past().iter().for_each(|record| Arc::make_mut(&mut facts).apply(-1, record));
+        facts
+    }
+
+    fn owed_of_the_past(&self) -> Vec<Record> {
+        let logged = &self.log.tip().facts;
+        let inherited = self.note.as_ref().and_then(|note| note.inherited.as_ref()).filter(|_| logged.heard.is_empty());
+        let (id, shared) = (self.restore_id(), self.shared_fleet.unwrap_or(0));
+        let has_new_roots = inherited.map_or(logged.roots, |it| it.roots) != id;
+        let inherited = inherited.map(|facts| Record::Inherited(facts.clone().into()));
+        inherited.into_iter().chain(has_new_roots.then_some(Record::NewRoots { id, shared })).collect()
+    }
+
+    fn owed(&self) -> Vec<Record> {
+        let (mut records, facts, layout) = (self.owed_of_the_past(), self.facts(), &self.numbering.layout);
+        let periods = changed_periods(&facts, layout);
+        records.extend((!periods.is_empty()).then_some(Record::Periods(periods)));
+        let is_known = |last: Heard| last.fleet == layout.fleet && last.version >= layout.last_to_be_heard();
+        if !records.is_empty() || !facts.last_heard().is_some_and(is_known) {
+            let sensors = layout.sensors.len() as u32;
+            records.push(Record::Heard(Heard {
+                version: layout.version.max(layout.fleet),
+                fleet: layout.fleet,
+                sensors,
+            }));
+        }
+        records
+    }
+
+    /// Logs what is owed, at `time` or as soon after it as is free. Comes before any other record is logged.
+    pub(super) fn log_heard(&mut self, time: Time) -> io::Result<()> {
+        self.save_unsaved_note()?;
+        if self.has_logged_heard {
+            return Ok(());
+        }
+        let others = self.owed();
+        if !others.is_empty() {
+            // No log time is shared by batches of two versions.
+            let logged_at = time.max(self.sealed + 1).max(self.log.last_time().map_or(0, |last| last + 1));
+            let batch = Batch { logged_at, boot: self.boot, readings: Vec::new(), others };
+            // The new fleet may be what lets a full disk be trimmed.
+            self.write(true, |log| log.append_batch(batch.clone()))?;
+        }
+        (self.has_logged_heard, self.shared_fleet) = (true, None);
+        self.numbering = self.with_periods(self.numbering.clone());
+        Ok(())
+    }
+
+    /// The same, unless that has to wait. An open cut is ended only by a write at the present.
+    pub(super) fn log_heard_if_possible(&mut self) -> io::Result<()> {
+        if self.unsaved != Unsaved::Nothing
+            || self.note.is_none()
+            || self.log.has_open_cut()
+            || self.log.tip().mark.count == 0
+        {
+            return Ok(());
+        }
+        self.log_heard(0).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+    }
+
+    /// Has the rules judge each reading by whether its sensor had a period when it was logged. A change that is owed has yet to come.
+    pub(super) fn with_periods(&self, numbering: Arc<Numbering>) -> Arc<Numbering> {
+        let facts = self.facts();
+        let past = facts.period_changes.iter().map(|&(from, run)| (run, from - 1));
+        let owed =
+            facts.among_known(&changed_periods(&facts, &numbering.layout)).into_iter().map(|run| (run, Time::MAX));
+        let changes = past.chain(owed).flat_map(|((first, last), time)| (first..=last).map(move |no| (no, time)));
+        let changes = Vec::from_iter(changes);
+        if changes == numbering.period_changes {
+            return numbering;
+        }
+        Arc::unwrap_or_clone(numbering).with_period_changes(changes).into()
+    }
+
+    /// Whether some sensor is to gain or lose its period.
+    pub(super) fn changes_periods(&self, layout: &Layout) -> bool {
+        let facts = self.facts();
+        !facts.among_known(&changed_periods(&facts, layout)).is_empty()
+    }
+}
+
+pub(super) fn changed_periods(facts: &Facts, layout: &Layout) -> Vec<SensorRun> {
+    let had = sensors_in(&facts.periods);
+    let sensors = (0..=SensorNo::MAX).zip(&layout.sensors);
+    runs_of(sensors.filter(|(no, sensor)| sensor.profile().period.is_some() != had.contains(no)).map(|it| it.0))
+}

@@ -1,0 +1,104 @@
+//! Checks that a depot's values depend on nothing but its log and the catalog.
+//!
+//! Two new processes start on copies of its disk, and one of them finds no note. Both are welcomed at a cursor that
+//! the depot once reported. They must open with the same values there, and report the same entries and events from there on.
+//! A third finds no totals either.
+
+use anyhow::{Result, ensure};
+use tiertrack_depot::{Config, Depot};
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, HubToDepot, Welcome};
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::wire::{Decoder, Encoder};
+use tiertrack_protocol::{Cursor, Effect, Event, Now};
+use tiertrack_query::{Floor, Log, Millis};
+
+use super::action::Action;
+use super::disk::Disk;
+use super::roster::Node;
+use super::world::World;
+
+/// After its start a depot waits 3 s for its sensors, before it reports.
+const FIRST_REPORT_WITHIN: Millis = 5000;
+
+impl World {
+    /// Tries about so many of each depot's cursors, and returns how many it has compared.
+    pub fn check_values_without_notes(&mut self, most: usize) -> Result<u64> {
+        // Which of the restored roots' sensors is which of the log's is known only to the note.
+        if self.plan.steps.iter().any(|step| matches!(step.1, Action::RestoreRoots)) {
+            return Ok(0);
+        }
+        let mut compared = 0;
+        for site in &self.sites {
+            let Some(depot) = site.process.as_ref().filter(|it| it.check_ready().is_ok()) else { continue };
+            let status = depot.status(site.clock.now(self.now));
+            let start = depot.log().last_time().unwrap_or(0).max(status.log_time) + 2000;
+            // After a reset, or with more losses than a cursor holds, a depot without its note is reset again.
+            let is_plain = |it: &&Cursor| it.floor == Floor::NONE && it.losses.oldest_if_full().is_none();
+            let cursors = Vec::from_iter(site.cursors.iter().filter(is_plain));
+            if depot.was_ever_reset() || cursors.is_empty() {
+                continue;
+            }
+            for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {
+                let with = answers(depot, depot.log().copy(), *cursor, start)?;
+                let without = answers(depot, depot.log().copy_without_note(false), *cursor, start)?;
+                ensure!(with == without, "values depend on a note: at {cursor:?}, {with:?} against {without:?}");
+                compared += u64::from(without.len() == 2);
+
+                // Saved totals can stand in for readings that are gone. They also spare the root events that it has had.
+                let bare = answers(depot, depot.log().copy_without_note(true), *cursor, start)?;
+                if bare.len() == 2 || depot.log().gaps().is_empty() {
+                    let [with, bare] = [with, bare].map(without_events);
+                    ensure!(with == bare, "values depend on totals: at {cursor:?}, {with:?} against {bare:?}");
+                }
+            }
+        }
+        Ok(compared)
+    }
+}
+
+/// The opening and the first report of a process that starts on `disk` at a log time, as far as it gets.
+fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result<Vec<DepotToHub>> {
+    let config = like.config().expect("it is ready").clone();
+    let mut now = Now::from_millis(0, start);
+    let hubs = vec![Node::Hub(0).route()];
+    let mut depot = Depot::new(Config { hubs, boot: 1, retention: Millis::MAX / 2, longest_for: 0 }, disk, now)?;
+    let heartbeat =
+        HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
+    let (digest, labels, restore_id) = (config.digest, config.layout.labels.tag(), like.restore_id());
+    let welcome = Welcome { cursor, digest, labels, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
+    let welcome = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
+
+    let (mut decoder, mut answers) = (Decoder::default(), Vec::new());
+    let ticks = (0..FIRST_REPORT_WITHIN / 500).map(|_| Event::Tick);
+    for (step, event) in
+        [Event::Tick, Event::Connected(1), Event::Received(1, &welcome)].into_iter().chain(ticks).enumerate()
+    {
+        let elapsed = Duration::from_millis(if step > 2 { 500 } else { 0 });
+        now = Now { mono: now.mono + elapsed, wall: now.wall + elapsed };
+        for effect in depot.step(now, event).actions {
+            let Effect::Send(1, bytes) = effect else { continue };
+            answers.extend(decoder.decode(&bytes)?.into_iter().filter_map(|(message, _)| of_values(message)));
+        }
+    }
+    answers.truncate(2);
+    Ok(answers)
+}
+
+fn of_values(message: DepotToHub) -> Option<DepotToHub> {
+    match message {
+        DepotToHub::Opening { .. } | DepotToHub::Piece { .. } => Some(message),
+        DepotToHub::Report(DepotReport { cursor, changes, entries, excursions, silent, .. }) => {
+            Some(DepotToHub::Report(DepotReport { cursor, changes, entries, excursions, silent, ..Default::default() }))
+        }
+        _ => None,
+    }
+}
+
+fn without_events(mut messages: Vec<DepotToHub>) -> Vec<DepotToHub> {
+    for message in &mut messages {
+        if let DepotToHub::Report(DepotReport { excursions, .. }) | DepotToHub::Piece { excursions, .. } = message {
+            excursions.clear();
+        }
+    }
+    messages
+}
