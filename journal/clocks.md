@@ -51,6 +51,8 @@ little ahead.
 
 ## Log time
 
+What this says of the root's own clock was so until 0.4. [Only the roots' clocks decide the time](network-time.md) has what replaced it.
+
 Log time can never go back, so one bad step forward is permanent. It runs on the monotonic clock, and is steered by
 three rules:
 
@@ -71,7 +73,7 @@ told 30 s before answers show the step. Coverage from the future is still fresh 
 turns stale.
 
 The root forgets old windows by the median of the depots' covered times, and [never faster than it has seen time pass](bugs/clock-ahead-erases-windows.md).
-Since then, too, [followers go by the leader's time, and a lasting step needs other machines' support](bugs/one-roots-wrong-clock.md).
+Since then, too, [followers go by the leader's time, and a lasting step needs other machines' support](replaced/one-roots-wrong-clock.md).
 
 ## A restart hides time
 

@@ -32,7 +32,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
 | Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). So is [a restore before an old copy has connected](restore-hides-a-lost-disk.md), unless its hub loses its disk too |
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
-| A query's `since` was an hour late after a root's clock stepped | [Fixed](one-roots-wrong-clock.md) |
+| A query's `since` was an hour late after a root's clock stepped | [Fixed](../replaced/one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
@@ -63,7 +63,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A depot in no cohort was never called away from a hub that the root could not hear | [Fixed](stale-seeds.md) |
 | Two failures in a row leave a depot stale | Listed. [There is no time to do better](stale-in-a-double-fault.md) |
 | A depot whose standby hubs have failed is slow to look further, and one was sent home to a slow hub | Fixed, [the first](stale-in-a-double-fault.md) and [the second](stale-seeds.md) |
-| Depots were stale after a root restarted an hour ahead | [Fixed](one-roots-wrong-clock.md) |
+| Depots were stale after a root restarted an hour ahead | [Fixed](../replaced/one-roots-wrong-clock.md) |
 | A silent hub keeps its depots while commits are slow | Listed |
 | A restarted depot waits while the budget is short | [Shortened](copy-displaces-connected-depot.md), and listed with the burst of recoveries |
 | A hub whose handshakes break waits 20 s | Listed with the same |

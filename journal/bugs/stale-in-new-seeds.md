@@ -11,7 +11,7 @@ crossed with a report, and it had no time for a third. The root no longer says t
 **99305517: no two clocks agreed.** A root booted an hour ahead, and one of its two hubs was an hour behind. The other fitted the recorded time, but that counted only if it was the only other clock. So the root kept its own,
 and every log followed. Such a clock now wins among any number, unless another seconds the root's. A stolen hub gains no more than a lone one had: it can name only a time within a minute of the recorded one, and only if
 no hub agrees with the root. `where_no_two_clocks_agree_at_boot_the_one_that_fits_the_recorded_time_is_taken` shows it.
-That overruled true roots too, so [the logs must now bear the clock out](hub-whose-clock-stood-still.md).
+That overruled true roots too, so [the logs must now bear the clock out](../replaced/hub-whose-clock-stood-still.md).
 
 **99316563: a depot with no readings was taken for its copy.** The copy had its place at once, since the hub had seen the depot's link end. The depot was refused, and restarted. Where nothing has been logged, the process that ran
 first is taken for the original, so it was kept out for an hour after the copy had gone. A holder no longer passes for that if the one before it is known to have run beside it. A depot with any covered reading is judged as before.

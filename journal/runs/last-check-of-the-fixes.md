@@ -38,7 +38,7 @@ These fixes were kept though each has left a case worse than it was at 74d9529, 
 
 - [A moved sensor's readings count at one depot](../bugs/move-on-a-shared-broker.md). Some good MQTT readings are rejected for that, with an alarm.
 - A backup brings back more readings. The reset that this takes can cut a run, or be for nothing.
-- [The roots settle a tie between clocks at boot](../bugs/hub-whose-clock-stood-still.md). They can choose the wrong one.
+- [The roots settle a tie between clocks at boot](../replaced/hub-whose-clock-stood-still.md). They can choose the wrong one.
 - A rule ends no earlier than it should in a log that leapt ahead, and so can end late.
 - [A label that cannot be known is not made up](../bugs/column-dropped-before-a-depots-upgrade.md). Some readings that would have counted rightly are listed as `lost`.
 
@@ -49,7 +49,7 @@ These are `bench chaos --cellular --variant harsh --workload hard`, with their f
 | Commit and run | Result |
 |---|---|
 | 7e1eb0f, seed 941301, 40 hubs, 1,800 s | **No violation,** in 110 million readings, 1.6 million rows and 23,207 excursions. It missed the target for the oldest coverage, with 247 s against 120. `throttled` waived 29% of the time, recovery p99 was 36 s, and the worst minute's share 1.87% |
-| 7e1eb0f, seed 941302, 4 hubs, 900 s | **Failed** after 730 s, and so was not judged. [A new leader took the network three years back](../bugs/two-wrong-clocks-after-an-election.md) |
+| 7e1eb0f, seed 941302, 4 hubs, 900 s | **Failed** after 730 s, and so was not judged. [A new leader took the network three years back](../replaced/two-wrong-clocks-after-an-election.md) |
 | 60dfddf, the same again, after that fix | No violation, though that root led again with the same wrong clock. It missed two targets: the oldest coverage was 174 s, and a hub was once `throttled` with only 15% of the limit in use, which was not traced. `throttled` waived 81% of the time |
 
 ## Simulation

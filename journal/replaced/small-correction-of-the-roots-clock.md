@@ -1,5 +1,7 @@
 # A small correction of the root's clock made a depot stale
 
+> **Replaced.** Last present at f9d8a73c. [Only the roots' clocks decide the time](../network-time.md) now.
+
 **How it showed.** The simulator. A root booted 40 s slow, and a depot with an empty log took its time. When the hubs outvoted the root, answers showed the true time at once, and the depot was stale until it had heard.
 
 **Cause.** Only a step of over a minute was given notice, since depots with true clocks need none.

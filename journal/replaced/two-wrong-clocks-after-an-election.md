@@ -1,5 +1,7 @@
 # A new leader and one hub took the network three years back
 
+> **Replaced.** Last present at f9d8a73c. [Only the roots' clocks decide the time](../network-time.md) now.
+
 **How it showed.** `bench chaos --cellular --variant harsh --workload hard --hubs 4 --seed 941302` ended early, because a depot that had booted in 1970 took no readings. The roots' logs show why. One root and one hub had
 both booted three years behind. That root went by its leader's true time, until it was elected while the other hubs were down, paused or muted. It then took its own clock's time, and kept it for the rest of the run.
 

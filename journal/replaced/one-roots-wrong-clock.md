@@ -1,5 +1,7 @@
 # One root's wrong clock showed in answers, spread, and dated changes
 
+> **Replaced.** Last present at f9d8a73c. [Only the roots' clocks decide the time](../network-time.md) now.
+
 **How it showed.**
 
 - A follower that started 15 s fast showed every depot as stale for as long as it ran.

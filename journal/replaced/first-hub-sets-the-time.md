@@ -1,5 +1,7 @@
 # The first hub to answer could set a root's time days ahead
 
+> **Replaced.** Last present at f9d8a73c. [Only the roots' clocks decide the time](../network-time.md) now.
+
 **How it showed.** Found by a review of the known issue about a hub that alone answers. It did not have to be alone. A root that boots years out closed its vote 2 s after
 the first answer, and after a power cut hubs come back further apart than that. A thief, or a hub with a fast clock, only had to be first. Depots then followed, and logs never go back.
 
@@ -11,4 +13,4 @@ A clock also passed for seconded by any within 25 hours of it, and now needs one
 
 **Cost.** After a shutdown of over a minute, a root with a wrong clock and one hub answers 10 s later. So does one that was off for over a day, if no two clocks are within a minute.
 
-**What is left.** A hub that [really is alone](clocks-that-cannot-be-told-apart.md) is still believed.
+**What is left.** A hub that [really is alone](../bugs/clocks-that-cannot-be-told-apart.md) is still believed.

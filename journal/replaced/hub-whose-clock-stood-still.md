@@ -1,9 +1,11 @@
 # One hub whose clock stood still overruled a true root and its depots
 
+> **Replaced.** Last present at f9d8a73c. [Only the roots' clocks decide the time](../network-time.md) now.
+
 **How it showed.** A tester had everything off for an hour. The root and the depots booted with true clocks, one hub carried on from where it had stopped, and the other was a year behind.
 The root went back an hour, and the depots then answered 503 to every reading.
 
-**Cause.** [The fix for seed 99305517](stale-in-new-seeds.md) let any clock that fits the recorded time break a tie at boot. A machine that has no clock of its own always fits, and after a minute off a true one never does.
+**Cause.** [The fix for seed 99305517](../bugs/stale-in-new-seeds.md) let any clock that fits the recorded time break a tie at boot. A machine that has no clock of its own always fits, and after a minute off a true one never does.
 
 **Fix.** The hubs' clocks are alike in the two cases, but the depots' logs are not. They report while the poll is open, by their own time, since the root gives them none until it closes. Among several clocks, the one that fits now
 wins only if the fastest log that is being reported is within 5 s of it. Otherwise the root keeps its own, as it did before that fix. So one depot with a true clock that is reporting by then keeps a true root true, and a log can choose no time of its own.
