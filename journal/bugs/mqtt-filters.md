@@ -41,5 +41,4 @@ do so from the start, since any mapping whose topic begins with `+` overlaps `re
 
 **What is left** are the copies that were sent or queued by then, all of them if the broker refuses the wider filter, and those of the round trip in which one filter replaces another. Under MQTT 3.1.1 no fix is possible for
 these. A message does not say which filter it came for, so two copies are byte for byte what a counter of pulses sends through a broker that makes no copies, and dropping one would lose a reading there. Nor can one request
-both add a filter and drop another, so for a moment the broker has both or neither. MQTT 5 names the filters in each message, but the depot does not speak it, and nor do all brokers.
-The tests are `known_issue_the_first_message_that_comes_for_each_of_two_filters_counts_twice` and `known_issue_a_filter_and_the_one_that_replaces_it_overlap_for_a_round_trip`.
+both add a filter and drop another, so for a moment the broker has both or neither. MQTT 5 names the filters in each message, and [the depot now uses that](../mqtt-copies.md) where a broker has it.

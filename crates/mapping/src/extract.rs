@@ -119,10 +119,13 @@ impl Mapping {
         items.iter().try_for_each(|&item| reader.read_item(item))?;
 
         let Reader { mut found, seen, .. } = reader;
-        match self.payload() {
-            None => seen.list_rest([message].into_iter(), "", &mut found.extras),
-            Some(path) => seen.list_rest(items.iter().filter_map(|&it| path.get(it)), path.as_str(), &mut found.extras),
-        }
+        let paths = match self.payload() {
+            None => seen.rest([message].into_iter(), ""),
+            Some(path) => seen.rest(items.iter().filter_map(|&item| path.get(item)), path.as_str()),
+        };
+        // A depot leaves out of its list any name that has become a sensor's.
+        let distinct = |path: String| if (site.is_sensor)(&path, None) { format!("field {path}") } else { path };
+        found.extras.extend(paths.into_iter().map(distinct));
         Ok(found)
     }
 
@@ -236,6 +239,8 @@ impl Reader<'_> {
     ) {
         let may_leave_out = rule.known_only || rule.path.is_wildcard();
         match name {
+            // Zigbee2MQTT clears an action so.
+            _ if value == "" => {}
             Ok(name) if may_leave_out && !(self.site.is_sensor)(&name, time.unwrap_or(None)) => {
                 if has_other_use {
                     return;

@@ -27,7 +27,7 @@ use self::template::Template;
 use self::time::Zone;
 pub use self::time::unix_millis;
 use self::topic::Pattern;
-pub use self::topic::{Captures, includes, joined, without_overlap};
+pub use self::topic::{Captures, includes, joined, overlap, without_overlap};
 
 /// One table of `mappings.toml`, with its preset filled in.
 ///
@@ -181,6 +181,12 @@ impl Mappings {
 
     pub fn webhook(&self, name: &str) -> Option<&Mapping> {
         self.0.iter().find(|(own, mapping)| own == name && mapping.webhook).map(|(_, mapping)| mapping)
+    }
+
+    /// Whether any may date an MQTT message on arrival.
+    pub fn may_date_on_arrival(&self) -> bool {
+        let has_time = |it: &Mapping| it.time.as_deref().is_some_and(|paths| !paths.is_empty()) && !it.time_optional;
+        self.all().any(|mapping| mapping.topic.is_some() && !has_time(mapping))
     }
 
     /// The MQTT filters that bring every message that these can read.

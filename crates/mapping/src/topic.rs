@@ -109,6 +109,19 @@ fn join(one: &str, other: &str) -> Option<String> {
     }
 }
 
+/// Whether some topic matches both filters.
+pub fn overlap(one: &str, other: &str) -> bool {
+    let hides = |wide: &str, narrow: &str| wide.starts_with(['+', '#']) && narrow.starts_with('$');
+    let (mut own, mut others) = (one.split('/'), other.split('/'));
+    loop {
+        match (own.next(), others.next()) {
+            (None, None) | (Some("#"), _) | (_, Some("#")) => return !hides(one, other) && !hides(other, one),
+            (Some(own), Some(other)) if own == other || own == "+" || other == "+" => {}
+            _ => return false,
+        }
+    }
+}
+
 /// Whether a filter matches a topic, or all that another filter does.
 pub fn includes(wide: &str, narrow: &str) -> bool {
     // A leading wildcard does not match a topic that starts with `$`.
@@ -157,6 +170,16 @@ mod tests {
     fn a_filter_that_another_includes_is_dropped() {
         let filters = ["a/b", "a/+", "a/+", "a/b/c", "x/#", "x/+/y", "x"].map(String::from);
         assert_eq!(without_overlap(filters), ["a/+", "a/b/c", "x/#"]);
+    }
+
+    #[test]
+    fn filters_overlap_only_if_a_topic_matches_both() {
+        let filters = ["#", "a", "a/#", "a/+", "+/b", "+/+/c", "b/b/#", "$a/#"];
+        let topics = ["a", "a/b", "a/b/c", "b/b", "b/b/c", "$a/b"];
+        for (one, other) in filters.iter().flat_map(|one| filters.map(|other| (one, other))) {
+            let is_shared = topics.iter().any(|topic| includes(one, topic) && includes(other, topic));
+            assert_eq!(overlap(one, other), is_shared, "{one} {other}");
+        }
     }
 
     #[test]

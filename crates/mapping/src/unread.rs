@@ -22,22 +22,19 @@ impl Seen {
         self.keyed.push(object);
     }
 
-    /// Adds to `names` the path of each largest part of these values in which nothing was seen. `path` is their own.
-    pub fn list_rest<'a>(
-        mut self,
-        values: impl Iterator<Item = &'a Value>,
-        path: &'a str,
-        names: &mut BTreeSet<String>,
-    ) {
+    /// The path of each largest part of these values in which nothing was seen. `path` is their own.
+    pub fn rest<'a>(mut self, values: impl Iterator<Item = &'a Value>, path: &'a str) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
         self.whole.sort_unstable();
         let mut keys = Vec::from_iter((!path.is_empty()).then_some(path));
         for value in values {
             if is_container(value) {
-                self.list_within(value, &mut keys, names);
+                self.list_within(value, &mut keys, &mut names);
             } else if !self.has(value) && !path.is_empty() {
                 names.insert(path.to_owned());
             }
         }
+        names
     }
 
     fn list_within<'a>(&self, value: &'a Value, keys: &mut Vec<&'a str>, names: &mut BTreeSet<String>) {

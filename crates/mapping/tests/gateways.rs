@@ -112,7 +112,7 @@ fn zigbee2mqtts_housekeeping_is_passed_over_but_a_devices_own_garbage_is_not() {
     {
         assert_eq!(outcome(zigbee, topic, message), format!("[topic {topic}]"));
     }
-    assert_eq!(["", "{}", r#"{"action": ""}"#].map(|message| outcome(zigbee, "zigbee2mqtt/van", message)), [""; 3]);
+    assert_eq!(["", "{}", r#"{"door": ""}"#].map(|message| outcome(zigbee, "zigbee2mqtt/van", message)), [""; 3]);
     assert_eq!(read_at(T, zigbee, "zigbee2mqtt/van", "{"), Err(Unusable::NotJson));
     assert_eq!(read_at(T, zigbee, "zigbee2mqtt/van", "4.5"), Err(Unusable::NoFields));
     assert_eq!(outcome(zigbee, "zigbee2mqtt/van", r#"{"door": 1, "temperature": NaN}"#), "van/door=1@arrival Value");
@@ -128,6 +128,7 @@ fn whatever_named_values_leave_is_listed_by_its_path() {
     assert_eq!(outcome(shelly, "shelly/rpc", news("switch:0", json!({"output": true}))), "[params.switch:0] [src]");
 
     let both = "webhook = true\nvalues = [{ path = 'f', sensor = 'cellar', fahrenheit = true }, { path = '*', sensor = '{key}' }]";
+    assert_eq!(outcome(both, "", json!({"f": 41, "cellar": 7})), "cellar=5@arrival [f] [field cellar]");
     assert_eq!(outcome(both, "", json!([{"f": 41, "cellar": 7}])), "cellar=5@arrival [*.cellar] [f]");
 }
 

@@ -125,7 +125,7 @@ fn try_message(Trial { dir, message, topic, webhook, lines, depot }: Trial) -> a
     }
     if !batch.extras.is_empty() {
         let names = Vec::from_iter(batch.extras.iter().map(|name| name.escape_debug().to_string()));
-        println!("Left out, because they are not in sensors.csv: {}.", names.join(", "));
+        println!("Left out, because no value reads them or they are not in sensors.csv: {}.", names.join(", "));
     }
     if (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
         println!("The message has no time, so it would count twice if it were sent twice without an Idempotency-Key.");

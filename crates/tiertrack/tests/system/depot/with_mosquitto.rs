@@ -5,6 +5,8 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -1276,11 +1278,40 @@ fn send_packet(stream: &mut TcpStream, packet: Packet) {
     drop(stream.write_all(&bytes));
 }
 
+/// Answers as a broker that has only MQTT 3.1.1, if this connection asks for 5.
+fn refuses_version_5(stream: &mut TcpStream) -> bool {
+    let mut start = [0; 256];
+    let length = stream.peek(&mut start).unwrap_or(0);
+    let is_version_5 = start[..length].get(4..9) == Some(b"MQTT\x05");
+    is_version_5 && stream.read_exact(&mut start[..length]).and_then(|()| stream.write_all(&[0x20, 2, 0, 1])).is_ok()
+}
+
+/// Puts a relay before the broker that makes it one with only MQTT 3.1.1, and gives the depot that.
+fn hide_version_5(network: &mut Network, broker: &Mosquitto) {
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), broker.stream.peer_addr().unwrap());
+    *network.node_mut("d1").command.last_mut().unwrap() = format!("--mqtt={}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Some(server) = (!refuses_version_5(&mut client)).then(|| TcpStream::connect(target).unwrap()) else {
+                continue;
+            };
+            for (mut from, mut to) in [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)] {
+                thread::spawn(move || drop((std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))));
+            }
+        }
+    });
+    network.restart("d1");
+    await_subscription(network);
+}
+
 /// Accepts connections, and keeps them in `others`, until one is for the depot's session.
 fn accept_session(listener: &TcpListener, others: &mut Vec<TcpStream>) -> TcpStream {
     loop {
         let mut stream = listener.accept().unwrap().0;
         stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        if refuses_version_5(&mut stream) {
+            continue;
+        }
         let Some(Packet::Connect(connect)) = next_packet(&mut stream) else { continue };
         // A CONNACK that accepts, with the session present.
         drop(stream.write_all(&[0x20, 2, 1, 0]));
@@ -1373,6 +1404,32 @@ fn a_changed_value_under_one_last_seen_counts_once_however_often_it_is_published
     let expected = [(0, 1), (1, 0), (2, 1), (5000, 2), (6000, 3)];
     assert_eq!(logged(&network), expected.map(|(after, value)| format!("fridge/temperature,{},{value}", T + after)));
     assert_eq!(network.api("d1").get("/api/v1/rejections").unwrap()["reasons"], json!([]));
+}
+
+/// A door opens, shuts and opens under each `last_seen`, and shuts, opens and shuts under the next.
+#[test]
+fn killing_the_depot_loses_no_changed_value_and_counts_none_twice() {
+    const COUNT: i64 = 6000;
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let mut broker = Mosquitto::start(&mut network, false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for n in 0..COUNT {
+                broker.publish("zigbee2mqtt/fridge", last_seen(T + n / 3 * 1000, n % 2));
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for _ in 0..5 {
+            network.restart("d1");
+            await_subscription(&network);
+            thread::sleep(Duration::from_millis(200));
+        }
+    });
+    let expected =
+        Vec::from_iter((0..COUNT).map(|n| format!("fridge/temperature,{},{}", T + n / 3 * 1000 + n % 3, n % 2)));
+    until("the last is logged", || logged(&network).last() >= expected.last());
+    assert!(logged(&network) == expected);
+    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
 }
 
 /// No acknowledgement arrives, so the broker sends both again. The first then differs from the newest, and is still no change.
@@ -1492,7 +1549,7 @@ fn filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring
 }
 
 /// A network whose broker sends a copy for each filter, and has two for `dock/door`.
-fn with_filters_that_overlap() -> (Network, Mosquitto) {
+fn with_filters_that_overlap(has_version_5: bool) -> (Network, Mosquitto) {
     let write = |folder: &std::path::Path| {
         write_mapped_fleet(folder);
         let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
@@ -1501,6 +1558,9 @@ fn with_filters_that_overlap() -> (Network, Mosquitto) {
     };
     let mut network = Network::start_with(write, &["--no-sensors"]);
     let broker = Mosquitto::start_with(&mut network, false, "allow_duplicate_messages true\n");
+    if !has_version_5 {
+        hide_version_5(&mut network, &broker);
+    }
     (network, broker)
 }
 
@@ -1514,7 +1574,7 @@ fn times_logged(network: &Network, broker: &mut Mosquitto, value: i64) -> usize 
 
 #[test]
 fn filters_that_only_one_for_all_topics_can_join_are_joined_once_the_broker_has_sent_copies() {
-    let (mut network, mut broker) = with_filters_that_overlap();
+    let (mut network, mut broker) = with_filters_that_overlap(false);
     let mut values = 1..;
     until("a message counts once", || times_logged(&network, &mut broker, values.next().unwrap()) == 1);
     network.restart("d1");
@@ -1526,10 +1586,79 @@ fn filters_that_only_one_for_all_topics_can_join_are_joined_once_the_broker_has_
 }
 
 #[test]
-#[should_panic(expected = "it counts for each filter")]
-fn known_issue_the_first_message_that_comes_for_each_of_two_filters_counts_twice() {
-    let (network, mut broker) = with_filters_that_overlap();
-    assert_eq!(times_logged(&network, &mut broker, 1), 1, "it counts for each filter");
+fn a_message_that_comes_for_each_of_two_filters_counts_once_from_the_first() {
+    let (mut network, mut broker) = with_filters_that_overlap(true);
+    assert_eq!(times_logged(&network, &mut broker, 1), 1);
+    // Pulses are all alike. They are queued, and the depot is killed while it takes them.
+    network.kill("d1");
+    (0..1500).for_each(|_| broker.publish("dock/door", 7));
+    broker.publish("dock/door", "x".repeat(1 << 20));
+    for _ in 0..3 {
+        network.restart("d1");
+        await_subscription(&network);
+    }
+    assert_eq!(times_logged(&network, &mut broker, 2), 1);
+    assert_eq!(logged_values(&network).into_iter().filter(|&value| value == 7).count(), 1500);
+    let letters = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
+    assert!(letters.as_array().unwrap().iter().all(|it| it["reason"] == "the message is over 128 KiB"), "{letters}");
+}
+
+/// Under MQTT 3.1.1, two copies are the same bytes as two pulses.
+#[test]
+fn at_a_broker_without_mqtt_5_the_first_message_that_comes_for_each_of_two_filters_counts_twice() {
+    let (network, mut broker) = with_filters_that_overlap(false);
+    assert_eq!(times_logged(&network, &mut broker, 1), 2);
+}
+
+#[test]
+fn messages_without_times_count_once_while_one_filter_takes_over_from_another() {
+    let mapping =
+        |topic| format!("m = {{ topic = '{topic}', values = [{{ path = '', sensor = 'fridge/temperature' }}] }}");
+    let write = |folder: &std::path::Path| {
+        write_mapped_fleet(folder);
+        fs::write(folder.join("mappings.toml"), mapping("dock/door")).unwrap();
+    };
+    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let mut broker = Mosquitto::start_with(&mut network, false, "allow_duplicate_messages true\n");
+    let (is_over, mut sent) = (AtomicBool::new(false), 0);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) && sent < 60_000 {
+                sent += 1;
+                broker.publish("dock/door", sent);
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for (version, topic) in (1..).zip(["dock/#", "+/door", "dock/+", "dock/door"]) {
+            fs::write(network.path("fleet/mappings.toml"), mapping(topic)).unwrap();
+            succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+            network.await_source("d1", "has the fleet", |source| source["fleet"] == version);
+        }
+        is_over.store(true, Relaxed);
+    });
+    until("the last is logged", || logged_values(&network).contains(&sent));
+    assert!(logged_values(&network).into_iter().eq(1..=sent));
+    assert_eq!(network.api("d1").get("/api/v1/rejections").unwrap()["reasons"], json!([]));
+}
+
+/// The depot stopped before its acknowledgement left, and by its new clock the reading is under a minute ahead.
+#[test]
+fn a_repeat_of_a_spooled_reading_waits_for_its_time_as_that_does() {
+    let mut network = Network::start();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    let (listener, time) = (stand_in_for_broker(&mut network), now() + 600_000);
+    let send = |stream: &mut TcpStream, pkid, dup, time: i64| {
+        let message = Publish::new("readings/t1", QoS::AtLeastOnce, json!({"time": time, "value": pkid}).to_string());
+        send_packet(stream, Packet::Publish(Publish { pkid, dup, ..message }));
+        await_acknowledgement(stream);
+    };
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send(&mut stream, 1, false, time + 60_000);
+    network.restart_with_clock("d1", 600_000);
+    let mut stream = accept_session(&listener, &mut Vec::new());
+    send(&mut stream, 1, true, time + 60_000);
+    send(&mut stream, 2, false, time);
+    assert_eq!(logged_values(&network), [2]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
-use rumqttc::{Connect, ConnectAuth, ConnectReturnCode, Packet};
+use rumqttc::{ConnAck, Connect, ConnectAuth, ConnectReturnCode, Packet};
 use rustls::pki_types::{ServerName, UnixTime};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore};
@@ -17,8 +17,8 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::codec::Framed;
 use tokio_util::either::Either;
 
-use super::KEEP_ALIVE;
-use super::framing::{Frame, Framing};
+use super::framing::{Frame, Framing, Outgoing};
+use super::{HungUp, KEEP_ALIVE, hung_up_if_reset};
 use crate::pki::{provider, read_certificates, read_pem};
 
 #[derive(clap::Args, Clone, Debug)]
@@ -49,6 +49,14 @@ pub struct Args {
 }
 
 pub type Connection = Framed<Either<TcpStream, Box<TlsStream<TcpStream>>>, Framing>;
+
+/// Whether the session needs the subscription ids of MQTT 5, to tell [copies](super::copies) from messages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ids {
+    Needless,
+    Wanted,
+    InUse,
+}
 
 pub struct Broker {
     pub address: String,
@@ -112,8 +120,24 @@ impl Broker {
     /// Connects, and says whether the broker still had our session.
     ///
     /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
-    pub async fn connect(&self, log_time: Time) -> anyhow::Result<(Connection, bool)> {
-        self.connect_as(self.connect.clone(), log_time).await
+    pub async fn connect(&self, log_time: Time, ids: Ids) -> anyhow::Result<(Connection, bool)> {
+        let mut is_resumed = true;
+        if ids != Ids::Needless {
+            match self.connect_as(self.connect.clone(), log_time, true).await? {
+                (connection, Some(reply)) if reply.code == ConnectReturnCode::Success => {
+                    return Ok((connection, reply.session_present));
+                }
+                // A broker that has MQTT 5 but not its ids has by now begun a session, if it had none.
+                (_, Some(reply)) if reply.code == ConnectReturnCode::ServiceUnavailable => {
+                    is_resumed = reply.session_present;
+                }
+                // Some old brokers just hang up. One that has had the ids is only unwell, and its queue cannot be read without them.
+                (_, None) if ids == Ids::InUse => bail!("the broker did not answer as MQTT 5 does"),
+                _ => {}
+            }
+        }
+        let (connection, is_present) = self.connect_in_3_1_1(self.connect.clone(), log_time).await?;
+        Ok((connection, is_present && is_resumed))
     }
 
     /// An idle connection under a name of its own. It outlasts a takeover of the session, but not a fault of the broker or the way to it.
@@ -121,10 +145,23 @@ impl Broker {
         let client_id = format!("{}-{:04x}", self.connect.client_id, rand::random::<u16>());
         let connect =
             Connect { client_id, clean_session: true, keep_alive: 2 * self.connect.keep_alive, ..self.connect.clone() };
-        Ok(self.connect_as(connect, log_time).await?.0)
+        Ok(self.connect_in_3_1_1(connect, log_time).await?.0)
     }
 
-    async fn connect_as(&self, connect: Connect, log_time: Time) -> anyhow::Result<(Connection, bool)> {
+    async fn connect_in_3_1_1(&self, connect: Connect, log_time: Time) -> anyhow::Result<(Connection, bool)> {
+        let (connection, reply) = self.connect_as(connect, log_time, false).await?;
+        let reply = reply.context("the broker did not answer as MQTT 3.1.1 does")?;
+        ensure!(reply.code == ConnectReturnCode::Success, "the broker refused us: {:?}", reply.code);
+        Ok((connection, reply.session_present))
+    }
+
+    /// The answer is `None` if the broker hangs up instead.
+    async fn connect_as(
+        &self,
+        connect: Connect,
+        log_time: Time,
+        is_version_5: bool,
+    ) -> anyhow::Result<(Connection, Option<ConnAck>)> {
         let tcp = TcpStream::connect(&self.address).await?;
         tcp.set_nodelay(true)?;
         let stream = match &self.tls {
@@ -135,12 +172,12 @@ impl Broker {
             }
             None => Either::Left(tcp),
         };
-        let mut connection = Framed::new(stream, Framing::default());
-        connection.send(Packet::Connect(connect)).await?;
-        let Some(Frame::Whole(Packet::ConnAck(reply))) = connection.next().await.transpose()? else {
-            bail!("the broker did not answer as MQTT 3.1.1 does");
-        };
-        ensure!(reply.code == ConnectReturnCode::Success, "the broker refused us: {:?}", reply.code);
-        Ok((connection, reply.session_present))
+        let mut connection = Framed::new(stream, Framing::new(is_version_5));
+        connection.send(Outgoing::Plain(Packet::Connect(connect))).await?;
+        match connection.next().await.transpose().map_err(hung_up_if_reset) {
+            Ok(Some(Frame::Other(Packet::ConnAck(reply)))) => Ok((connection, Some(reply))),
+            Err(error) if !error.is::<HungUp>() => Err(error),
+            _ => Ok((connection, None)),
+        }
     }
 }

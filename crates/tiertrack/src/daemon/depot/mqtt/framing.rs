@@ -1,51 +1,79 @@
-//! MQTT 3.1.1 packets on a stream, with a way past those that are too large.
+//! MQTT packets on a stream, with a way past those that are too large.
 //!
 //! The usual answer to an oversized packet is to hang up. In a persistent session the broker would then send it again
 //! for ever, and nothing behind it would arrive. So its start is passed on, to be kept as a dead letter and acknowledged, and the rest
 //! is dropped as it comes.
 
+use anyhow::{bail, ensure};
 use rumqttc::mqttbytes::Error;
 use rumqttc::{Packet, Publish, QoS};
 use tokio_util::bytes::{Buf, BytesMut};
 use tokio_util::codec::{Decoder, Encoder};
 
+use super::version_5;
+
 /// About 2,000 readings, and longer than any topic.
 pub const MAX_PACKET: usize = 128 << 10;
 
 pub enum Frame {
-    Whole(Packet),
+    /// With the ids of the subscriptions that brought it, which only MQTT 5 has.
+    Message(Publish, Vec<usize>),
     /// With only the start of its payload.
     Oversized(Publish),
+    Other(Packet),
 }
 
-#[derive(Default)]
+pub enum Outgoing {
+    Plain(Packet),
+    /// Only in MQTT 5.
+    Subscription {
+        pkid: u16,
+        filter: String,
+        id: usize,
+        wants_retained: bool,
+    },
+}
+
 pub struct Framing {
+    pub is_version_5: bool,
     skipping: usize,
+}
+
+impl Framing {
+    pub fn new(is_version_5: bool) -> Framing {
+        Framing { is_version_5, skipping: 0 }
+    }
 }
 
 impl Decoder for Framing {
     type Item = Frame;
-    type Error = Error;
+    type Error = anyhow::Error;
 
-    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<Frame>, Error> {
+    fn decode(&mut self, buffer: &mut BytesMut) -> anyhow::Result<Option<Frame>> {
         let skipped = self.skipping.min(buffer.len());
         buffer.advance(skipped);
         self.skipping -= skipped;
-        let length = match Packet::read(buffer, MAX_PACKET) {
-            Ok(packet) => return Ok(Some(Frame::Whole(packet))),
+        // Both versions begin a packet alike.
+        let length = match rumqttc::check(buffer.iter(), MAX_PACKET) {
+            Ok(head) if self.is_version_5 => return version_5::decode(buffer.split_to(head.frame_length())).map(Some),
+            Ok(_) => {
+                return Ok(Some(match Packet::read(buffer, MAX_PACKET)? {
+                    Packet::Publish(message) => Frame::Message(message, Vec::new()),
+                    packet => Frame::Other(packet),
+                }));
+            }
             Err(Error::InsufficientBytes(_)) => return Ok(None),
             Err(Error::PayloadSizeLimitExceeded(length)) => length,
-            Err(error) => return Err(error),
+            Err(error) => bail!(error),
         };
         if buffer.len() < MAX_PACKET {
             return Ok(None);
         }
-        // The type and flags; a length of seven bits a byte; the topic; and above QoS 0, the packet's id.
+        // The type and flags; a length of seven bits a byte; the topic; and above QoS 0, the packet's id. MQTT 5's properties
+        // follow, and are kept with the payload.
         let mut start = buffer.split_to(MAX_PACKET).freeze();
         let kind = start.get_u8();
-        if kind >> 4 != 3 {
-            return Err(Error::PayloadSizeLimitExceeded(length));
-        }
+        ensure!(kind >> 4 == 3, Error::PayloadSizeLimitExceeded(length));
         while start.get_u8() & 0x80 != 0 {}
         self.skipping = length - start.len();
         let topic_length = start.get_u16().into();
@@ -56,11 +84,14 @@ impl Decoder for Framing {
     }
 }
 
-impl Encoder<Packet> for Framing {
-    type Error = Error;
+impl Encoder<Outgoing> for Framing {
+    type Error = anyhow::Error;
 
-    fn encode(&mut self, packet: Packet, buffer: &mut BytesMut) -> Result<(), Error> {
-        packet.write(buffer, MAX_PACKET).map(drop)
+    fn encode(&mut self, packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
+        match packet {
+            Outgoing::Plain(packet) if !self.is_version_5 => Ok(packet.write(buffer, MAX_PACKET).map(drop)?),
+            packet => version_5::encode(packet, buffer),
+        }
     }
 }
 
@@ -86,15 +117,15 @@ mod tests {
     #[test]
     fn no_stream_panics_or_is_held_beyond_one_packet() {
         let (mut whole, mut oversized) = (0, 0);
-        for seed in 0..20_000 {
+        for (seed, is_version_5) in (0..20_000).flat_map(|seed| [(seed, false), (seed, true)]) {
             let rng = &mut rand_pcg::Pcg64::seed_from_u64(seed);
             let stream = Vec::from_iter((0..3).flat_map(|_| hostile_packet(rng)));
-            let (mut framing, mut buffer) = (Framing::default(), BytesMut::new());
+            let (mut framing, mut buffer) = (Framing::new(is_version_5), BytesMut::new());
             'link: for chunk in stream.chunks(if stream.len() < 1000 { rng.random_range(1..9) } else { 8192 }) {
                 buffer.extend_from_slice(chunk);
                 loop {
                     match framing.decode(&mut buffer) {
-                        Ok(Some(Frame::Whole(_))) => whole += 1,
+                        Ok(Some(Frame::Message(..) | Frame::Other(_))) => whole += 1,
                         Ok(Some(Frame::Oversized(_))) => oversized += 1,
                         Ok(None) => break,
                         Err(_) => break 'link,

@@ -11,6 +11,7 @@
 //! [forgotten](forgotten), until the fleet is applied again.
 
 mod broker;
+mod copies;
 mod dead_letters;
 mod forgotten;
 mod framing;
@@ -19,6 +20,7 @@ mod spool;
 mod store;
 mod subscriptions;
 mod takeovers;
+mod version_5;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -31,11 +33,11 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use self::broker::Connection;
 pub use self::broker::{Args, Broker};
+use self::broker::{Connection, Ids};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::forgotten::Forgotten;
-use self::framing::{Frame, MAX_PACKET};
+use self::framing::{Frame, MAX_PACKET, Outgoing};
 use self::redeliveries::Redeliveries;
 use self::spool::Spool;
 use self::store::Store;
@@ -63,6 +65,10 @@ const MOST_HELD: usize = 2 << 20;
 #[derive(Debug, thiserror::Error)]
 #[error("the broker hung up")]
 struct HungUp;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the new mappings need MQTT 5")]
+struct WantsIds;
 
 /// A message, and why it is unusable if it is.
 type Message = (Publish, Option<String>);
@@ -106,6 +112,10 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
         };
         let mut held = VecDeque::new();
         let Err(error) = session(&broker, &mut subscriptions, &task, &mut store, &mut takeovers, &mut held).await;
+        if error.is::<WantsIds>() {
+            drop(store.take_unrepeated(held).await);
+            continue;
+        }
         let complaint = format!("{error:#}");
         if task.metrics.mqtt_connected.set(0) == 1 || complaint != last_complaint {
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
@@ -141,13 +151,14 @@ async fn session(
     held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
     store.empty_spool_if_confirmed().await?;
+    let ids = subscriptions.ids(&*store.vocabulary().await);
     let (mut connection, resumed) =
-        timeout(KEEP_ALIVE, broker.connect(task.log_time())).await.context("no answer")??;
+        timeout(KEEP_ALIVE, broker.connect(task.log_time(), ids)).await.context("no answer")??;
     let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
     if !resumed && subscriptions.has_had_a_session() {
         store.note_lost_session(&broker.address).await;
     }
-    subscriptions.reconnected(resumed);
+    subscriptions.reconnected(resumed, connection.codec().is_version_5);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
@@ -157,7 +168,11 @@ async fn session(
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
         store.twins.drain(..).for_each(|topic| subscriptions.note_twins(topic));
-        replies.extend(subscriptions.update(store.vocabulary().await));
+        let vocabulary = store.vocabulary().await;
+        if ids == Ids::Needless && !subscriptions.are_for(&vocabulary) {
+            ensure!(subscriptions.ids(&vocabulary) == Ids::Needless, WantsIds);
+        }
+        replies.extend(subscriptions.packets(vocabulary));
         store.set_all_topics(subscriptions.has_all_topics()).await;
         if let Some(save) = subscriptions.save()
             && let Err(error) = task.background.run(save).await
@@ -179,9 +194,8 @@ async fn session(
             sleep_until(wake_at).await;
         } else if let Ok(messages) = timeout_at(wake_at, receiving).await {
             heard = true;
-            let mut messages = messages?;
-            let owed = messages.iter().filter(|(message, _)| message.qos != QoS::AtMostOnce);
-            unsent.extend(owed.map(|(message, _)| Packet::PubAck(PubAck::new(message.pkid))));
+            let (mut messages, owed) = messages?;
+            unsent.extend(owed.into_iter().map(|pkid| Outgoing::Plain(Packet::PubAck(PubAck::new(pkid)))));
             held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
             // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
             // queue, the older readings behind it would be rejected.
@@ -225,7 +239,7 @@ async fn session(
         }
         if is_ping_due || store.redeliveries.wants_ping() {
             store.redeliveries.ping_sent();
-            replies.push(Packet::PingReq);
+            replies.push(Outgoing::Plain(Packet::PingReq));
         }
     }
 }
@@ -238,37 +252,42 @@ fn hung_up_if_reset(error: impl Into<anyhow::Error>) -> anyhow::Error {
 }
 
 /// Waits for one packet, and takes any more that are at hand. It waits only before the first, so it is safe to cancel.
+/// Returns the messages without their copies, and the packet ids to acknowledge.
 async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
     redeliveries: &mut Redeliveries,
     task: &Handle,
-) -> anyhow::Result<Vec<Message>> {
-    let (mut messages, mut bytes) = (Vec::<Message>::new(), 0);
+) -> anyhow::Result<(Vec<Message>, Vec<u16>)> {
+    let (mut messages, mut owed, mut bytes) = (Vec::<Message>::new(), Vec::new(), 0);
     let mut next = Some(connection.next().await.context(HungUp)?);
     while let Some(frame) = next {
-        match frame.map_err(hung_up_if_reset)? {
-            Frame::Whole(Packet::Publish(message)) => {
-                bytes += message.size();
-                messages.push((message, None));
-            }
+        let frame = frame.map_err(hung_up_if_reset)?;
+        if let Frame::Message(message, _) | Frame::Oversized(message) = &frame {
+            bytes += message.size();
+            owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
+        }
+        match frame {
+            Frame::Message(message, ids) if subscriptions.copies.is_copy(&message, &ids) => {}
+            Frame::Message(message, _) => messages.push((message, None)),
             Frame::Oversized(message) => {
-                bytes += message.size();
                 messages.push((message, Some(format!("the message is over {} KiB", MAX_PACKET >> 10))));
             }
-            Frame::Whole(Packet::SubAck(reply)) => {
-                for filter in subscriptions.granted(&reply)? {
-                    let why = "the broker refuses to let the depot subscribe to this filter".to_owned();
-                    messages.push((Publish::new(filter, QoS::AtMostOnce, ""), Some(why)));
+            Frame::Other(Packet::SubAck(reply)) => {
+                if let Some(reply) = subscriptions.whole_answer(reply) {
+                    for filter in subscriptions.granted(&reply)? {
+                        let why = "the broker refuses to let the depot subscribe to this filter".to_owned();
+                        messages.push((Publish::new(filter, QoS::AtMostOnce, ""), Some(why)));
+                    }
+                    task.metrics.mqtt_connected.set(1);
                 }
-                task.metrics.mqtt_connected.set(1);
             }
-            Frame::Whole(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
-            Frame::Whole(Packet::PingResp) => redeliveries.ping_answered(),
-            Frame::Whole(_) => bail!("the broker sent a packet that it should not"),
+            Frame::Other(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
+            Frame::Other(Packet::PingResp) => redeliveries.ping_answered(),
+            Frame::Other(_) => bail!("the broker sent a packet that it should not"),
         }
         let room = messages.len() < MAX_GROUP && bytes < MAX_PACKET;
         next = room.then(|| connection.next().now_or_never().flatten()).flatten();
     }
-    Ok(messages)
+    Ok((messages, owed))
 }

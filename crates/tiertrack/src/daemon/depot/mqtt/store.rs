@@ -127,7 +127,9 @@ impl Store {
             || batch.iter().flatten().any(|reading| reading.time > task.log_time().min(task.date()))
         {
             limit = self.task.can_judge_to().await;
-            let indexes = self.early_readings(&batch, limit, &vocabulary, false)?;
+            let mut indexes = self.early_readings(&batch, limit, &vocabulary, false)?;
+            indexes.extend(self.repeats_of_spooled(&batch, &sources, &messages, limit));
+            indexes.sort_unstable();
             early = take_out(&mut batch, &mut sources, &indexes);
             self.log_spooled_before(&batch, limit, is_spooled).await?;
         }
@@ -469,6 +471,16 @@ impl Store {
             full.next().context(why)?;
         }
         Ok(indexes)
+    }
+
+    /// The indexes of the readings that the broker has sent again, that could be judged now, and that may be waiting in the spool for
+    /// their time to come. One that was logged before that would shut out true ones.
+    fn repeats_of_spooled(&self, batch: &Batch, sources: &[usize], messages: &[Message], limit: Time) -> Vec<usize> {
+        let ahead = self.task.date() + 1..=limit;
+        let is_spooled = |it: Incoming| self.spools.iter().any(|spool| spool.latest_of(it.sensor) >= Some(it.time));
+        let mut indexes = indexes_of(batch, |it| limit < Time::MAX && ahead.contains(&it.time) && is_spooled(it));
+        indexes.retain(|&index| messages[sources[index]].0.dup && !batch.is_undated(index));
+        indexes
     }
 
     /// The indexes of the readings that are to wait for the fleet, or are `held`. With no room for them there are none, so

@@ -7,8 +7,11 @@ use std::{fs, io};
 use anyhow::ensure;
 use rumqttc::{Packet, Publish, QoS, SubAck, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
 use serde::{Deserialize, Serialize};
-use tiertrack_mapping::{includes, joined, without_overlap};
+use tiertrack_mapping::{includes, joined, overlap, without_overlap};
 
+use super::broker::Ids;
+use super::copies::{Copies, Tags};
+use super::framing::Outgoing;
 use crate::daemon::depot::vocabulary::Vocabulary;
 use crate::files::{self, Readers};
 
@@ -40,6 +43,9 @@ pub struct Subscriptions {
     are_replaced: bool,
     /// A topic on which the broker seems to have sent a copy for each filter, of a message without a time.
     copied: Option<String>,
+    /// This connection has the subscription ids of MQTT 5, so copies do no harm.
+    has_ids: bool,
+    pub copies: Copies,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +54,8 @@ struct Saved {
     all: Vec<String>,
     unread: Vec<String>,
     copied: Option<String>,
+    #[serde(default)]
+    tags: Tags,
 }
 
 impl Subscriptions {
@@ -57,7 +65,7 @@ impl Subscriptions {
         let mut saved: Saved = fs::read(&path).ok().and_then(read).unwrap_or_default();
         saved.all.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
         let (vocabulary, asked, last_id, had, is_new_session, too_wide, are_replaced) = Default::default();
-        let Saved { all: dropped, unread, copied } = saved.clone();
+        let Saved { all: dropped, unread, copied, tags } = saved.clone();
         Subscriptions {
             own,
             vocabulary,
@@ -74,18 +82,22 @@ impl Subscriptions {
             too_wide,
             are_replaced,
             copied,
+            has_ids: false,
+            copies: Copies::new(tags),
         }
     }
 
     /// The work of saving them, for another thread, if they have changed. It comes before the broker is asked.
     pub fn save(&mut self) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
         if self.asked.iter().chain(&self.dropped).eq(&self.saved.all)
-            && (&self.unread, &self.copied) == (&self.saved.unread, &self.saved.copied)
+            && (&self.unread, &self.copied, &self.copies.tags)
+                == (&self.saved.unread, &self.saved.copied, &self.saved.tags)
         {
             return None;
         }
         let all = [&self.asked[..], &self.dropped[..]].concat();
-        self.saved = Saved { all, unread: self.unread.clone(), copied: self.copied.clone() };
+        self.saved =
+            Saved { all, unread: self.unread.clone(), copied: self.copied.clone(), tags: self.copies.tags.clone() };
         let (path, json) = (self.path.clone(), serde_json::json!(self.saved).to_string());
         Some(move || files::replace(&path, json, Readers::Everyone))
     }
@@ -94,7 +106,27 @@ impl Subscriptions {
         !self.saved.all.is_empty()
     }
 
-    pub fn reconnected(&mut self, is_resumed: bool) {
+    /// Ids are wanted where a message without a time could match two filters, if only while one takes over from the other.
+    pub fn ids(&self, vocabulary: &Vocabulary) -> Ids {
+        if self.copies.tags.are_in_use() {
+            return Ids::InUse;
+        }
+        let wanted = without_overlap(self.own.iter().cloned().chain(vocabulary.mappings.filters()));
+        let all = || wanted.iter().chain(&self.asked).chain(&self.dropped);
+        let is_shared = all().any(|one| all().any(|other| one != other && overlap(one, other)));
+        if is_shared && vocabulary.mappings.may_date_on_arrival() { Ids::Wanted } else { Ids::Needless }
+    }
+
+    /// Whether the filters have been worked out from this.
+    pub fn are_for(&self, vocabulary: &Arc<Vocabulary>) -> bool {
+        self.vocabulary.as_ref().is_some_and(|old| Arc::ptr_eq(old, vocabulary))
+    }
+
+    pub fn reconnected(&mut self, is_resumed: bool, has_ids: bool) {
+        self.has_ids = has_ids;
+        if !has_ids {
+            self.copies = Copies::default();
+        }
         (self.vocabulary, self.is_new_session, self.too_wide, self.are_replaced) =
             (None, !is_resumed, Vec::new(), false);
         self.interrupted = self.unread.clone();
@@ -103,7 +135,11 @@ impl Subscriptions {
     /// Two messages without times have come on this topic, just alike and one straight after the other. If two filters match it,
     /// they may be copies, which nothing tells from new messages. So one for all topics is to stand for both.
     pub fn note_twins(&mut self, topic: String) {
-        if self.too_wide.is_empty() && is_shared(&self.asked, &topic) && self.copied.as_ref() != Some(&topic) {
+        if !self.has_ids
+            && self.too_wide.is_empty()
+            && is_shared(&self.asked, &topic)
+            && self.copied.as_ref() != Some(&topic)
+        {
             (self.copied, self.vocabulary) = (Some(topic), None);
         }
     }
@@ -128,18 +164,40 @@ impl Subscriptions {
         is_within(&self.had, &topic) && (message.qos == QoS::AtMostOnce || !is_within(&self.interrupted, &topic))
     }
 
-    /// The requests that bring the broker into line with the mappings.
-    pub fn update(&mut self, vocabulary: Arc<Vocabulary>) -> Vec<Packet> {
+    /// The packets that bring the broker into line with the mappings.
+    pub fn packets(&mut self, vocabulary: Arc<Vocabulary>) -> Vec<Outgoing> {
+        let mut packets = Vec::new();
+        for request in self.update(vocabulary) {
+            match request {
+                Packet::Subscribe(request) if self.has_ids => packets.extend(self.copies.subscribe(request, &self.had)),
+                request => packets.push(Outgoing::Plain(request)),
+            }
+        }
+        if self.is_granted && self.dropped.is_empty() {
+            packets.extend(self.copies.rank());
+        }
+        packets
+    }
+
+    /// The answer to a whole request, if this is one or completes one.
+    pub fn whole_answer(&mut self, reply: SubAck) -> Option<SubAck> {
+        if self.has_ids { self.copies.answered(reply) } else { Some(reply) }
+    }
+
+    fn update(&mut self, vocabulary: Arc<Vocabulary>) -> Vec<Packet> {
         if std::mem::take(&mut self.are_replaced) {
             return vec![Packet::Unsubscribe(Unsubscribe { pkid: self.last_id + 2, topics: self.dropped.clone() })];
         }
-        if self.vocabulary.as_ref().is_some_and(|old| Arc::ptr_eq(old, &vocabulary)) {
+        if self.are_for(&vocabulary) {
             return Vec::new();
         }
         let wanted = self.own.iter().cloned().chain(vocabulary.mappings.filters());
         let parts = without_overlap(wanted.filter(|filter| !self.too_wide.contains(filter)));
         let mut wanted = if self.too_wide.is_empty() { joined(parts.clone()) } else { parts.clone() };
-        if self.too_wide.is_empty() && self.copied.as_ref().is_some_and(|topic| is_shared(&wanted, topic)) {
+        if !self.has_ids
+            && self.too_wide.is_empty()
+            && self.copied.as_ref().is_some_and(|topic| is_shared(&wanted, topic))
+        {
             wanted = without_overlap(wanted.into_iter().chain([ALL_TOPICS.to_owned()]));
         }
         if self.vocabulary.replace(vocabulary).is_some() && wanted == self.asked {
@@ -232,21 +290,21 @@ mod tests {
     fn the_filters_of_a_session_that_has_no_record_are_dropped_for_the_one_that_joins_them() {
         let (dir, vocabulary) = (tempfile::tempdir().unwrap(), Arc::<Vocabulary>::default());
         let mut subscriptions = Subscriptions::new(vec!["site/+/door".into(), "site/dock/+".into()], dir.path());
-        subscriptions.reconnected(true);
+        subscriptions.reconnected(true, false);
         assert_eq!(words(subscriptions.update(vocabulary.clone())), ["ask site/+/+"]);
         assert_eq!(grant(&mut subscriptions, &vocabulary), ["drop site/+/door", "drop site/dock/+"]);
     }
 
+    /// To drop the old one first would lose messages.
     #[test]
-    #[should_panic(expected = "the broker has both for a round trip")]
-    fn known_issue_a_filter_and_the_one_that_replaces_it_overlap_for_a_round_trip() {
+    fn a_filter_and_the_one_that_replaces_it_overlap_for_a_round_trip_and_so_want_ids() {
         let dir = tempfile::tempdir().unwrap();
         let mut subscriptions = Subscriptions::new(vec!["site/+/door".into()], dir.path());
         subscriptions.update(Arc::default());
         let text = r#"["m", {"topic": "site/dock/+what", "values": [{"path": "", "sensor": "{what}"}]}]"#;
         let wider = Vocabulary { mappings: Mappings::load([text]).0, ..Vocabulary::default() };
-        let requests = words(subscriptions.update(wider.into()));
-        assert!(requests.contains(&"drop site/+/door".to_owned()), "the broker has both for a round trip");
+        assert!(subscriptions.ids(&Vocabulary::default()) == Ids::Needless && subscriptions.ids(&wider) == Ids::Wanted);
+        assert_eq!(words(subscriptions.update(wider.into())), ["ask site/+/+"]);
     }
 
     #[test]
