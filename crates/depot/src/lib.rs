@@ -14,6 +14,7 @@ mod incarnations;
 mod intake;
 mod last_times;
 mod log_order;
+mod look_back;
 mod numbering;
 mod pace;
 mod parents;
@@ -53,6 +54,8 @@ use self::incarnations::{Incarnations, SavedIncarnations};
 pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, READ_ELSEWHERE, Receipt};
 use self::last_times::LastTimes;
 pub use self::log_order::{LogOrder, Pass};
+use self::look_back::LookingBack;
+pub use self::look_back::Pace;
 use self::numbering::Numbering;
 use self::parents::Parents;
 use self::recall::Recall;
@@ -92,6 +95,7 @@ pub struct Config {
     pub retention: Millis,
     /// The longest `for` that any query may ever have. That much of each sensor's readings outlasts `retention`.
     pub longest_for: Millis,
+    pub look_back: Pace,
 }
 
 /// What a depot remembers from the root, so that it can log while cut off.
@@ -226,6 +230,7 @@ pub struct Depot<L> {
     parents: Parents,
     session: Option<Session>,
     snapshots: Snapshots,
+    looking_back: LookingBack,
     rejections: RejectionLog,
     /// A cursor from which it cannot report, because that would need readings that are gone.
     dead_end: Option<Cursor>,
@@ -293,6 +298,7 @@ impl<L: Log> Depot<L> {
             parents,
             session: None,
             snapshots: Snapshots::load(&log),
+            looking_back: LookingBack::new(config.look_back),
             rejections: RejectionLog::default(),
             dead_end: None,
             fault: None,
@@ -363,7 +369,8 @@ impl<L: Log> Depot<L> {
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
-        if let Err(error) = self.handle(now, event).and_then(|()| self.report_if_due(now)) {
+        let outcome = self.handle(now, event).and_then(|()| self.look_back_if_due(now.mono));
+        if let Err(error) = outcome.and_then(|()| self.report_if_due(now)) {
             // The next welcome starts again from what is on disk.
             self.note_failure(&error, "cannot report");
             self.fault = Some(error.to_string());
@@ -381,7 +388,10 @@ impl<L: Log> Depot<L> {
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
-        let report_at = self.session.as_ref().and_then(|session| work_at(session).or(session.piece_due_at()));
+        let report_at = self.session.as_ref().and_then(|session| {
+            let own = work_at(session).filter(|_| !self.looking_back.holds_report(session)).or(session.piece_due_at());
+            own.into_iter().chain(self.looking_back.due_at(session)).min()
+        });
         self.out.finish(
             dial_at
                 .min(supply_at)
@@ -688,7 +698,12 @@ impl<L: Log> Depot<L> {
             return Ok(None);
         }
         let log = Counted::new(&self.log, &layout, cursor, &self.history);
-        let evaluator = self.snapshots.rewind(&log, &layout, cursor, self.history.counting_floor(cursor.floor))?;
+        let evaluator = self.snapshots.rewind(
+            &log,
+            &layout.looked_back_to(cursor.looked_back()),
+            cursor,
+            self.history.counting_floor(cursor.floor),
+        )?;
         let recount = Recount::at(&self.log, &layout, cursor, &self.history)?;
         Session::open(conn, hub, welcome, numbering, (evaluator, recount), &log).map(Some)
     }
@@ -714,7 +729,10 @@ impl<L: Log> Depot<L> {
     }
 
     fn report_if_due(&mut self, now: Now) -> io::Result<()> {
-        let Some(session) = self.session.as_ref().filter(|s| s.due_at(now.mono).is_some_and(|at| at <= now.mono))
+        let Some(session) = self
+            .session
+            .as_ref()
+            .filter(|s| s.due_at(now.mono).is_some_and(|at| at <= now.mono) && !self.looking_back.holds_report(s))
         else {
             return Ok(());
         };

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tiertrack_query::{
-    Allowance, Evaluator, ExcursionEvent, Facts, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip,
+    Allowance, Evaluator, ExcursionEvent, Facts, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip, Version,
 };
 
 use super::archive::Archiver;
@@ -44,12 +44,16 @@ const STEP_READINGS: u64 = 1_000_000;
 pub(super) struct Session {
     pub conn: Conn,
     tuning: Tuning,
-    numbering: Arc<Numbering>,
+    pub numbering: Arc<Numbering>,
     hub: PeerClock,
     /// The time of the welcome's cursor.
     opened_at: Time,
     pub cursor: Cursor,
     pub evaluator: Evaluator,
+    /// The version of the first rule or `for` query that the evaluator lacks.
+    pub look_back_for: Option<Version>,
+    /// What looking back has found since the last report.
+    pub found: Vec<ExcursionEvent>,
     recount: Recount,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
@@ -103,6 +107,8 @@ impl Session {
             hub,
             opened_at: cursor.time,
             cursor,
+            look_back_for: layout.first_to_look_back_for(cursor.looked_back()),
+            found: Vec::new(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             lasts: Lasts::default(),
@@ -282,7 +288,7 @@ impl Session {
         let (old, measures) = (self.cursor, &layout.measures);
         let arrivals = layout.read_elsewhere.keys().filter_map(|&no| self.numbering.in_log(no));
         let unread = Vec::from_iter(arrivals.filter(|&no| self.evaluator.last(no).is_none()));
-        let events = self.evaluator.backfill_excursions(log, old.version, old.fleet)?;
+        let events = [std::mem::take(&mut self.found), self.evaluator.events_of_new_fleet(old.fleet)].concat();
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
@@ -321,6 +327,7 @@ impl Session {
             fleet,
             rejecting,
             version: old.version.max(self.numbering.layout.version),
+            looking_back: self.look_back_for.map(|first| first - 1),
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),

@@ -59,7 +59,8 @@ impl Snapshots {
         let (cursor, last) = (*cursor, self.attempted);
         let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
             && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
-        let is_due = !is_recent || (cursor.floor, cursor.losses) != (last.floor, last.losses);
+        let is_due = !is_recent
+            || (cursor.floor, cursor.losses, cursor.looking_back) != (last.floor, last.losses, last.looking_back);
         let has_gone_quiet = cursor.readings != last.readings && cursor.mark == Some(log.tip().mark);
         if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
             return Ok(());

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tiertrack_query::{DepotId, Feed, Fold, Key, Predicate, Span, Time};
+use tiertrack_query::{DepotId, Feed, Fold, Key, Measure, Predicate, Span, Time};
 
 use super::cohort::member::Member;
 use super::{ArchiveRequest, Hub, Recorded};
@@ -192,8 +192,11 @@ impl Hub {
 /// of the row's units in other buckets.
 fn part_in(member: &Member, question: Question) -> Option<(Fold, Option<Span>)> {
     let (Question::Units { cell, .. }, layout) = (question, &member.config().layout) else { return None };
-    let is_fed = |feed: &Feed| feed.cell == cell && feed.born <= member.cursor().version;
-    let (id, measure) = (0..).zip(&layout.measures).find(|(_, it)| it.feeds.iter().any(is_fed))?;
+    let is_fed = |(_, measure): &(_, &Measure)| {
+        let has_query = |feed: &Feed| member.cursor().covered().has_query(feed.born, measure.held_for.is_some());
+        measure.feeds.iter().any(|feed| feed.cell == cell && has_query(feed))
+    };
+    let (id, measure) = (0..).zip(&layout.measures).find(is_fed)?;
     let has_nulls =
         measure.filter.iter().filter_map(|&no| layout.predicates.get(no as usize)).any(Predicate::has_nulls);
     let is_bucket = measure.rule.fold == Fold::Count && has_nulls;

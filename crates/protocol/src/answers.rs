@@ -39,6 +39,9 @@ pub struct Source {
     /// The version of the fleet that was in force there at `covered_to`.
     #[serde(default)]
     pub fleet: u32,
+    /// It is still reading its log for a new rule or `for` query. The excursions under such a rule are listed once it has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub looking_back: bool,
     pub readings: u64,
     pub stale: bool,
     /// Quiet sensors, each with the log time of its last covered reading.

@@ -22,6 +22,8 @@ pub struct Cursor {
     pub time: Time,
     /// Covers the queries and sensors of this catalog version.
     pub version: Version,
+    /// While the depot reads its past for a new rule or `for` query: it covers those only up to this earlier version.
+    pub looking_back: Option<Version>,
     /// The version of the fleet that was in force at the depot at `time`. Sensors that it had retired are out of `latest`.
     pub fleet: Version,
     /// How many readings count. It carries on across a lost disk.
@@ -48,6 +50,7 @@ impl Cursor {
     pub const START: Cursor = Cursor {
         time: -1,
         version: 0,
+        looking_back: None,
         fleet: 0,
         readings: 0,
         newest: -1,
@@ -89,6 +92,7 @@ impl Cursor {
         (earlier.time + 1..END_OF_TIME).contains(&self.time)
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
             && self.version >= earlier.version
+            && self.looking_back.is_none_or(|to| (earlier.looked_back()..self.version).contains(&to))
             && self.fleet >= earlier.fleet
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span, Version};
+use tiertrack_query::{Cell, Key, Layout, MeasureNo, Span};
 
 /// Names a config by its content. It is the sum of its parts' digests, so that each part can change by itself.
 pub type Digest = u64;
@@ -81,15 +81,16 @@ pub fn ancestors(old: &Layout, new: &Layout) -> Vec<Option<MeasureNo>> {
     new.measures.iter().map(|measure| measure.feeds.iter().find_map(|feed| fed_by.get(&feed.cell).copied())).collect()
 }
 
-/// Turns a depot's values by measure into its parts of the cells that exist for it at `version`.
+/// Turns a depot's values by measure into its parts of the cells that it is `covered` in.
 pub fn by_cell<'a>(
     layout: &'a Layout,
-    version: Version,
+    covered: crate::Covered,
     spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)> + 'a,
 ) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> + 'a {
     spans.into_iter().flat_map(move |(key, span)| {
         layout.measures.get(key.id as usize).into_iter().flat_map(move |measure| {
-            let feeds = measure.feeds.iter().filter(move |feed| feed.born <= version);
+            let feeds =
+                measure.feeds.iter().filter(move |feed| covered.has_query(feed.born, measure.held_for.is_some()));
             feeds.map(move |feed| (Key { id: feed.cell, window: key.window }, measure.rule, span))
         })
     })

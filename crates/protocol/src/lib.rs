@@ -14,6 +14,7 @@ pub mod archival;
 pub mod backlog;
 pub mod calendar;
 pub mod clock;
+pub mod covered;
 pub mod credit;
 pub mod cursor;
 pub mod depot_config;
@@ -45,6 +46,7 @@ pub mod wire;
 
 pub use archival::Archival;
 pub use clock::YEAR_2000;
+pub use covered::Covered;
 pub use cursor::{Cursor, FreshnessLimit, Silence, Silent};
 pub use depot_config::{DepotConfig, Digest, Role, Token, TokenHash};
 pub use firsts::Firsts;

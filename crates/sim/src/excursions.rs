@@ -102,6 +102,8 @@ struct Trail {
     late_retired: BTreeMap<usize, Time>,
     /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
     was_left_out: bool,
+    /// The depot has heard of the rule, and says that it is still looking back. Its runs are listed when it has.
+    is_looking_back: bool,
     /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
     since: Option<Time>,
     until: Option<Time>,
@@ -298,7 +300,7 @@ impl Excursions {
         self.tallies.resize(depots, [0; 3]);
         for depot in 0..depots {
             let cursor = state.cursor(depot as DepotId);
-            let at = Some((cursor.time, cursor.version, scene.released >> depot & 1 == 1));
+            let at = Some((cursor.time, cursor.looked_back(), scene.released >> depot & 1 == 1));
             if std::mem::replace(&mut self.checked_at[depot], at) == at && !has_changed && !scene.is_at_rest {
                 continue;
             }
@@ -385,6 +387,9 @@ impl Ruling {
         if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
             let (reset_at, _) = truth.resets[truth.resets.len() - 1];
             cut_all(&mut trail, reset_at);
+            if trail.is_looking_back {
+                trail.ended.clear();
+            }
             let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
             let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];
             let is_promised = |Fact { logged, previous, .. }: &Fact| {
@@ -464,6 +469,8 @@ impl Ruling {
             let is_retired = sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet);
             trail.retired.extend(is_retired.then_some((sensor, truth.covered_to)));
         }
+        trail.is_looking_back = (cursor.looked_back() + 1..=cursor.version).contains(&self.born);
+        ensure!(!(trail.is_looking_back && scene.is_at_rest) || *retired, "it never ends looking back");
         self.trails[depot] = trail;
         Ok(())
     }
@@ -477,6 +484,10 @@ impl Ruling {
         gaps: &mut Gaps,
     ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        if trail.is_looking_back {
+            ensure!(listed.is_empty(), "an excursion is listed before its depot has looked back");
+            return Ok(());
+        }
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
             ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
         }

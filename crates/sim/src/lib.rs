@@ -21,6 +21,7 @@ mod expected;
 mod gap;
 pub mod hostile;
 mod ingress;
+mod look_backs;
 mod mixtures;
 mod net;
 mod oracle;
@@ -151,7 +152,8 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
     let others = others.chain(plan.with_everything()).chain(plan.with_root_clock_steps());
-    let plans = [plan].into_iter().chain(others);
+    let plans = Vec::from_iter([plan].into_iter().chain(others));
+    let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
     outcome = outcome.and(rewind_with_lost_disks(args, seed));
     outcome.excused.values_mut().for_each(|plans| *plans = 1);

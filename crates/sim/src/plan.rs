@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
+use tiertrack_depot::Pace;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Split, Tuning};
 use tiertrack_query::Millis;
@@ -42,6 +43,7 @@ pub struct Plan {
     pub weather: Weather,
     pub commit_delay: Millis,
     pub retention: Millis,
+    pub look_back: Pace,
     pub has_archive: bool,
     pub true_clocks: bool,
     pub unruly_sensors: bool,
@@ -81,6 +83,7 @@ impl Plan {
             weather: Weather { latency: 40, user_timeout: false, split_percent: 0, loss_percent: 0 },
             commit_delay: 10,
             retention: DAY,
+            look_back: Pace::default(),
             has_archive: false,
             true_clocks: true,
             unruly_sensors: false,
@@ -129,6 +132,7 @@ impl Plan {
             },
             commit_delay: pick(rng, &[1, 10, 10, 60, 300]),
             retention: pick(rng, &[0, 20_000, 400 * DAY]),
+            look_back: Pace::default(),
             has_archive: false,
             true_clocks: rng.u32(0..3) > 0,
             unruly_sensors: rng.bool(),

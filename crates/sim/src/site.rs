@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use tiertrack_depot::{Config, Depot, Incoming};
+use tiertrack_depot::{Config, Depot, Incoming, Pace};
 use tiertrack_query::{Log, Millis, Reading, Time, Version};
 
 use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
@@ -25,6 +25,7 @@ pub struct Site {
     /// The hubs on its command line, which fleet changes leave as it is.
     pub hubs: Vec<usize>,
     retention: Millis,
+    pub look_back: Pace,
     boot: u64,
     warm_at: Instant,
     pub wake_at: Instant,
@@ -55,6 +56,7 @@ impl Site {
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
             hubs,
             retention: plan.retention,
+            look_back: plan.look_back,
             boot: 0,
             warm_at: 0,
             wake_at: NEVER,
@@ -78,7 +80,13 @@ impl Site {
         self.clock.restart(rng, at);
         self.boot = rng.u64(1..);
         let hubs = self.hubs.iter().map(|&hub| Node::Hub(hub).route()).collect();
-        let config = Config { hubs, boot: self.boot, retention: self.retention, longest_for: LONGEST_FOR };
+        let config = Config {
+            hubs,
+            boot: self.boot,
+            retention: self.retention,
+            longest_for: LONGEST_FOR,
+            look_back: self.look_back,
+        };
         let depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
         (self.warm_at, self.wake_at) = (at + depot.warm_up(self.clock.now(at)), at);
         (self.process, self.rejected_at) = (Some(depot), None);

@@ -61,7 +61,11 @@ fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result
     let config = like.config().expect("it is ready").clone();
     let mut now = Now::from_millis(0, start);
     let hubs = vec![Node::Hub(0).route()];
-    let mut depot = Depot::new(Config { hubs, boot: 1, retention: Millis::MAX / 2, longest_for: 0 }, disk, now)?;
+    let mut depot = Depot::new(
+        Config { hubs, boot: 1, retention: Millis::MAX / 2, longest_for: 0, look_back: Default::default() },
+        disk,
+        now,
+    )?;
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
     let (digest, labels, restore_id) = (config.digest, config.layout.labels.tag(), like.restore_id());

@@ -14,11 +14,11 @@
 //! A minimum is kept as the maximum of negated values, so all of this serves for minima too.
 
 use foldhash::HashMap;
-use tiertrack_query::{Cell, Measure, MeasureNo, Span, Version};
+use tiertrack_query::{Cell, Measure, MeasureNo, Span};
 
 use crate::cohort::member::Member;
 use tiertrack_protocol::depot_config::by_cell;
-use tiertrack_protocol::{Changes, Split, Tuning};
+use tiertrack_protocol::{Changes, Covered, Split, Tuning};
 
 /// The upper ends of the first and second depot in each cell. With no leaders, there are no ceilings.
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl Leaders {
     pub fn among<'a>(members: impl Iterator<Item = &'a Member>, tuning: Tuning) -> Leaders {
         let mut leaders = Leaders::default();
         for member in members.filter(|_| tuning.split == Split::Adaptive) {
-            let parts = by_cell(&member.config().layout, member.cursor().version, member.spans(tuning, true));
+            let parts = by_cell(&member.config().layout, member.cursor().covered(), member.spans(tuning, true));
             // A new member has the root's ceilings until its first report.
             for (key, _, span) in parts.filter(|part| !part.2.is_ceiling()) {
                 let [first, second] = leaders.0.entry(key.id).or_default();
@@ -46,7 +46,7 @@ impl Leaders {
         let mut changes = told.drifted(tuning.split, 0, &member.spans(tuning, true).collect(), terms);
         changes.retain_mut(|(key, change)| {
             let Some(truth) = member.interval(*key) else { return true };
-            let top = self.top(&measures[key.id as usize], member.cursor().version);
+            let top = self.top(&measures[key.id as usize], member.cursor().covered());
             let Some(ceiling) = top.and_then(|top| ceiling(truth, told.get(*key), top)) else { return true };
             *change = Some(ceiling);
             *change != told.get(*key)
@@ -55,8 +55,8 @@ impl Leaders {
     }
 
     /// What a measure's ceiling may not pass: the second depot, in whichever of its cells that is lowest.
-    fn top(&self, measure: &Measure, version: Version) -> Option<i128> {
-        let feeds = measure.feeds.iter().filter(|feed| feed.born <= version);
+    fn top(&self, measure: &Measure, covered: Covered) -> Option<i128> {
+        let feeds = measure.feeds.iter().filter(|feed| covered.has_query(feed.born, measure.held_for.is_some()));
         feeds.map(|feed| self.0.get(&feed.cell)?[1]).min()?
     }
 }

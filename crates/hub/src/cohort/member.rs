@@ -427,7 +427,7 @@ impl Member {
         }
 
         let mut entries = Spans::new();
-        for (key, rule, span) in by_cell(&layout, report.cursor.version, report.entries) {
+        for (key, rule, span) in by_cell(&layout, report.cursor.covered(), report.entries) {
             merge_into(&mut entries, key, rule, span);
         }
         if !entries.is_empty() || !report.excursions.is_empty() {
@@ -595,7 +595,7 @@ impl Member {
         spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)> + 'a,
     ) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> {
         let is_withheld = move |cell| self.withheld.iter().any(|it| it.has(cell, cursor.time));
-        by_cell(&self.config.layout, cursor.version, spans).filter(move |(key, _, _)| !is_withheld(key.id))
+        by_cell(&self.config.layout, cursor.covered(), spans).filter(move |(key, _, _)| !is_withheld(key.id))
     }
 
     pub fn leave(&mut self) {

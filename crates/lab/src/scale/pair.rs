@@ -78,7 +78,10 @@ impl Pair {
     pub fn add_depot(&mut self, home: usize, trace: DepotTrace, diary: Arc<Diary>) -> usize {
         let ring = self.hubs[home..].iter().chain(&self.hubs[..home]);
         let hubs = ring.map(|hub| hub.route.clone()).collect();
-        let (config, now) = (depot::Config { hubs, boot: rand::random(), retention: 0, longest_for: 0 }, clock::now());
+        let (config, now) = (
+            depot::Config { hubs, boot: rand::random(), retention: 0, longest_for: 0, look_back: Default::default() },
+            clock::now(),
+        );
         let machine = Depot::new(config, MemoryLog::new(), now).expect("an empty log has no note to misread");
         let read_at = now.mono.as_millis() + rand::random_range(0..PHASES) * 1000 / PHASES;
         self.depots.push(DepotSite { machine, trace, diary, wake_at: 0, read_at, is_cut: false });

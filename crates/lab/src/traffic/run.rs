@@ -216,7 +216,13 @@ impl World {
         for (depot, trace) in fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, args.profile).depots) {
             let mut hubs: Vec<Route> = fleet.hubs.iter().map(|hub| route(&hub.name)).collect();
             hubs.rotate_left(fleet.hubs.iter().position(|hub| hub.name == depot.hub).unwrap_or(0));
-            let config = depot::Config { hubs, boot: rng.random(), retention: Millis::MAX, longest_for: 0 };
+            let config = depot::Config {
+                hubs,
+                boot: rng.random(),
+                retention: Millis::MAX,
+                longest_for: 0,
+                look_back: Default::default(),
+            };
             let machine = Box::new(depot::Depot::new(config, MemoryLog::new(), now(0))?);
             nodes.push(Node::new(&depot.name, Machine::Depot(machine, trace, rng.random_range(0..1000)), args.parts));
         }

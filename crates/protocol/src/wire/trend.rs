@@ -145,8 +145,7 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting, archival: _ } =
-            cursor;
+        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting, .. } = cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 
@@ -189,9 +188,9 @@ impl Cursors {
         } else {
             (*fleet, *rejecting) = (last.fleet, last.rejecting);
         }
-        let mut rare = (*floor, *losses);
-        coder.usually(context!(Field::Cursor), &(last.floor, last.losses), &mut rare);
-        (*floor, *losses) = rare;
+        let mut rare = (*floor, *losses, cursor.looking_back);
+        coder.usually(context!(Field::Cursor), &(last.floor, last.losses, last.looking_back), &mut rare);
+        (*floor, *losses, cursor.looking_back) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

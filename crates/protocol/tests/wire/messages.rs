@@ -77,6 +77,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let wild = wild.prop_map(|(time, version, readings, newest, mark, floor): (_, u32, u64, _, _, _)| Cursor {
         fleet: version / 2,
         rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
+        looking_back: (time % 3 == 0).then_some(version / 3),
         time,
         version,
         readings,

@@ -8,15 +8,18 @@
 //! keeps the run's extremes, and is brought up to date at every multiple of [`CHECKPOINT`] in log time. So the depot needs
 //! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
 
+mod search;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::search::RunSearch;
 use super::above;
-use super::latest::{admitted, follow_chains};
-use crate::{Floor, LONGEST_FOR, Log, Logged, Millis, Monitor, RuleId, SensorNo, Time, is_gone};
+use super::chains::STRETCH;
+use crate::{Floor, Log, Logged, Millis, Monitor, RuleId, SensorNo, Time};
 
 /// How often the root hears that an open excursion has got worse. Ten thousand that all do cost about 2 kB a second.
 pub const CHECKPOINT: Millis = 30_000;
@@ -95,7 +98,7 @@ pub struct ExcursionFinder {
 }
 
 /// The events of one step. A checkpoint's event replaces the one before it, so a long outage costs one for each run.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Events {
     list: Vec<ExcursionEvent>,
     continuing: BTreeMap<(RuleId, SensorNo), usize>,
@@ -108,6 +111,10 @@ impl Events {
 
     pub fn is_empty(&self) -> bool {
         self.list.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &ExcursionEvent> {
+        self.list.iter()
     }
 
     pub fn into_list(self) -> Vec<ExcursionEvent> {
@@ -128,54 +135,63 @@ impl Events {
 }
 
 impl ExcursionFinder {
-    /// The state over the batches logged by `time`. What `earlier`, which must be at the same time and floor, already
+    /// The state over the batches logged by `time`. What any of `earlier`, which must be at the same time and floor, already
     /// knows is not looked up again.
     pub fn at(
         log: &dyn Log,
         monitors: &[Monitor],
         floor: Floor,
         time: Time,
-        earlier: Option<&ExcursionFinder>,
+        earlier: &[&ExcursionFinder],
     ) -> io::Result<ExcursionFinder> {
         let mut finder = ExcursionFinder::blank(monitors, time);
         let mut unknown = Vec::new();
         for (place, track) in finder.tracks.iter_mut().enumerate() {
             let monitor = &monitors[track.monitor];
-            match earlier.and_then(|earlier| earlier.track_like(monitor, track.sensor)) {
+            match earlier.iter().find_map(|earlier| earlier.track_like(monitor, track.sensor)) {
                 Some(known) => (track.run, track.is_in_doubt) = (known.run, known.is_in_doubt),
                 None => unknown.extend(monitor.terms.until.is_none_or(|until| time < until).then_some(place)),
             }
         }
-        finder.look_back(log, floor, unknown, false)?;
-        Ok(finder)
-    }
-
-    /// The events up to `time` of monitors that the root has had none from.
-    pub fn backfill(log: &dyn Log, new: &[Monitor], floor: Floor, time: Time) -> io::Result<Vec<ExcursionEvent>> {
-        let mut events = Events::default();
-        for of_rule in new.chunk_by(|a, b| a.terms == b.terms) {
-            let from = of_rule[0].terms.since.unwrap_or(-1).max(floor.logged_at).min(time);
-            let mut finder = ExcursionFinder::blank(of_rule, from);
-            finder.look_back(log, floor, (0..finder.tracks.len()).collect(), true)?;
-            let to = of_rule[0].terms.until.map_or(time, |until| until.clamp(from, time));
-            finder.advance(log, floor, to, &mut events)?;
+        let mut search = RunSearch::of_places(log, floor, unknown, finder, false)?;
+        while !search.is_done() {
+            search.step(log, STRETCH)?;
         }
-        Ok(events.list)
+        Ok(search.finish())
     }
 
-    /// Moves on to `to`, which is no earlier than where it is.
-    pub fn advance(&mut self, log: &dyn Log, floor: Floor, to: Time, events: &mut Events) -> io::Result<()> {
-        let overtaken = log.overtaken();
-        log.replay(self.time, to, &mut |logged_at, batch| {
-            self.reach(logged_at - 1, events);
-            for (reading, previous) in above(floor, logged_at, batch) {
-                let logged = Logged { logged_at, time: reading.time, value: reading.value };
-                self.add(reading.sensor, (logged, previous), &overtaken, events);
-            }
-            ControlFlow::Continue(())
-        })?;
-        self.finish(to, events);
-        Ok(())
+    pub fn time(&self) -> Time {
+        self.time
+    }
+
+    /// Moves on to `to`, and returns how many readings it read. It stops short once that is `most`, though never between batches
+    /// of one log time.
+    pub fn advance(
+        &mut self,
+        log: &dyn Log,
+        floor: Floor,
+        to: Time,
+        most: u64,
+        events: &mut Events,
+    ) -> io::Result<u64> {
+        let (overtaken, mut read, mut last, mut reached) = (log.overtaken(), 0, self.time, to);
+        if !self.tracks.is_empty() && self.time < to {
+            log.replay(self.time, to, &mut |logged_at, batch| {
+                if read >= most.max(1) && logged_at > last {
+                    reached = last;
+                    return ControlFlow::Break(());
+                }
+                (read, last) = (read + batch.len() as u64, logged_at);
+                self.reach(logged_at - 1, events);
+                for (reading, previous) in above(floor, logged_at, batch) {
+                    let logged = Logged { logged_at, time: reading.time, value: reading.value };
+                    self.add(reading.sensor, (logged, previous), &overtaken, events);
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        self.finish(reached.max(self.time), events);
+        Ok(read)
     }
 
     /// Confirms once more each open excursion that a change of fleet may have made one: those of sensors that have a period,
@@ -242,8 +258,8 @@ impl ExcursionFinder {
     }
 
     fn places_of(&self, sensor: SensorNo) -> std::ops::Range<usize> {
-        let place = |is_before: &dyn Fn(&Track) -> bool| self.tracks.partition_point(is_before);
-        place(&|track| track.sensor < sensor)..place(&|track| track.sensor <= sensor)
+        let first = self.tracks.partition_point(|track| track.sensor < sensor);
+        first..first + self.tracks[first..].iter().take_while(|track| track.sensor == sensor).count()
     }
 
     fn track_like(&self, monitor: &Monitor, sensor: SensorNo) -> Option<&Track> {
@@ -252,58 +268,6 @@ impl ExcursionFinder {
             let terms = crate::RuleTerms { until: old.terms.until.or(monitor.terms.until), ..old.terms };
             (old.rule, terms, &old.predicate) == (monitor.rule, monitor.terms, &monitor.predicate)
         })
-    }
-
-    /// Finds the runs of the tracks at `places` by going back through the log. If they are `new` to the root, their runs
-    /// have yet to be confirmed, however long they are.
-    fn look_back(&mut self, log: &dyn Log, floor: Floor, places: Vec<usize>, new: bool) -> io::Result<()> {
-        if places.is_empty() {
-            return Ok(());
-        }
-        let lasts = match log.tip_at(self.time) {
-            Err(error) if is_gone(&error) => {
-                places.into_iter().for_each(|place| self.tracks[place].is_in_doubt = !new);
-                return Ok(());
-            }
-            tip => tip?.last,
-        };
-        let overtaken = log.overtaken();
-        let last_of = |sensor: SensorNo| {
-            let last = admitted(*lasts.get(usize::from(sensor))?, floor)?;
-            overtaken.binary_search(&(sensor, last.time)).is_err().then_some((sensor, last))
-        };
-        let chains = places.iter().filter_map(|&place| last_of(self.tracks[place].sensor)).collect();
-        let mut searching = vec![false; self.tracks.len()];
-        places.iter().for_each(|&place| searching[place] = true);
-
-        let checkpoint = last_checkpoint(self.time);
-        // By place, the time of the last reading that was logged before the rule began.
-        let mut before_rule = vec![None; self.tracks.len()];
-        follow_chains(log, floor, chains, |sensor, reading, before| {
-            let mut go_on = false;
-            for place in self.places_of(sensor) {
-                let track = &mut self.tracks[place];
-                let monitor = &self.monitors[track.monitor];
-                searching[place] = searching[place] && track.extend_back(monitor, reading, before, checkpoint, new);
-                // An excursion starts at most a day before that, and its extremes must be of no earlier reading.
-                if Some(reading.logged_at) <= monitor.terms.since
-                    && *before_rule[place].get_or_insert(reading.time) - reading.time >= LONGEST_FOR
-                    && searching[place]
-                {
-                    (searching[place], track.is_in_doubt) = (false, false);
-                }
-                go_on |= searching[place];
-            }
-            go_on
-        })?;
-        for place in places.into_iter().filter(|_| !new) {
-            let track = &mut self.tracks[place];
-            let monitor = &self.monitors[track.monitor];
-            if let Some(run) = &mut track.run {
-                run.is_confirmed = run.confirmed_at(monitor, track.sensor, self.time).is_some();
-            }
-        }
-        Ok(())
     }
 }
 
@@ -403,35 +367,6 @@ impl Track {
             let extremes = self.run.map(|run| run.extremes);
             events.push(ExcursionEvent { rule: monitor.rule, sensor: self.sensor, at, stage, extremes });
         }
-    }
-
-    /// Adds the reading before those that have been seen, and returns whether the one before that is needed too.
-    /// `before` is its `previous`, or `None` if the log no longer has that.
-    fn extend_back(
-        &mut self,
-        monitor: &Monitor,
-        reading: Logged,
-        before: Option<Option<Logged>>,
-        checkpoint: Time,
-        new: bool,
-    ) -> bool {
-        if before.is_none() && monitor.predicate.reads_previous() {
-            self.is_in_doubt = !new;
-            return false;
-        }
-        if !monitor.predicate.holds(reading.value, before.flatten().map(|it| it.value)) {
-            return false;
-        }
-        let run = self.run.get_or_insert(Run::of(reading));
-        (run.first, run.extremes) = (reading, run.extremes.merge(Extremes::of(reading.value)));
-        let length = run.last.time - reading.time;
-        let is_enough = if new || !run.is_covered(monitor) {
-            length >= LONGEST_FOR
-        } else {
-            length >= monitor.terms.held_for && reading.logged_at <= checkpoint
-        };
-        self.is_in_doubt = !new && !is_enough && before.is_none();
-        !is_enough
     }
 }
 

@@ -5,24 +5,20 @@
 //! reading, or the proof that it began with; going back follows the sensor's chain of readings until it finds a proof or
 //! a break. The two may keep different proofs, but agree on whether there is one.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
+use super::Evaluator;
+use super::chains::{Chains, STRETCH};
 use super::plan::{Plan, Watch};
 use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time, gone};
-
-/// How much of the log is read at a time when going back: a little at first, as most chains are one reading long.
-const FIRST_REACH: Millis = 2_000;
-const LONGEST_REACH: Millis = 64_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Latest {
     /// By sensor.
     last: Vec<Option<Logged>>,
-    /// By sensor of the layout. Only kept true where the plan needs it.
+    /// By sensor of the layout. `None` may also mean that it is not known, where the plan does not need it.
     previous: Vec<Option<Logged>>,
     /// By watch, if the sensor's last reading passes: the time of a proof that its run is long enough, or else of the
     /// run's first reading.
@@ -33,26 +29,35 @@ fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
     last.time - time >= watch.held_for
 }
 
-impl Latest {
-    /// What `earlier`, which is at the same time and floor under another plan, already knows is not searched for.
-    pub fn at(
-        log: &dyn Log,
-        plan: &Plan,
-        floor: Floor,
-        time: Time,
-        earlier: Option<(&Latest, &Plan)>,
-    ) -> io::Result<Latest> {
-        let last: Vec<_> = match earlier {
-            Some((earlier, _)) => earlier.last.clone(),
+/// Finds a [`Latest`] by going back through the log.
+#[derive(Clone, Debug)]
+pub(super) struct LatestSearch {
+    found: Latest,
+    /// By watch.
+    searching: Vec<bool>,
+    /// By sensor.
+    lacks_previous: Vec<bool>,
+    /// The log time of a reading that was needed, and is gone.
+    missing: Option<Time>,
+    chains: Chains,
+}
+
+impl LatestSearch {
+    /// What any of `earlier`, which are at the same time and floor under other plans, already knows is not searched for.
+    pub fn new(log: &dyn Log, plan: &Plan, floor: Floor, time: Time, earlier: &[&Evaluator]) -> io::Result<Self> {
+        let last: Vec<_> = match earlier.first() {
+            Some(earlier) => earlier.latest.last.clone(),
             None => log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect(),
         };
-        let known_run = |watch| earlier.and_then(|(earlier, old)| earlier.run(old, plan, watch));
-        let (mut runs, mut searching): (Vec<_>, Vec<_>) =
+        let known_run = |watch| earlier.iter().find_map(|it| it.latest.run(&it.plan, plan, watch));
+        let (runs, searching): (Vec<_>, Vec<_>) =
             plan.watches.iter().map(known_run).map(|run| (run.flatten(), run.is_none())).unzip();
         let known_previous = |sensor: usize| {
-            earlier.filter(|(_, old)| old.needs_previous.get(sensor) == Some(&true)).map(|(it, _)| it.previous[sensor])
+            let earlier = earlier.first()?;
+            let previous = *earlier.latest.previous.get(sensor)?;
+            (previous.is_some() || earlier.plan.needs_previous[sensor]).then_some(previous)
         };
-        let (mut previous, lacks_previous): (Vec<_>, Vec<_>) = (plan.needs_previous.iter().enumerate())
+        let (previous, lacks_previous): (Vec<_>, Vec<_>) = (plan.needs_previous.iter().enumerate())
             .map(|(sensor, &is_needed)| {
                 (known_previous(sensor).flatten(), is_needed && known_previous(sensor).is_none())
             })
@@ -62,10 +67,19 @@ impl Latest {
             last.filter(|_| lacks || plan.watches_of(sensor).any(|(index, _)| searching[index]))
                 .map(|last| (sensor, last))
         });
-        let lasts: BTreeMap<_, _> = wanted.collect();
-        let mut missing = None;
-        follow_chains(log, floor, lasts.clone(), |sensor, reading, before| {
-            let last = lasts[&sensor];
+        let chains = Chains::new(floor, wanted);
+        Ok(LatestSearch { found: Latest { last, previous, runs }, searching, lacks_previous, missing: None, chains })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.chains.is_done()
+    }
+
+    /// As [`Chains::follow`].
+    pub fn step(&mut self, log: &dyn Log, plan: &Plan, aim: u64) -> io::Result<u64> {
+        let LatestSearch { found: Latest { last, previous, runs }, searching, lacks_previous, missing, chains } = self;
+        chains.follow(log, aim, |sensor, reading, before| {
+            let last = last[usize::from(sensor)].expect("a chain starts at its sensor's last reading");
             let (mut go_on, mut needs_previous) = (false, reading == last && lacks_previous[usize::from(sensor)]);
             if needs_previous {
                 previous[usize::from(sensor)] = before.flatten();
@@ -85,11 +99,26 @@ impl Latest {
             let is_trimmed = || log.gaps().first().is_some_and(|gap| gap.after < 0 && gap.holds(reading.logged_at));
             let is_retired = plan.layout.sensors[usize::from(sensor)].retired.is_some();
             if before.is_none() && (go_on || needs_previous) && !(is_retired && is_trimmed()) {
-                missing = Some(reading.logged_at);
+                *missing = Some(reading.logged_at);
             }
             go_on
-        })?;
-        missing.map_or(Ok(Latest { last, previous, runs }), |time| Err(gone(time)))
+        })
+    }
+
+    /// Call once it is done.
+    pub fn finish(self) -> io::Result<Latest> {
+        self.missing.map_or(Ok(self.found), |time| Err(gone(time)))
+    }
+}
+
+impl Latest {
+    /// As [`LatestSearch::new`].
+    pub fn at(log: &dyn Log, plan: &Plan, floor: Floor, time: Time, earlier: &[&Evaluator]) -> io::Result<Latest> {
+        let mut search = LatestSearch::new(log, plan, floor, time, earlier)?;
+        while !search.is_done() {
+            search.step(log, plan, STRETCH)?;
+        }
+        search.finish()
     }
 
     /// The run of one of `new`'s watches, if `plan` has the same watch.
@@ -147,50 +176,4 @@ impl Latest {
 
 pub(super) fn admitted(reading: Option<Logged>, floor: Floor) -> Option<Logged> {
     reading.filter(|reading| floor.admits(reading.logged_at, reading.time))
-}
-
-/// Visits each sensor's readings backward from its entry in `chains`, for as long as `visit` says to go on. With each
-/// reading comes its `previous`, or `None` if the reading is in a gap and in no remnant. Stretches of the log that no chain points
-/// into are skipped, so a sensor that fell silent a year ago costs no more than one that did not.
-pub(super) fn follow_chains(
-    log: &dyn Log,
-    floor: Floor,
-    mut chains: BTreeMap<SensorNo, Logged>,
-    mut visit: impl FnMut(SensorNo, Logged, Option<Option<Logged>>) -> bool,
-) -> io::Result<()> {
-    let mut reach = FIRST_REACH;
-    while let Some(to) = chains.values().map(|reading| reading.logged_at).max() {
-        let after = to - reach;
-        let mut stretch = Vec::new();
-        log.replay(after, to, &mut |_, batch| {
-            stretch.extend(batch.iter().filter(|replayed| chains.contains_key(&replayed.reading.sensor)).copied());
-            ControlFlow::Continue(())
-        })?;
-        for replayed in stretch.iter().rev() {
-            let sensor = replayed.reading.sensor;
-            let Some(&reading) = chains.get(&sensor).filter(|head| head.time == replayed.reading.time) else {
-                continue;
-            };
-            let previous = admitted(replayed.previous, floor);
-            let go_on = visit(sensor, reading, Some(previous));
-            match previous.filter(|_| go_on) {
-                Some(previous) => chains.insert(sensor, previous),
-                None => chains.remove(&sensor),
-            };
-        }
-        for (sensor, trimmed) in chains.extract_if(.., |_, head| head.logged_at > after) {
-            let remnant = log.remnant(sensor)?.unwrap_or_default();
-            let mut older = remnant.readings.iter().copied().skip_while(|&it| it != trimmed);
-            let (is_whole, mut next) = (older.next().is_some() && remnant.is_whole, Some(trimmed));
-            while let Some(reading) = next {
-                let previous = older.next().map(|it| admitted(Some(it), floor)).or(is_whole.then_some(None));
-                next = previous.flatten();
-                if !visit(sensor, reading, previous) {
-                    break;
-                }
-            }
-        }
-        reach = (reach * 2).min(LONGEST_REACH);
-    }
-    Ok(())
 }

@@ -5,8 +5,10 @@
 //! tell a new hub exactly what it had told the old one. Where it would need readings that are in a gap of the log, it
 //! fails with [`gone`] and never gives other values.
 
+mod chains;
 mod excursions;
 mod latest;
+mod look_back;
 mod plan;
 mod saved;
 mod trimming;
@@ -16,8 +18,10 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+pub use self::chains::STRETCH;
 pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Stage};
 use self::latest::{Latest, admitted};
+pub use self::look_back::LookBack;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
 use self::windows::Windows;
@@ -61,8 +65,8 @@ impl Evaluator {
         let plan = Plan::new(layout)?;
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
-        let latest = Latest::at(log, &plan, floor, time, None)?;
-        let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, None)?;
+        let latest = Latest::at(log, &plan, floor, time, &[])?;
+        let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, &[])?;
         Ok(Evaluator {
             plan: Arc::new(plan),
             floor,
@@ -80,13 +84,19 @@ impl Evaluator {
         if self.is_of(layout) {
             return Ok(Evaluator { outdated_before: log.outdated_before(), ..self.clone() });
         }
+        self.under_with(log, layout, &[self])
+    }
+
+    /// The same, with what is `known` here: this evaluator, and then any others.
+    fn under_with(&self, log: &dyn Log, layout: &Arc<Layout>, known: &[&Evaluator]) -> io::Result<Evaluator> {
         let (plan, floor, time) = (Plan::new(layout.clone())?, self.floor, self.time);
         let carried = self.windows.carried(&self.plan, &plan, |sensor| self.last(sensor).is_some());
         let firsts = first_open(&plan, time).into_iter().zip(&carried);
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
-        let latest = Latest::at(log, &plan, floor, time, Some((&self.latest, &self.plan)))?;
-        let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, Some(&self.finder))?;
+        let latest = Latest::at(log, &plan, floor, time, known)?;
+        let finders = Vec::from_iter(known.iter().map(|it| &it.finder));
+        let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, &finders)?;
         Ok(Evaluator {
             plan: Arc::new(plan),
             floor,
@@ -103,8 +113,8 @@ impl Evaluator {
         if to <= self.time {
             return Ok((self.under(log, layout)?, 0));
         }
-        // A new rule looks back a day from where it is taken up. From here it would see further than its backfill did.
-        let is_known = |monitor: &Monitor| monitor.terms.born <= self.plan.layout.version;
+        // A new rule looks back a day from where it is taken up. From here it would see further than its look back did.
+        let is_known = |monitor: &Monitor| self.plan.layout.monitors.iter().any(|it| it.rule == monitor.rule);
         let mut on_the_way = layout.clone();
         if !layout.monitors.iter().all(is_known) {
             Arc::make_mut(&mut on_the_way).monitors.retain(is_known);
@@ -149,20 +159,11 @@ impl Evaluator {
         Ok(totals)
     }
 
-    /// The events up to [`Evaluator::time`] that no step under `version` and `fleet` could have had.
-    pub fn backfill_excursions(
-        &self,
-        log: &dyn Log,
-        version: Version,
-        fleet: Version,
-    ) -> io::Result<Vec<ExcursionEvent>> {
+    /// The events at [`Evaluator::time`] that no step under `fleet` could have had.
+    pub fn events_of_new_fleet(&self, fleet: Version) -> Vec<ExcursionEvent> {
         let layout = &self.plan.layout;
-        let new = layout.monitors.iter().filter(|monitor| monitor.terms.born > version);
-        let mut events = ExcursionFinder::backfill(log, &Vec::from_iter(new.cloned()), self.floor, self.time)?;
-        if layout.fleet > fleet {
-            events.extend(self.finder.repeat_open(|sensor| layout.sensors[usize::from(sensor)].added > fleet));
-        }
-        Ok(events)
+        let is_new = |sensor: SensorNo| layout.sensors[usize::from(sensor)].added > fleet;
+        if layout.fleet > fleet { self.finder.repeat_open(is_new) } else { Vec::new() }
     }
 
     /// Moves on to `to`, which is later than [`Evaluator::time`]. It stops short, though always later than it was and

@@ -7,8 +7,9 @@
 
 use std::io;
 
+use super::chains::{Chains, STRETCH};
 use super::excursions::last_checkpoint;
-use super::latest::{admitted, follow_chains};
+use super::latest::admitted;
 use super::{Evaluator, first_open, first_unsent};
 use crate::{Log, Logged, Millis, Remnant, SensorNo, Time, Version, is_gone};
 
@@ -33,11 +34,14 @@ impl Evaluator {
     /// A sensor's readings from `last` back to one that is `longest_for` older, and that one's `previous`.
     pub fn remnant(&self, log: &dyn Log, sensor: SensorNo, last: Logged, longest_for: Millis) -> io::Result<Remnant> {
         let mut remnant = Remnant { readings: vec![last], is_whole: false };
-        follow_chains(log, self.floor, [(sensor, last)].into(), |_, reading, previous| {
-            remnant.readings.extend(previous.flatten());
-            remnant.is_whole = previous == Some(None);
-            last.time - reading.time < longest_for
-        })?;
+        let mut chains = Chains::new(self.floor, [(sensor, last)]);
+        while !chains.is_done() {
+            chains.follow(log, STRETCH, |_, reading, previous| {
+                remnant.readings.extend(previous.flatten());
+                remnant.is_whole = previous == Some(None);
+                last.time - reading.time < longest_for
+            })?;
+        }
         Ok(remnant)
     }
 

@@ -1,17 +1,18 @@
 //! Excursions, against their definition written out over whole runs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tiertrack_query::{
-    Catalog, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Log, Logged, MemoryLog, Monitor, Queries,
-    Reading, RuleText, SensorNo, Stage, Time,
+    Catalog, Evaluator, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Layout, Log, Logged, LookBack,
+    MemoryLog, Monitor, Queries, Reading, RuleText, STRETCH, Sensor, SensorNo, Stage, Time,
 };
 
 use crate::random::{self, History, SENSORS_EACH};
-use crate::{DEPOTS, SENSORS, fleet};
+use crate::{DEPOTS, SENSORS, fleet, look_back};
 
 /// By sensor and start: the end, and the extremes.
 type Found = BTreeMap<(SensorNo, Time), (Option<Time>, Extremes)>;
@@ -22,6 +23,15 @@ fn rule(when: &str, held_for: &str) -> RuleText {
 
 fn catalog() -> Catalog {
     Catalog::found(&fleet(&DEPOTS, &SENSORS), &Queries::new()).unwrap()
+}
+
+/// The events up to `time` of monitors that are new to a depot.
+fn backfill(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time, aim: u64) -> Vec<ExcursionEvent> {
+    let (sensors, mut monitors) = (vec![Sensor::default(); SENSORS_EACH], monitors.to_vec());
+    monitors.iter_mut().for_each(|monitor| monitor.terms.born = 1);
+    let layout = Arc::new(Layout { version: 1, sensors, monitors, ..Layout::default() });
+    let present = Evaluator::at(log, layout.looked_back_to(0), floor, time).unwrap();
+    look_back::finish(&mut LookBack::new(log, &present, &layout, 0).unwrap(), log, (&present, &layout), aim).1
 }
 
 fn monitor() -> impl Strategy<Value = Monitor> {
@@ -91,19 +101,20 @@ proptest! {
         monitor in monitor(),
         floor in random::floor(),
         mut steps in vec((random::time(), any::<bool>()), 1..8),
+        aim in 1..50_u64,
     ) {
         steps.sort_unstable();
         steps.iter_mut().for_each(|step| step.0 = step.0.max(floor.logged_at));
         steps.push((3_000_000, false));
         let (log, monitors, mut found) = (history.log(), [monitor], Found::new());
         let first = if monitors[0].terms.since.is_some() { steps[0].0 } else { floor.logged_at };
-        record(&mut found, ExcursionFinder::backfill(&log, &monitors, floor, first)?);
-        let mut finder = ExcursionFinder::at(&log, &monitors, floor, first, None)?;
+        record(&mut found, backfill(&log, &monitors, floor, first, aim));
+        let mut finder = ExcursionFinder::at(&log, &monitors, floor, first, &[])?;
         for (time, forgets) in steps {
             let mut events = Events::default();
-            finder.advance(&log, floor, time, &mut events)?;
+            finder.advance(&log, floor, time, u64::MAX, &mut events)?;
             record(&mut found, events.into_list());
-            finder = ExcursionFinder::at(&log, &monitors, floor, time, Some(&finder).filter(|_| !forgets))?;
+            finder = ExcursionFinder::at(&log, &monitors, floor, time, Some(&finder).filter(|_| !forgets).as_slice())?;
 
             let truth = by_definition(&history, &monitors[0], floor, time);
             prop_assert_eq!(found.keys().collect::<Vec<_>>(), truth.keys().collect::<Vec<_>>());
@@ -127,8 +138,8 @@ fn warm_between(seconds: std::ops::Range<Time>) -> (MemoryLog, Vec<Monitor>) {
 
 fn stages(log: &MemoryLog, monitors: &[Monitor], from: Time, to: Time) -> Vec<Stage> {
     let (mut finder, mut events) =
-        (ExcursionFinder::at(log, monitors, Floor::NONE, from, None).unwrap(), Events::default());
-    finder.advance(log, Floor::NONE, to, &mut events).unwrap();
+        (ExcursionFinder::at(log, monitors, Floor::NONE, from, &[]).unwrap(), Events::default());
+    finder.advance(log, Floor::NONE, to, u64::MAX, &mut events).unwrap();
     events.into_list().iter().map(|event| event.stage).collect()
 }
 
@@ -151,7 +162,7 @@ fn an_excursion_still_ends_if_the_readings_that_confirmed_it_are_damaged() {
 fn a_new_rule_looks_back_for_a_day() {
     let (log, mut monitors) = warm_between(100..200_000);
     monitors[0].terms.since = Some(150_000_000);
-    let events = ExcursionFinder::backfill(&log, &monitors, Floor::NONE, 150_010_000).unwrap();
+    let events = backfill(&log, &monitors, Floor::NONE, 150_010_000, STRETCH);
     assert_eq!((events[0].at, events[0].stage), (150_010_000, Stage::Confirmed(150_000_000 - 86_400_000)));
 }
 
@@ -164,10 +175,10 @@ fn a_new_rules_extremes_are_of_no_reading_before_the_start_that_it_found() {
     log.append(48 * HOUR + 1000, 1, &Vec::from_iter((0..48).map(reading))).unwrap();
     log.append(48 * HOUR + 3000, 1, &[reading(48)]).unwrap();
     monitors[0].terms.since = Some(48 * HOUR + 2000);
-    let mut found = ExcursionFinder::backfill(&log, &monitors, Floor::NONE, 48 * HOUR + 4000).unwrap();
-    let mut finder = ExcursionFinder::at(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, None).unwrap();
+    let mut found = backfill(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, STRETCH);
+    let mut finder = ExcursionFinder::at(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, &[]).unwrap();
     let mut later = Events::default();
-    finder.advance(&log, Floor::NONE, 49 * HOUR, &mut later).unwrap();
+    finder.advance(&log, Floor::NONE, 49 * HOUR, u64::MAX, &mut later).unwrap();
     found.extend(later.into_list());
     let found = Vec::from_iter(found.iter().map(|event| (event.stage, event.extremes.unwrap().min)));
     assert_eq!(found, [(Stage::Confirmed(23 * HOUR), 9023), (Stage::Continuing, 9023)]);

@@ -13,6 +13,7 @@ use super::snapshot::ReadSnapshot;
 use crate::state::derived::index::{Group, SensorVersions};
 use crate::state::remnants::Remnant;
 use crate::state::rows::Coverage;
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
@@ -40,7 +41,7 @@ pub struct Lifetime {
 /// What the rows that share one set of contributors have in common.
 #[derive(Clone, Copy)]
 struct CoverageSummary {
-    /// The least cursor time, version and fleet. All are at their greatest if the set is empty.
+    /// The least cursor time, version that was looked back for, and fleet. All are at their greatest if the set is empty.
     time: Time,
     version: Version,
     fleet: Version,
@@ -192,6 +193,7 @@ impl ReadSnapshot {
             home: hub(entry.home),
             covered_to: depot.cursor.covered_to(),
             fleet: depot.cursor.fleet,
+            looking_back: depot.cursor.looking_back.is_some(),
             readings: depot.cursor.readings,
             stale: depot.stale,
             silent: silent.collect(),
@@ -230,7 +232,7 @@ impl<'a> View<'a> {
             true => CoverageSummary { any_released: true, ..CoverageSummary::NOBODY },
             false => CoverageSummary {
                 time: depot.cursor.time,
-                version: depot.cursor.version,
+                version: depot.cursor.looked_back(),
                 fleet: depot.cursor.fleet,
                 depots: 1,
                 stale: snapshot.is_mute(id).into(),
@@ -320,20 +322,28 @@ impl<'a> View<'a> {
             (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
-                let (time, version) = match (remnants.iter().find(|it| it.depot == id), held) {
+                let covered = match (remnants.iter().find(|it| it.depot == id), held) {
                     (Some(remnant), _) => remnant.coverage(),
-                    (None, Some(then)) => then.get(id as usize).copied().unwrap_or((-1, 0)),
-                    (None, None) => (depot.cursor.time, depot.cursor.version),
+                    (None, Some(then)) => then.get(id as usize).copied().unwrap_or(Cursor::START.covered()),
+                    (None, None) => depot.cursor.covered(),
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
-                let time = if version < query.born && !own.is_ok_and(|it| it.added > query.born) { -1 } else { time };
-                // Likewise a held row lacks nothing from a depot until that hears of its first sensor in the row.
-                let time = match own.ok().filter(|it| version < it.added && (time >= 0 || it.added > query.born)) {
-                    Some(it) if depot.cursor.version < it.added => depot.cursor.time,
-                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
-                    None => time,
+                let is_in = covered.has_query(query.born, query.held_for.is_some());
+                let time = match own.ok().filter(|it| it.added > query.born) {
+                    _ if is_in => covered.time,
+                    Some(it) if covered.version < it.added => covered.time,
+                    // It has heard of both, and is looking back.
+                    Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(-1),
+                    None => -1,
                 };
+                // Likewise a held row lacks nothing from a depot until that hears of its first sensor in the row.
+                let time =
+                    match own.ok().filter(|it| covered.version < it.added && (time >= 0 || it.added > query.born)) {
+                        Some(it) if depot.cursor.version < it.added => depot.cursor.time,
+                        Some(it) => snapshot.holds.covered_before(id, it.added).unwrap_or(time).max(time),
+                        None => time,
+                    };
                 if time != depot.cursor.time {
                     coverage.insert(entry.name.clone(), (time >= 0).then_some(time));
                 }

@@ -109,7 +109,7 @@ impl State {
 
     fn holds_a_row_back(&self) -> bool {
         self.holds.keys().filter_map(|key| self.holds.get(key)).any(|(_, coverage)| {
-            let covered_to = |depot: DepotId| coverage.get(depot as usize).map_or(-1, |it| it.0);
+            let covered_to = |depot: DepotId| coverage.get(depot as usize).map_or(-1, |it| it.time);
             self.catch_up.reached.iter().any(|(&depot, reached)| covered_to(depot) < reached.covered_to)
         })
     }

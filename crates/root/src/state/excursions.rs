@@ -216,10 +216,12 @@ impl State {
 
     /// Where a run ends, if its rule is new to a depot at `before` and looks back to its sensor's retirement on this disk.
     fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
-        let rule = self.catalog.rules.get(id.rule).filter(|it| it.terms.born > before.version)?;
+        let rule = self.catalog.rules.get(id.rule).filter(|it| it.terms.born > before.looked_back())?;
         let retired_at = *self.excursions.retired_at.get(&(id.depot, id.sensor))?;
         let end = rule.terms_at(id.depot).until.map_or(retired_at, |until| until.min(retired_at));
-        (rule.is_for_retired(id.depot, id.sensor) && retired_at > before.floor.logged_at).then_some(end)
+        let was_meanwhile = rule.terms.born <= before.version;
+        ((was_meanwhile || rule.is_for_retired(id.depot, id.sensor)) && retired_at > before.floor.logged_at)
+            .then_some(end)
     }
 
     /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
@@ -259,7 +261,7 @@ impl State {
             return;
         }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = terms.born <= before.version && terms.until.is_some_and(|until| until <= before.time);
+        let was_over = terms.born <= before.looked_back() && terms.until.is_some_and(|until| until <= before.time);
         let entry = &self.catalog.depots[depot as usize];
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
@@ -346,14 +348,14 @@ impl State {
             self.cut_overtaken(id);
             let cursor = self.cursor(id);
             if self.depots[id as usize].released {
-                left.insert(id, (cursor.time, cursor.version));
+                left.insert(id, (cursor.time, cursor.looked_back()));
             } else {
                 covered_to = covered_to.min(cursor.time);
                 let at_depot = self.catalog.rules.terms().zip(self.catalog.rules.terms_at(id));
                 let is_later = |(all, own): &(RuleTerms, RuleTerms)| own.until > all.until.max(Some(cursor.time));
                 awaited.extend(at_depot.filter(is_later).map(|(all, _)| (all.born, all.until)));
-                heard_of = heard_of.min(if cursor.version < self.index.outline(id).version {
-                    cursor.version
+                heard_of = heard_of.min(if cursor.looked_back() < self.index.outline(id).version {
+                    cursor.looked_back()
                 } else {
                     heard_of
                 });

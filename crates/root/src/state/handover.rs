@@ -212,9 +212,9 @@ impl State {
         let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let is_residue = |(key, _): &(Key<Cell>, Span)| {
             let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
-            let has_it = |depot: &DepotId, Cursor { time, newest, version, .. }| {
-                let is_open = |(start, every)| time < start + every && start <= newest;
-                query.born <= version
+            let has_it = |depot: &DepotId, cursor: Cursor| {
+                let is_open = |(start, every)| cursor.time < start + every && start <= cursor.newest;
+                self.index.is_in(key.id, cursor.covered())
                     && key.window.zip(query.rule.every).is_none_or(is_open)
                     && contributors.binary_search(depot).is_ok()
             };
@@ -236,7 +236,7 @@ impl State {
         if was_evicted {
             self.end_waits(to);
         }
-        for (key, span) in self.index.by_cell(depot, self.cursor(depot).version, spans).collect::<BTreeMap<_, _>>() {
+        for (key, span) in self.index.by_cell(depot, self.cursor(depot).covered(), spans).collect::<BTreeMap<_, _>>() {
             if !self.withholds(depot, key.id) {
                 self.set_part(to, key, Some(span));
             }

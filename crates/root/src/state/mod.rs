@@ -350,6 +350,6 @@ impl State {
     }
 
     fn coverage(&self) -> Coverage {
-        self.depots.iter().map(|depot| (depot.reported.cursor.time, depot.reported.cursor.version)).collect()
+        self.depots.iter().map(|depot| depot.reported.cursor.covered()).collect()
     }
 }

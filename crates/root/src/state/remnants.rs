@@ -13,10 +13,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, DepotId, Key, Spans, Time, Version};
+use tiertrack_query::{Cell, DepotId, Key, Spans, Time};
 
 use super::State;
 use super::derived::index::Group;
+use tiertrack_protocol::Covered;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::{CohortId, Withheld};
 use tiertrack_protocol::timing::STALE_AFTER;
@@ -33,8 +34,8 @@ pub(crate) struct Remnant {
 
 impl Remnant {
     /// How far the rows that are withheld cover its depot. Just after a reset, a depot has nothing in `latest`.
-    pub fn coverage(&self) -> (Time, Version) {
-        (if self.cohort.is_some() { self.cursor } else { self.cursor.after_loss() }.time, self.cursor.version)
+    pub fn coverage(&self) -> Covered {
+        if self.cohort.is_some() { self.cursor } else { self.cursor.after_loss() }.covered()
     }
 }
 
@@ -82,15 +83,15 @@ impl State {
 
     /// The merged rows over `latest` in which a depot's values are in one sum with those of some others.
     fn shared_rows(&self, depot: DepotId, with: &[DepotId]) -> impl Iterator<Item = (Cell, Cell)> {
-        let version = self.cursor(depot).version;
+        let covered = self.cursor(depot).covered();
         let is_merged_latest =
             |cell| self.rule(cell).is_some_and(|rule| rule.every.is_none() && !self.tuning.is_per_depot(rule));
         let had_a_part = move |group: &Group| {
             let own = group.changed.binary_search_by_key(&depot, |it| it.0);
-            !own.is_ok_and(|at| group.changed[at].1.added > version)
+            !own.is_ok_and(|at| group.changed[at].1.added > covered.version)
         };
         let cells = self.index.outline(depot).cells().iter().copied().filter(move |&cell| {
-            is_merged_latest(cell) && self.index.born(cell) <= version && !self.withholds(depot, cell)
+            is_merged_latest(cell) && self.index.is_in(cell, covered) && !self.withholds(depot, cell)
         });
         let rows = cells.map(|cell| self.row_of(cell));
         rows.filter(move |(_, group)| self.is_shared(group, with) && had_a_part(group)).map(|it| it.0.into_inner())

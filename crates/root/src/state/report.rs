@@ -153,20 +153,22 @@ impl State {
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
         let outline = self.index.outline(depot).clone();
         let reported = &mut self.depots[depot as usize].reported;
-        let was = std::mem::replace(&mut reported.cursor, cursor).version;
+        let was = std::mem::replace(&mut reported.cursor, cursor).covered();
         let mut moves = Vec::new();
         reported.per_depot.advance(0, per_depot, |_| false, |key, old, new| moves.push((key, old, new)));
         // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
         let mut joining = Vec::new();
-        if cursor.version > was {
+        if cursor.version > was.version || cursor.looking_back != was.looking_back {
             for (key, span) in reported.per_depot.iter() {
-                let is_new = |cell: &&Cell| (was + 1..=cursor.version).contains(&self.index.born(**cell));
+                let is_new =
+                    |cell: &&Cell| self.index.is_in(**cell, cursor.covered()) && !self.index.is_in(**cell, was);
                 joining.extend(outline.feeds(key.id).iter().filter(is_new).map(|&id| (Key { id, window: None }, span)));
             }
         }
+        let had_all = old.looked_back() >= outline.version;
         for (key, old, new) in moves {
             for &id in outline.feeds(key.id) {
-                if was >= outline.version || self.index.born(id) <= was {
+                if had_all || self.index.is_in(id, was) {
                     self.part_moved(Key { id, window: None }, old, new);
                 }
             }

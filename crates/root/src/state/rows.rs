@@ -17,14 +17,14 @@ use super::derived::index::Terms;
 use super::derived::totals::Totals;
 use super::remnants::Remnant;
 use crate::State;
-use tiertrack_protocol::Shared;
 use tiertrack_protocol::message::CohortId;
+use tiertrack_protocol::{Covered, Shared};
 
 /// More rows than a routine report touches.
 const USUAL_EDIT: usize = 3000;
 
 /// How far each depot is covered, by depot id.
-pub(crate) type Coverage = Vec<(Time, Version)>;
+pub(crate) type Coverage = Vec<Covered>;
 
 /// What the command being applied has changed so far.
 #[derive(Clone, Debug, Default)]
@@ -32,7 +32,7 @@ pub(super) struct Edit {
     /// Each row that was touched, as it was.
     rows: foldhash::HashMap<Key<Cell>, Option<Span>>,
     /// Each cursor that moved, as it was.
-    cursors: BTreeMap<DepotId, (Time, Version)>,
+    cursors: BTreeMap<DepotId, Covered>,
     /// Maxima that may have fallen, and so must be found again.
     rescan: BTreeSet<Key<Cell>>,
     /// Windows that can never be known.
@@ -49,7 +49,8 @@ pub(crate) struct Holds {
     ranges: BTreeMap<Cell, Vec<(RangeInclusive<Time>, u64)>>,
     /// How far each depot was covered just before that version.
     coverage: BTreeMap<u64, Shared<Coverage>>,
-    /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held.
+    /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
+    /// is looking back.
     before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
     /// Those that there were just before each version in `coverage`, if any.
     remnants: BTreeMap<u64, Shared<Vec<Remnant>>>,
@@ -61,9 +62,10 @@ impl Holds {
         Some((span, &self.coverage[&version]))
     }
 
-    /// How far a depot was covered before it heard of the sensors that were `added` in a version, if a row was held then.
+    /// How far a depot was covered before it heard of the sensors that were `added` in a version, if a row was held then
+    /// or it is looking back.
     pub fn covered_before(&self, depot: DepotId, added: Version) -> Option<Time> {
-        self.before_sensors.get(&depot)?.iter().rev().find(|&&(_, version)| version < added).map(|&(time, _)| time)
+        self.before_sensors.get(&depot)?.iter().rev().find(|it| it.version < added).map(|it| it.time)
     }
 
     /// Those that there were when a row was held.
@@ -96,9 +98,6 @@ impl Holds {
         let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).chain(ranges).collect();
         self.coverage.retain(|version, _| used.contains(version));
         self.remnants.retain(|version, _| used.contains(version));
-        if used.is_empty() {
-            self.before_sensors = Shared::default();
-        }
     }
 }
 
@@ -123,7 +122,7 @@ impl State {
     /// Call before a depot's cursor moves.
     pub(super) fn touch_cursor(&mut self, depot: DepotId) {
         let cursor = self.cursor(depot);
-        self.edit.cursors.entry(depot).or_insert((cursor.time, cursor.version));
+        self.edit.cursors.entry(depot).or_insert(cursor.covered());
     }
 
     /// Call before they change.
@@ -207,7 +206,7 @@ impl State {
         for key in edit.rescan {
             self.totals.set(key, self.find_extreme(key));
         }
-        edit.cursors.iter().for_each(|(&depot, &(before, _))| self.note_coverage(depot, before));
+        edit.cursors.iter().for_each(|(&depot, before)| self.note_coverage(depot, before.time));
         let (mut held, mut freed) = (false, false);
         let mut rankings = BTreeSet::new();
         for (&key, &before) in &edit.rows {
@@ -242,8 +241,10 @@ impl State {
         edit.rows.clear();
         self.edit.rows = edit.rows;
         self.edit.rows.shrink_to(USUAL_EDIT);
-        if held || !self.holds.coverage.is_empty() {
-            edit.cursors.iter().for_each(|(&depot, &before)| self.note_new_sensors(depot, before));
+        for (&depot, &before) in &edit.cursors {
+            if held || !self.holds.coverage.is_empty() || self.cursor(depot).looking_back.is_some() {
+                self.note_new_sensors(depot, before);
+            }
         }
         if held {
             let mut coverage = self.coverage();
@@ -254,6 +255,10 @@ impl State {
         }
         if freed {
             self.holds.retain(|_| true);
+        }
+        let is_needed = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.looking_back.is_some();
+        if self.holds.coverage.is_empty() && !self.holds.before_sensors.keys().all(is_needed) {
+            self.holds.before_sensors.retain(|depot, _| is_needed(depot));
         }
     }
 
@@ -276,8 +281,9 @@ impl State {
     }
 
     /// A held row covers a depot that has no sensor in it as far as `sources` does, and that must not move back if it gains one.
-    fn note_new_sensors(&mut self, depot: DepotId, before: (Time, Version)) {
-        let (heard, entry) = (before.1 + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize]);
+    /// So does the row of a query that it is looking back for.
+    fn note_new_sensors(&mut self, depot: DepotId, before: Covered) {
+        let (heard, entry) = (before.version + 1..=self.cursor(depot).version, &self.catalog.depots[depot as usize]);
         let mut versions = entry.sensors.iter().map(|it| it.added).chain(entry.first_revivals.values().map(|it| it.0));
         if !heard.is_empty() && versions.any(|version| heard.contains(&version)) {
             self.holds.before_sensors.entry(depot).or_default().push(before);
@@ -309,7 +315,7 @@ impl State {
         };
         self.cohorts.values().flat_map(|cohort| cohort.intervals.iter()).for_each(|(key, span)| add(key, span));
         for (id, Depot { reported, .. }) in (0..).zip(&self.depots) {
-            let parts = self.index.by_cell(id, reported.cursor.version, reported.per_depot.iter());
+            let parts = self.index.by_cell(id, reported.cursor.covered(), reported.per_depot.iter());
             parts.for_each(|(key, span)| add(key, span));
         }
         (self.totals, self.extremes) = (totals, extremes);
@@ -333,7 +339,10 @@ impl State {
         }
         let parts = self.index.sets[group.set].iter().zip(&group.measures).filter_map(|(&depot, &id)| {
             let reported = &self.depots[depot as usize].reported;
-            reported.per_depot.get(Key { id, window: None }).filter(|_| query.born <= reported.cursor.version)
+            reported
+                .per_depot
+                .get(Key { id, window: None })
+                .filter(|_| self.index.is_in(key.id, reported.cursor.covered()))
         });
         query.merge_depots(parts)
     }

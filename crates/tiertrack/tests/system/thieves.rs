@@ -112,7 +112,13 @@ fn a_depot_that_a_stolen_hub_has_told_to_shun_the_honest_ones_finds_its_way_back
     network.kill("d1");
     let log = tiertrack_log::DiskLog::open(&network.node("d1").data).unwrap();
     let hubs = vec![Route { name: "h1".into(), address: String::new() }];
-    let config = depot::Config { hubs, boot: 1, retention: i64::MAX, longest_for: tiertrack_query::LONGEST_FOR };
+    let config = depot::Config {
+        hubs,
+        boot: 1,
+        retention: i64::MAX,
+        longest_for: tiertrack_query::LONGEST_FOR,
+        look_back: depot::Pace::default(),
+    };
     let own = depot::Depot::new(config, log, tiertrack::clock::now()).unwrap().config().unwrap().clone();
     network.kill("h1");
     network.kill("h2");

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use tiertrack_protocol::Covered;
 use tiertrack_query::{
     Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Time, Version,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Terms {
     pub rule: Rule,
     pub allowance: Allowance,
     pub born: Version,
+    pub has_for: bool,
     /// It is a maximum or minimum whose parts are counted in [`super::extremes`]: one over windows, or over many depots.
     pub has_extremes: bool,
     /// See [`Query::poses_as_maximum`].
@@ -184,7 +186,15 @@ impl Index {
             self.terms.insert(
                 id,
                 (
-                    Terms { rule, allowance, born, has_extremes, poses_as_maximum, is_ranked: query.ranking.is_some() },
+                    Terms {
+                        rule,
+                        allowance,
+                        born,
+                        has_for: query.held_for.is_some(),
+                        has_extremes,
+                        poses_as_maximum,
+                        is_ranked: query.ranking.is_some(),
+                    },
                     groups.len() as u32,
                 ),
             );
@@ -222,8 +232,10 @@ impl Index {
     }
 
     /// The version that added one of the index's own cells.
-    pub fn born(&self, cell: Cell) -> Version {
-        self.terms[&cell.query].0.born
+    /// Whether a depot that is `covered` so far has its part in a cell.
+    pub fn is_in(&self, cell: Cell, covered: Covered) -> bool {
+        let Terms { born, has_for, .. } = self.terms[&cell.query].0;
+        covered.has_query(born, has_for)
     }
 
     /// `None` if the depot has no such measure.
@@ -231,15 +243,15 @@ impl Index {
         Some(self.terms(*self.outline(depot).feeds(measure).first()?)?.rule)
     }
 
-    /// Turns a depot's values by measure into its parts of the cells that exist for it at `version`.
+    /// Turns a depot's values by measure into its parts of the cells that it is `covered` in.
     pub fn by_cell(
         &self,
         depot: DepotId,
-        version: Version,
+        covered: Covered,
         spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)>,
     ) -> impl Iterator<Item = (Key<Cell>, Span)> {
         spans.into_iter().flat_map(move |(key, span)| {
-            let cells = self.outline(depot).feeds(key.id).iter().filter(move |&&cell| self.born(cell) <= version);
+            let cells = self.outline(depot).feeds(key.id).iter().filter(move |&&cell| self.is_in(cell, covered));
             cells.map(move |&id| (Key { id, window: key.window }, span))
         })
     }

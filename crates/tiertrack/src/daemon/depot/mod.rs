@@ -72,6 +72,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         boot: rand::random_range(1..=u64::MAX),
         retention: retention.as_millis().try_into().unwrap_or(Millis::MAX),
         longest_for: tiertrack_query::LONGEST_FOR,
+        look_back: Default::default(),
     };
     refuse_anothers_folder(&node.data, &node.name)?;
     let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));

@@ -1,0 +1,134 @@
+//! Paces the [`LookBack`] for new rules and `for` queries, between readings and reports.
+//!
+//! Most take milliseconds, so a report waits for the first few slices, and then covers the new rule at once. After that reports go
+//! on without it, and their cursors say so. Nothing of it is saved: whoever welcomes the depot names what is still owed.
+
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_query::{Gap, Log, LookBack, STRETCH, is_gone};
+
+use super::Depot;
+use super::counted::Counted;
+use super::numbering::Numbering;
+use super::session::Session;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// About how many readings are read in one step. It is at most twice as many, and those of one log time.
+    pub slice: u64,
+    /// The most passes over the log in one step. However little one returns, it may decode much of a segment to get there.
+    pub passes: u32,
+    /// How many slices a report waits for.
+    pub before_report: u32,
+    /// What is left to intake and the links between slices.
+    pub rest: Duration,
+}
+
+impl Default for Pace {
+    /// A slice takes about 50 ms, so reports wait for half a second at most, and a third of the time is left over.
+    fn default() -> Pace {
+        Pace { slice: STRETCH, passes: 4, before_report: 6, rest: Duration::from_millis(25) }
+    }
+}
+
+pub(super) struct LookingBack {
+    pace: Pace,
+    job: Option<Job>,
+    /// `None` just after a slice. The depot is not told how long that took, so the rest is timed from its next step.
+    due_at: Option<Mono>,
+    /// The last job needed readings that are gone. Reports wait for the next, so that it fails at a known cursor if it does.
+    has_failed: bool,
+}
+
+struct Job {
+    look_back: LookBack,
+    slices: u32,
+    /// Of the session that it last worked for.
+    numbering: Arc<Numbering>,
+    cursor: Cursor,
+    /// The log's, when it began.
+    gaps: Vec<Gap>,
+}
+
+impl LookingBack {
+    pub fn new(pace: Pace) -> LookingBack {
+        LookingBack { pace, job: None, due_at: Some(Mono::ZERO), has_failed: false }
+    }
+
+    pub fn holds_report(&self, session: &Session) -> bool {
+        let is_young = self.job.as_ref().map_or(0, |job| job.slices) < self.pace.before_report;
+        self.due_at(session).is_some() && (is_young || self.has_failed)
+    }
+
+    /// `None` if there is nothing to do until the session has moved on.
+    pub fn due_at(&self, session: &Session) -> Option<Mono> {
+        let is_ahead = |job: &Job| job.look_back.has_reached(&session.numbering.layout, session.evaluator.time());
+        let has_work = session.look_back_for.is_some() && !self.job.as_ref().is_some_and(is_ahead);
+        has_work.then(|| self.due_at.unwrap_or(Mono::ZERO))
+    }
+}
+
+impl Job {
+    /// Whether a later session counts the same readings, and is owed the same first.
+    fn serves(&self, session: &Session, log: &dyn Log) -> bool {
+        let (old, new, versions) = (self.cursor, session.cursor, self.look_back.versions());
+        let first = session.numbering.layout.first_to_look_back_for(versions.start() - 1);
+        (first.filter(|first| versions.contains(first)), &self.gaps) == (session.look_back_for, &log.gaps())
+            && self.numbering.incarnations.restore_id == session.numbering.incarnations.restore_id
+            && (old.floor, old.losses.latest, old.mark.is_some()) == (new.floor, new.losses.latest, true)
+            && new.mark.is_some()
+    }
+}
+
+impl<L: Log> Depot<L> {
+    pub(super) fn look_back_if_due(&mut self, mono: Mono) -> io::Result<()> {
+        let (state, Some(session)) = (&mut self.looking_back, &mut self.session) else { return Ok(()) };
+        // One that has barely begun makes way for one that takes in any newer rules too.
+        let is_kept = |job: &Job| job.slices > state.pace.before_report && job.serves(session, &self.log);
+        state.job.take_if(|job| !Arc::ptr_eq(&job.numbering, &session.numbering) && !is_kept(job));
+        state.has_failed &= session.look_back_for.is_some();
+        let Some(first) = session.look_back_for else { return Ok(()) };
+        if mono < *state.due_at.get_or_insert(mono + state.pace.rest) {
+            return Ok(());
+        }
+        let (numbering, cursor) = (session.numbering.clone(), session.cursor);
+        let log = Counted::new(&self.log, &numbering.layout, cursor, &self.history).with_lasts_of(&session.evaluator);
+        let outcome = (|| {
+            let (look_back, slices, gaps) = match state.job.take() {
+                Some(job) => (job.look_back, job.slices, job.gaps),
+                None => (LookBack::new(&log, &session.evaluator, &numbering.layout, first - 1)?, 0, self.log.gaps()),
+            };
+            let mut job = Job { look_back, slices: slices + 1, numbering: numbering.clone(), cursor, gaps };
+            let is_done = work(&mut job.look_back, &log, session, state.pace)?;
+            (state.job, state.has_failed) = ((!is_done).then_some(job), state.has_failed && !is_done);
+            Ok(())
+        })();
+        state.due_at = None;
+        if outcome.as_ref().is_err_and(is_gone) {
+            state.has_failed = !state.has_failed;
+            if state.has_failed {
+                return Ok(());
+            }
+            self.dead_end = Some(cursor);
+        }
+        outcome
+    }
+}
+
+/// Does one slice. Returns whether that finished it, and the session has taken what it found.
+fn work(look_back: &mut LookBack, log: &dyn Log, session: &mut Session, pace: Pace) -> io::Result<bool> {
+    let (layout, time, mut spent) = (session.numbering.layout.clone(), session.evaluator.time(), 0);
+    for _ in 0..pace.passes {
+        if spent <= pace.slice / 2 && !look_back.has_reached(&layout, time) {
+            spent += look_back.work(log, &layout, time, pace.slice)?;
+        }
+    }
+    let Some((evaluator, events)) = look_back.hand_over(log, &session.evaluator, &layout)? else { return Ok(false) };
+    session.look_back_for = layout.first_to_look_back_for(*look_back.versions().end());
+    session.evaluator = evaluator;
+    session.found.extend(events);
+    Ok(true)
+}

@@ -1,0 +1,130 @@
+//! Finds the runs that are in progress at a log time, by going back through the log.
+
+use std::io;
+
+use super::{ExcursionFinder, Extremes, Run, Track, last_checkpoint};
+use crate::evaluator::chains::Chains;
+use crate::evaluator::latest::admitted;
+use crate::{Floor, LONGEST_FOR, Log, Logged, Monitor, SensorNo, Time, is_gone};
+
+#[derive(Clone, Debug)]
+pub(in crate::evaluator) struct RunSearch {
+    finder: ExcursionFinder,
+    /// The root has had no events from these tracks, so their runs have yet to be confirmed, however long they are.
+    is_new: bool,
+    /// By place among the tracks, for those that are searched for.
+    progress: Vec<Option<Progress>>,
+    chains: Chains,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    is_done: bool,
+    /// The time of the last reading that was logged before the rule began.
+    before_rule: Option<Time>,
+}
+
+impl RunSearch {
+    /// For monitors that the root has had no events from. It looks back from where the first of them began, or from `time`.
+    pub fn of_new(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time) -> io::Result<RunSearch> {
+        let since = monitors.iter().map(|monitor| monitor.terms.since.unwrap_or(-1)).min();
+        let finder = ExcursionFinder::blank(monitors, since.map_or(time, |since| since.max(floor.logged_at).min(time)));
+        RunSearch::of_places(log, floor, (0..finder.tracks.len()).collect(), finder, true)
+    }
+
+    pub(super) fn of_places(
+        log: &dyn Log,
+        floor: Floor,
+        places: Vec<usize>,
+        mut finder: ExcursionFinder,
+        is_new: bool,
+    ) -> io::Result<RunSearch> {
+        let lasts = match (!places.is_empty()).then(|| log.tip_at(finder.time)).transpose() {
+            Err(error) if is_gone(&error) => {
+                places.iter().for_each(|&place| finder.tracks[place].is_in_doubt = !is_new);
+                Vec::new()
+            }
+            tip => tip?.unwrap_or_default().last,
+        };
+        let overtaken = log.overtaken();
+        let last_of = |sensor: SensorNo| {
+            let last = admitted(*lasts.get(usize::from(sensor))?, floor)?;
+            overtaken.binary_search(&(sensor, last.time)).is_err().then_some((sensor, last))
+        };
+        let chains = Chains::new(floor, places.iter().filter_map(|&place| last_of(finder.tracks[place].sensor)));
+        let mut progress = vec![None; finder.tracks.len()];
+        places.iter().for_each(|&place| progress[place] = Some(Progress::default()));
+        Ok(RunSearch { finder, is_new, progress, chains })
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.chains.is_done()
+    }
+
+    /// As [`Chains::follow`].
+    pub fn step(&mut self, log: &dyn Log, aim: u64) -> io::Result<u64> {
+        let RunSearch { finder, is_new, progress, chains } = self;
+        let checkpoint = last_checkpoint(finder.time);
+        chains.follow(log, aim, |sensor, reading, before| {
+            let mut go_on = false;
+            for place in finder.places_of(sensor) {
+                let Some(progress) = progress[place].as_mut().filter(|it| !it.is_done) else { continue };
+                let track = &mut finder.tracks[place];
+                let monitor = &finder.monitors[track.monitor];
+                progress.is_done = !track.extend_back(monitor, reading, before, checkpoint, *is_new);
+                // An excursion starts at most a day before the rule, and its extremes must be of no earlier reading.
+                if Some(reading.logged_at) <= monitor.terms.since
+                    && *progress.before_rule.get_or_insert(reading.time) - reading.time >= LONGEST_FOR
+                    && !progress.is_done
+                {
+                    (progress.is_done, track.is_in_doubt) = (true, false);
+                }
+                go_on |= !progress.is_done;
+            }
+            go_on
+        })
+    }
+
+    /// Call once it is done.
+    pub fn finish(self) -> ExcursionFinder {
+        let RunSearch { mut finder, is_new, progress, .. } = self;
+        for (track, _) in finder.tracks.iter_mut().zip(progress).filter(|(_, it)| it.is_some() && !is_new) {
+            if let Some(run) = &mut track.run {
+                run.is_confirmed =
+                    run.confirmed_at(&finder.monitors[track.monitor], track.sensor, finder.time).is_some();
+            }
+        }
+        finder
+    }
+}
+
+impl Track {
+    /// Adds the reading before those that have been seen, and returns whether the one before that is needed too.
+    /// `before` is its `previous`, or `None` if the log no longer has that.
+    fn extend_back(
+        &mut self,
+        monitor: &Monitor,
+        reading: Logged,
+        before: Option<Option<Logged>>,
+        checkpoint: Time,
+        new: bool,
+    ) -> bool {
+        if before.is_none() && monitor.predicate.reads_previous() {
+            self.is_in_doubt = !new;
+            return false;
+        }
+        if !monitor.predicate.holds(reading.value, before.flatten().map(|it| it.value)) {
+            return false;
+        }
+        let run = self.run.get_or_insert(Run::of(reading));
+        (run.first, run.extremes) = (reading, run.extremes.merge(Extremes::of(reading.value)));
+        let length = run.last.time - reading.time;
+        let is_enough = if new || !run.is_covered(monitor) {
+            length >= LONGEST_FOR
+        } else {
+            length >= monitor.terms.held_for && reading.logged_at <= checkpoint
+        };
+        self.is_in_doubt = !new && !is_enough && before.is_none();
+        !is_enough
+    }
+}
