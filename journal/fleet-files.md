@@ -37,3 +37,19 @@ Release 0.3.0 stored `fridge ` as a name, and its gateway may send just that. To
 It said "nothing to change" of a new rule. Applying both files always was rejected: they are also edited on the page and through the API, a folder does not say
 whether it is older than those edits, and a replaced query loses its windows. A script that applies a folder every night would undo them. So the difference is always
 printed, and `--rules` and `--queries` apply it.
+
+## Results
+
+Each file was saved again in 23 to 71 other ways, and given to `tiertrack check`. None is now misread in silence: each gives the same fleet, a warning or a
+refusal with its line, or differs on purpose. The same fleet came of 39 of 71 for `sensors.csv`, 26 of 50 for `depots.csv` and 40 of 45 for `hubs.csv`.
+That run also showed what the first version had missed: decimal commas, and a no-break space in SQL, whose message did not name it.
+
+`tiertrack check`, three runs each on a busy machine, with five queries and a rule:
+
+| Sensors | 0.3.0 | Now |
+|---|---|---|
+| 60,000 | 0.51 to 0.89 s, 66 MB | 0.24 to 0.37 s, 49 MB |
+| 3,000,000 | 36 to 39 s, 2.7 GB | 7.9 to 9.8 s, 1.6 GB |
+
+The gain is not in parsing. The old `check` read the folder twice and built the catalog five times, and now it does each once. What is left is a `String` for
+each field, which only a fleet in columns would remove.

@@ -145,6 +145,12 @@ impl Latest {
         }
     }
 
+    /// Sets what a late reading may have changed: a sensor's `previous`, and the runs of its watches, by their places.
+    pub fn correct(&mut self, sensor: SensorNo, previous: Option<Logged>, runs: &[(usize, Option<Time>)]) {
+        self.previous.get_mut(usize::from(sensor)).into_iter().for_each(|kept| *kept = previous);
+        runs.iter().for_each(|&(place, run)| self.runs[place] = run);
+    }
+
     pub fn forget(&mut self, sensor: SensorNo) {
         self.last.get_mut(usize::from(sensor)).into_iter().for_each(|last| *last = None);
     }

@@ -7,6 +7,7 @@
 
 mod chains;
 mod excursions;
+mod late;
 mod latest;
 mod look_back;
 mod plan;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub use self::chains::STRETCH;
 pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Stage};
+pub use self::late::{ByOwnTime, Finding, LateEvaluator, LateEvent, LateStep, RunEnd};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 use self::plan::Plan;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::plan::{Plan, Rhythm};
+use super::plan::{Plan, Rhythm, Tap};
 use crate::{Fold, Key, Logged, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
@@ -71,6 +71,44 @@ impl Windows {
     /// Adds a reading to its window in each rhythm, unless that window starts before the rhythm's entry in `firsts`.
     #[inline]
     pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Logged>) {
+        self.each_total(plan, firsts, reading, |_, tap, total| {
+            total.is_heard = true;
+            if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
+                total.add(tap.fold, term);
+            }
+        });
+    }
+
+    /// Gives a reading that has been added a `new` reading before it. A term that an extreme cannot take back goes in `superseded`.
+    pub fn replace_previous(
+        &mut self,
+        plan: &Plan,
+        firsts: &[Time],
+        reading: Reading,
+        (old, new): (Option<Logged>, Logged),
+        superseded: &mut Spans<MeasureNo>,
+    ) {
+        self.each_total(plan, firsts, reading, |key, &Tap { predicate, fold, .. }, total| {
+            let [old, new] = [old, Some(new)].map(|it| plan.predicate(predicate).term(reading.time, reading.value, it));
+            match old.map(|term| fold.of(term)) {
+                _ if old == new => return,
+                Some(part) if fold.is_extreme() => merge_into(superseded, key(), fold, part),
+                Some(part) => (total.value, total.readings) = (total.value - part.low, total.readings - 1),
+                None => {}
+            }
+            new.into_iter().for_each(|term| total.add(fold, term));
+        });
+    }
+
+    /// Visits each total that a reading may go into, with a way to name it.
+    #[inline]
+    fn each_total(
+        &mut self,
+        plan: &Plan,
+        firsts: &[Time],
+        reading: Reading,
+        mut visit: impl FnMut(&dyn Fn() -> Key<MeasureNo>, &Tap, &mut Total),
+    ) {
         for ((rhythm, windows), &first) in plan.rhythms.iter().zip(&mut self.0).zip(firsts) {
             let taps = rhythm.taps.get(usize::from(reading.sensor)).map_or(&[][..], Vec::as_slice);
             if taps.is_empty() || reading.time < first {
@@ -79,10 +117,8 @@ impl Windows {
             let start = reading.time - reading.time % rhythm.every;
             let totals = windows.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()]);
             for tap in taps {
-                totals[tap.slot as usize].is_heard = true;
-                if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
-                    totals[tap.slot as usize].add(tap.fold, term);
-                }
+                let key = || Key { id: rhythm.measures[tap.slot as usize], window: Some(start) };
+                visit(&key, tap, &mut totals[tap.slot as usize]);
             }
         }
     }
@@ -95,7 +131,7 @@ impl Windows {
             {
                 let (start, totals) = window.remove_entry();
                 for (key, fold, span) in spans(plan, &rhythm.measures, start, &totals) {
-                    entries.entry(key).and_modify(|earlier| *earlier = fold.merge(*earlier, span)).or_insert(span);
+                    merge_into(entries, key, fold, span);
                 }
                 // An entry of zero lets the root tell a window in which nothing happened from one in which nothing was read.
                 for (&id, _) in rhythm.measures.iter().zip(&totals).filter(|(_, total)| total.is_heard) {
@@ -115,6 +151,10 @@ impl Windows {
     }
 }
 
+fn merge_into(spans: &mut Spans<MeasureNo>, key: Key<MeasureNo>, fold: Fold, span: Span) {
+    spans.entry(key).and_modify(|earlier| *earlier = fold.merge(*earlier, span)).or_insert(span);
+}
+
 /// All that decides a measure's total in a given window.
 fn function(plan: &Plan, no: MeasureNo, heard: impl Fn(SensorNo) -> bool) -> (Fold, Vec<(SensorNo, &Predicate)>) {
     let measure = &plan.layout.measures[no as usize];
@@ -128,7 +168,8 @@ fn spans(
     start: Time,
     totals: &[Total],
 ) -> impl Iterator<Item = (Key<MeasureNo>, Fold, Span)> {
-    measures.iter().zip(totals).filter(|(_, total)| total.readings > 0).map(move |(&id, total)| {
+    // What is taken back from a window that had ended can leave a change of sum with no readings, or with fewer than none.
+    measures.iter().zip(totals).filter(|(_, total)| total.readings != 0 || total.value != 0).map(move |(&id, total)| {
         let fold = plan.layout.measures[id as usize].rule.fold;
         (Key { id, window: Some(start) }, fold, total.span(fold))
     })

@@ -6,16 +6,18 @@ use std::ops::Range;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rusqlite::{Connection, params};
-use tiertrack_query::{Catalog, Cell, Estimate, Evaluator, Fleet, Floor, Fold, Query, QueryId, Span, Time};
+use tiertrack_query::{
+    Catalog, Cell, Estimate, Evaluator, Fleet, Floor, Fold, Layout, MeasureNo, Query, QueryId, Span, Spans, Time,
+};
 
 use crate::random::{self, Asked, DEPOTS, History, SENSORS_EACH};
 
 /// By group.
 type Rows<T> = BTreeMap<Vec<String>, T>;
 /// By cell and window.
-type Cells = BTreeMap<(Cell, Option<Time>), Span>;
+pub type Cells = BTreeMap<(Cell, Option<Time>), Span>;
 
-fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> rusqlite::Result<Connection> {
+pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> rusqlite::Result<Connection> {
     let db = Connection::open_in_memory()?;
     db.execute_batch(
         "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL,
@@ -30,14 +32,18 @@ fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> r
                     (&fleet.depots[d], &fleet.sensors[d * SENSORS_EACH + usize::from(reading.sensor)]);
                 let (labels, value) = (&sensor.labels, reading.value as f64 / 1000.0);
                 db.execute(
-                    "INSERT INTO log SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7,
-                        (SELECT value FROM log WHERE sensor = ?1 ORDER BY time DESC LIMIT 1),
-                        (SELECT (?6 - max(time)) / 1000.0 FROM log WHERE sensor = ?1)",
+                    "INSERT INTO log VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, NULL, NULL)",
                     params![sensor.name, depot.name, depot.labels[0], labels[0], labels[1], reading.time, value],
                 )?;
             }
         }
     }
+    db.execute_batch(
+        "UPDATE log SET previous = lagged.previous, elapsed = lagged.elapsed
+         FROM (SELECT rowid AS id, lag(value) OVER own AS previous, (time - lag(time) OVER own) / 1000.0 AS elapsed
+               FROM log WINDOW own AS (PARTITION BY sensor ORDER BY time)) lagged
+         WHERE log.rowid = id",
+    )?;
     Ok(db)
 }
 
@@ -80,15 +86,20 @@ fn cells(catalog: &Catalog, histories: &[History], floor: Floor, time: Time) -> 
         let log = history.log();
         let mut evaluator = Evaluator::at(&log, layout.clone(), floor, 0).unwrap();
         let step = evaluator.advance(&log, time, usize::MAX, u64::MAX).unwrap();
-        for (key, span) in step.entries.into_iter().chain(evaluator.open(0)) {
-            let measure = &layout.measures[key.id as usize];
-            for feed in &measure.feeds {
-                let merge = |earlier: &mut Span| *earlier = measure.rule.fold.merge(*earlier, span);
-                cells.entry((feed.cell, key.window)).and_modify(merge).or_insert(span);
-            }
-        }
+        add_parts(&mut cells, &layout, step.entries);
+        add_parts(&mut cells, &layout, evaluator.open(0));
     }
     cells
+}
+
+pub fn add_parts(cells: &mut Cells, layout: &Layout, parts: Spans<MeasureNo>) {
+    for (key, span) in parts {
+        let measure = &layout.measures[key.id as usize];
+        for feed in &measure.feeds {
+            let merge = |earlier: &mut Span| *earlier = measure.rule.fold.merge(*earlier, span);
+            cells.entry((feed.cell, key.window)).and_modify(merge).or_insert(span);
+        }
+    }
 }
 
 /// By group number, over `latest` or over the windows that start at these `times`. Null rows are left out.
@@ -126,35 +137,56 @@ proptest! {
         let catalog: Catalog = postcard::from_bytes(&postcard::to_stdvec(&catalog)?)?;
         let cells = cells(&catalog, &histories, floor, time);
         let db = database(&fleet, &histories, floor, time)?;
-        for (&id, query) in &catalog.queries {
-            let asked = &asked[query.name.parse::<usize>()?];
-            let over_nothing = matches!(query.row_fold(), Fold::Count | Fold::Sum).then_some(0.0);
-            for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(&db, &cells, every))? {
-                let (estimates, truth) = (estimates(&cells, id, query, times.clone()), truth(&db, asked, times.clone())?);
-                let name = |group: u32| &query.groups[group as usize];
-                let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
-                let truth_of = |group: &Vec<String>| truth.get(group).copied().or(over_nothing);
-                for group in ours.keys().chain(truth.keys()) {
-                    let (ours, truth) = (ours.get(group), truth_of(group));
-                    let agree = ours.zip(truth).is_some_and(|(&Estimate { low, value, high }, truth)| {
-                        let slack = 1e-6 + 1e-15 * truth.abs();
-                        (low - slack..=high + slack).contains(&truth) && (value - low).max(high - value) <= asked.bound + slack
-                    });
-                    prop_assert!(agree, "{:?}, {group:?} in {times:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
-                }
+        compare(&catalog, &asked, &db, &cells, &Cells::new())?;
+    }
+}
 
-                let Some(ranking) = query.ranking else { continue };
-                let (places, sign) = (ranking.places(estimates), if asked.text.sql.contains(" desc") { 1.0 } else { -1.0 });
-                let merit = |group| sign * truth_of(group).unwrap();
-                prop_assert_eq!(asked.text.sql.rsplit(' ').next(), Some(&*format!("{};", ranking.limit)));
-                prop_assert_eq!(places.len(), ranking.limit.min(ours.len()));
-                prop_assert!(places.is_sorted_by_key(|place| -sign * place.estimate.value));
-                for place in &places {
-                    let ahead = |by: f64| ours.keys().filter(move |it| merit(it) > merit(name(place.group)) + by + 1e-6);
-                    prop_assert!(ahead(2.0 * asked.bound).all(|group| places.iter().any(|it| name(it.group) == group)));
-                    prop_assert!(!place.certain || ahead(0.0).count() < ranking.limit, "{:?}", query.text());
-                }
+pub fn compare(
+    catalog: &Catalog,
+    asked: &[Asked],
+    db: &Connection,
+    cells: &Cells,
+    superseded: &Cells,
+) -> Result<(), TestCaseError> {
+    for (&id, query) in &catalog.queries {
+        let asked = &asked[query.name.parse::<usize>()?];
+        let over_nothing = matches!(query.row_fold(), Fold::Count | Fold::Sum).then_some(0.0);
+        for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(db, cells, every))? {
+            let (estimates, truth) = (estimates(cells, id, query, times.clone()), truth(db, asked, times.clone())?);
+            let name = |group: u32| &query.groups[group as usize];
+            let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
+            let truth_of = |group: &Vec<String>| truth.get(group).copied().or(over_nothing);
+            // A superseded term is at the row's extreme. The truth may then be anything that is no further out.
+            let is_at_extreme =
+                |(group, it): &(u32, Estimate)| query.rule.fold.is_extreme() && ours[name(*group)].value == it.value;
+            let in_doubt = self::estimates(superseded, id, query, times.clone()).into_iter().filter(is_at_extreme);
+            let in_doubt: BTreeSet<_> = in_doubt.map(|(group, _)| name(group)).collect();
+            for &group in &in_doubt {
+                let sign = if query.rule.fold == Fold::Max { 1.0 } else { -1.0 };
+                prop_assert!(truth_of(group).is_none_or(|it| sign * it <= sign * ours[group].value));
+            }
+            for group in ours.keys().chain(truth.keys()).filter(|group| !in_doubt.contains(group)) {
+                let (ours, truth) = (ours.get(group), truth_of(group));
+                let agree = ours.zip(truth).is_some_and(|(&Estimate { low, value, high }, truth)| {
+                    let slack = 1e-6 + 1e-15 * truth.abs();
+                    (low - slack..=high + slack).contains(&truth)
+                        && (value - low).max(high - value) <= asked.bound + slack
+                });
+                prop_assert!(agree, "{:?}, {group:?} in {times:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
+            }
+
+            let Some(ranking) = query.ranking else { continue };
+            let (places, sign) = (ranking.places(estimates), if asked.text.sql.contains(" desc") { 1.0 } else { -1.0 });
+            let merit = |group| sign * truth_of(group).unwrap();
+            prop_assert_eq!(asked.text.sql.rsplit(' ').next(), Some(&*format!("{};", ranking.limit)));
+            prop_assert_eq!(places.len(), ranking.limit.min(ours.len()));
+            prop_assert!(places.is_sorted_by_key(|place| -sign * place.estimate.value));
+            for place in &places {
+                let ahead = |by: f64| ours.keys().filter(move |it| merit(it) > merit(name(place.group)) + by + 1e-6);
+                prop_assert!(ahead(2.0 * asked.bound).all(|group| places.iter().any(|it| name(it.group) == group)));
+                prop_assert!(!place.certain || ahead(0.0).count() < ranking.limit, "{:?}", query.text());
             }
         }
     }
+    Ok(())
 }

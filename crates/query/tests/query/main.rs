@@ -6,6 +6,7 @@ mod corrections;
 mod cost;
 mod excursions;
 mod folder;
+mod late;
 mod look_back;
 mod purity;
 mod random;
