@@ -262,12 +262,21 @@ struct Run {
 
 impl Run {
     /// `covered_to` is as far as these readings go: a lost disk ends the wait for one that would end the run.
-    fn confirmed(points: &[Point], end: Option<Point>, held_for: Ms, has_period: bool, covered_to: Ms) -> Option<Run> {
+    fn confirmed(
+        points: &[Point],
+        end: Option<Point>,
+        held_for: Ms,
+        (has_period, uploads_every): (bool, Option<Ms>),
+        covered_to: Ms,
+    ) -> Option<Run> {
         let (first, deadline) = (points[0], points[0].logged_at + held_for);
         let by_reading =
             points.iter().chain(end.iter().filter(|_| has_period)).find(|it| it.time - first.time >= held_for);
-        let has_stood = has_period && deadline <= covered_to && end.is_none_or(|end| end.logged_at > deadline);
-        let confirmed_at = by_reading.map(|it| it.logged_at).into_iter().chain(has_stood.then_some(deadline)).min()?;
+        let due = |point: &Point| uploads_every.map_or(deadline, |wait| deadline.max(point.logged_at) + wait);
+        let followed_at = points[1..].iter().chain(&end).map(|next| next.logged_at).chain([Ms::MAX]);
+        let stood_at = points.iter().map(due).zip(followed_at).find(|(due, next)| due < next).map(|it| it.0);
+        let stood_at = stood_at.filter(|&at| has_period && at <= covered_to);
+        let confirmed_at = by_reading.map(|it| it.logged_at).into_iter().chain(stood_at).min()?;
         Some(Run { points: points.to_vec(), confirmed_at, end, retired_in: Step::MAX, is_optional: false })
     }
 
@@ -347,7 +356,7 @@ fn runs<'a>(
             }
             previous = Some(point.value);
         }
-        let has_period = fleet.period(sensor).is_some();
+        let pace = (fleet.period(sensor).is_some(), fleet.uploads_every(sensor));
         let covered_to = history.reset_at.filter(|_| !is_afresh).unwrap_or(Ms::MAX);
         for (rule, select) in rules.iter().zip(&mut selects) {
             let mut holds = vec![false; numbers.len()];
@@ -359,7 +368,7 @@ fn runs<'a>(
                 let own = &points[place..place + stretch.len()];
                 place += stretch.len();
                 let end = points.get(place).copied();
-                let run = holds[stretch[0]].then(|| Run::confirmed(own, end, rule.held_for, has_period, covered_to));
+                let run = holds[stretch[0]].then(|| Run::confirmed(own, end, rule.held_for, pace, covered_to));
                 let run = run.flatten().and_then(|run| run.until_retired(fleet.sensors[sensor].steps.end, history));
                 found.extend(run.map(|run| ((&*rule.name, fleet.sensors[sensor].name(), own[0].time), run)));
             }

@@ -103,7 +103,15 @@ impl Fleet {
     }
 
     pub fn period(&self, sensor: usize) -> Option<Ms> {
-        super::questions::duration(self.label(sensor, "period").filter(|text| !text.is_empty())?).ok()
+        self.length(sensor, "period")
+    }
+
+    pub fn uploads_every(&self, sensor: usize) -> Option<Ms> {
+        self.length(sensor, "uploads_every")
+    }
+
+    fn length(&self, sensor: usize, column: &str) -> Option<Ms> {
+        super::questions::duration(self.label(sensor, column).filter(|text| !text.is_empty())?).ok()
     }
 
     /// How many sensors it has at any one time.

@@ -203,8 +203,8 @@ impl Case<'_> {
             found.add(Kind::HiddenStale, *until, || format!("{name} is gone since {}, but {source:?}", gap.start));
         }
         for (&sensor, times) in &self.logged {
-            let (is_working, grace) =
-                (self.fleet.sensors[sensor].steps.contains(&source.step), 2 * self.fleet.period(sensor).unwrap_or(0));
+            let is_working = self.fleet.sensors[sensor].steps.contains(&source.step);
+            let grace = 2 * self.fleet.period(sensor).unwrap_or(0) + self.fleet.uploads_every(sensor).unwrap_or(0);
             let last_logged = times[..times.partition_point(|&time| Some(time) <= source.covered_to)].last().copied();
             let forgotten = self.history.is_afresh(source.covered_to) && !self.history.is_afresh(last_logged);
             let evidence =

@@ -11,7 +11,7 @@ struct Quiet {
     /// The root's number for the sensor.
     sensor: SensorNo,
     silence: Silence,
-    /// How long it has gone without a reading beyond twice its period, if it has ever had one.
+    /// How long it has gone without a reading beyond its grace, if it has ever had one.
     overdue: Option<Duration>,
     is_silent: bool,
 }
@@ -23,7 +23,7 @@ fn working(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> impl
     sensors.filter_map(|(sensor, no)| {
         let since = evaluator.current(no).map(|last| last.logged_at);
         let quiet = since.map(|since| Duration::between(since, evaluator.time()));
-        let grace = Duration::from_millis(2 * sensor.profile().period.unwrap_or(0));
+        let grace = Duration::from_millis(sensor.profile().grace());
         Some(Quiet {
             sensor: numbering.at_root(no)?,
             silence: Silence { since },

@@ -31,7 +31,7 @@ impl Columns {
     fn update(
         names: &mut Vec<String>,
         header: &[String],
-        is_label: fn(&str) -> bool,
+        is_label: impl Fn(&str) -> bool,
         diff: &mut FleetDiff,
     ) -> (Columns, Vec<(usize, String)>) {
         let in_file = |name: &String| header.iter().position(|other| other == name);
@@ -82,7 +82,7 @@ impl Catalog {
         let schema = self.schema.clone();
         let (of_depots, from_depots) =
             Columns::update(&mut self.schema.depot_labels, &fleet.depot_labels, |_| true, diff);
-        let is_label = |name: &str| !Profile::has_column(name);
+        let is_label = |name: &str| !Profile::has_column(name) || fleet.always_labels.iter().any(|it| it == name);
         let (of_sensors, from_sensors) =
             Columns::update(&mut self.schema.sensor_labels, &fleet.sensor_labels, is_label, diff);
 

@@ -20,8 +20,11 @@ pub struct Fleet {
     pub hubs: Vec<FleetHub>,
     pub depot_labels: Vec<String>,
     pub depots: Vec<FleetDepot>,
-    /// The columns after `sensor` and `depot`. `period`, `valid_min` and `valid_max` are among them, but are not labels.
+    /// The columns after `sensor` and `depot`. `period`, `uploads_every`, `valid_min` and `valid_max` are among them, but are not labels.
     pub sensor_labels: Vec<String>,
+    /// Those of the four that are labels all the same. The roots add any that the running fleet has as a label.
+    #[serde(default)]
+    pub always_labels: Vec<String>,
     pub sensors: Vec<FleetSensor>,
     /// The text of `mappings.toml`.
     #[serde(default)]
@@ -137,7 +140,7 @@ impl Fleet {
                 }),
                 require(size != Some(MAX_SENSORS + 1), || too_many_sensors(depot)),
                 has_labels(name, labels, &self.sensor_labels),
-                Profile::read(&self.sensor_labels, labels).map(drop).map_err(|why| format!("sensor `{name}`: {why}")),
+                Profile::read(self, labels).map(drop).map_err(|why| format!("sensor `{name}`: {why}")),
             ];
             note(Place::Sensor(row), checks.into_iter().collect());
         }

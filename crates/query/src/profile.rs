@@ -1,9 +1,9 @@
-//! How often a sensor reads, and which of its values can be believed: the columns of `sensors.csv` that are not labels.
+//! How often a sensor reads and uploads, and which of its values can be believed: the columns of `sensors.csv` that are not labels.
 
 use serde::{Deserialize, Serialize};
 
 use crate::query::duration;
-use crate::{MAX_VALUE, Millis};
+use crate::{Fleet, MAX_VALUE, Millis};
 
 pub const LONGEST_PERIOD: Millis = 366 * 86_400_000;
 
@@ -11,30 +11,44 @@ pub const LONGEST_PERIOD: Millis = 366 * 86_400_000;
 pub struct Profile {
     /// The longest that it normally waits between readings.
     pub period: Option<Millis>,
+    /// The longest that it keeps readings before it sends them.
+    pub uploads_every: Option<Millis>,
     /// In thousandths. The limits themselves are valid.
     pub valid_min: Option<i64>,
     pub valid_max: Option<i64>,
 }
 
 impl Profile {
-    pub(crate) const COLUMNS: [&str; 3] = ["period", "valid_min", "valid_max"];
+    pub(crate) const COLUMNS: [&str; 4] = ["period", "uploads_every", "valid_min", "valid_max"];
 
     pub fn admits(self, value: i64) -> bool {
         self.valid_min.is_none_or(|min| min <= value) && self.valid_max.is_none_or(|max| value <= max)
     }
 
-    /// From a row of `sensors.csv`. `header` names its `fields`, and has neither `sensor` nor `depot`.
-    pub fn read(header: &[String], fields: &[String]) -> Result<Profile, String> {
-        let [period, min, max] = Profile::COLUMNS.map(|column| {
-            let found = header.iter().zip(fields).find(|(name, _)| name.eq_ignore_ascii_case(column));
-            found.map(|(_, text)| text.trim()).filter(|text| !text.is_empty())
-        });
-        let period = period.map(|text| {
-            let length = duration(text).filter(|length| (1..=LONGEST_PERIOD).contains(length));
-            length.ok_or_else(|| format!("`period` is {text:?}; use a length of up to a year, such as 15m"))
+    /// How long it may go without a reading, beyond what any sensor may, before it is silent.
+    pub fn grace(self) -> Millis {
+        2 * self.period.unwrap_or(0) + self.uploads_every.unwrap_or(0)
+    }
+
+    /// The longest that its depot normally waits to hear from it.
+    pub fn longest_wait(self) -> Option<Millis> {
+        self.period.max(self.uploads_every)
+    }
+
+    pub(crate) fn is_sound(self) -> bool {
+        self.period.into_iter().chain(self.uploads_every).all(|length| (1..=LONGEST_PERIOD).contains(&length))
+    }
+
+    /// From the fields of one of a fleet's sensors.
+    pub fn read(fleet: &Fleet, fields: &[String]) -> Result<Profile, String> {
+        let [period, uploads_every, min, max] = Profile::COLUMNS.map(|column| {
+            let found = fleet.sensor_labels.iter().zip(fields).find(|(name, _)| name.eq_ignore_ascii_case(column));
+            let text = found.filter(|(name, _)| !fleet.always_labels.contains(name)).map(|(_, text)| text.trim());
+            text.filter(|text| !text.is_empty())
         });
         let profile = Profile {
-            period: period.transpose()?,
+            period: period.map(|text| length("period", text)).transpose()?,
+            uploads_every: uploads_every.map(|text| length("uploads_every", text)).transpose()?,
             valid_min: min.map(|text| limit("valid_min", text, 1.0)).transpose()?,
             valid_max: max.map(|text| limit("valid_max", text, -1.0)).transpose()?,
         };
@@ -44,10 +58,15 @@ impl Profile {
         }
     }
 
-    /// Whether a column of `sensors.csv` belongs to the profile, and so is not a label.
+    /// Whether a column of `sensors.csv` has the name of one of the profile's.
     pub(crate) fn has_column(name: &str) -> bool {
         Profile::COLUMNS.iter().any(|column| column.eq_ignore_ascii_case(name))
     }
+}
+
+fn length(column: &str, text: &str) -> Result<Millis, String> {
+    let length = duration(text).filter(|length| (1..=LONGEST_PERIOD).contains(length));
+    length.ok_or_else(|| format!("`{column}` is {text:?}; use a length of up to a year, such as 15m"))
 }
 
 /// The outermost count of thousandths that is valid. `inward` is the sign of the direction in which the valid values lie.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::condition::Label;
 use crate::fleet::{MAX_SENSORS, check_name};
-use crate::{Catalog, DepotId, LONGEST_PERIOD, Lineage, Profile, Sensor, SensorNo, Time, Version};
+use crate::{Catalog, DepotId, Lineage, Profile, Sensor, SensorNo, Time, Version};
 
 /// A depot's note has each different row twice, and 2 MiB to spare beside its layout. This is about 5,000 rows.
 const MOST_NOTED: usize = 512 << 10;
@@ -162,7 +162,7 @@ impl Catalog {
         let (number, ended) = match claim {
             Claim::Forgotten { name, labels, profile, ended } => {
                 check_name("sensor", name).ok()?;
-                profile.period.is_none_or(|period| (1..=LONGEST_PERIOD).contains(&period)).then_some(())?;
+                profile.is_sound().then_some(())?;
                 // A column that it never had is filled as it is when one is added: from the name's present row.
                 let claimed: BTreeMap<_, _> = labels.iter().map(|(column, text)| (column, text)).collect();
                 let row = |columns: &[String], present: Option<&Vec<String>>| -> Vec<String> {

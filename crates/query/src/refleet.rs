@@ -39,7 +39,7 @@ pub struct FleetDiff {
     pub sensors_relabelled: Vec<String>,
     /// Sensor, old depot, new depot.
     pub sensors_moved: Vec<(String, String, String)>,
-    /// Those with another period or valid range.
+    /// Those with another `period`, `uploads_every` or valid range.
     pub sensors_reconfigured: Vec<String>,
     pub columns_added: Vec<String>,
     pub columns_dropped: Vec<String>,
@@ -251,7 +251,7 @@ impl<'a> Merge<'a> {
         for sensor in &self.fleet.sensors {
             let (name, id) = (&sensor.name, depot_ids[&sensor.depot]);
             let (set, _) = sets.insert_full(columns.labels(&sensor.labels));
-            let profile = Profile::read(&self.fleet.sensor_labels, &sensor.labels).expect("the fleet is sound");
+            let profile = Profile::read(self.fleet, &sensor.labels).expect("the fleet is sound");
             let profile = (profile != Profile::default()).then(|| Box::new(profile));
             let place = places.get(name).copied();
             match place {

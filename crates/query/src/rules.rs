@@ -79,6 +79,8 @@ pub struct Monitor {
     pub predicate: Predicate,
     /// Whether these sensors have a `period`, so that a value stands until the next reading.
     pub is_periodic: bool,
+    /// Theirs. A value must stand for this much longer, since the reading that ends it may be on its way.
+    pub uploads_every: Option<Millis>,
     pub sensors: Vec<SensorNo>,
     /// Each last log time before one of them gained or lost its period, oldest first. Only their depot knows these.
     #[serde(skip)]
@@ -425,15 +427,22 @@ impl<'a> MonitorCompiler<'a> {
                 if whole.leaves_out((id, depot), sensor) {
                     continue;
                 }
-                let is_periodic = entry.profile().period.is_some();
-                match monitors[first..]
-                    .iter_mut()
-                    .find(|it| (&it.predicate, it.is_periodic) == (&predicate, is_periodic))
-                {
+                let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
+                match monitors[first..].iter_mut().find(|it| {
+                    (&it.predicate, it.is_periodic, it.uploads_every) == (&predicate, is_periodic, uploads_every)
+                }) {
                     Some(monitor) => monitor.sensors.push(sensor),
                     None => {
                         let (sensors, period_changes) = (vec![sensor], Vec::new());
-                        monitors.push(Monitor { rule, terms, predicate, is_periodic, sensors, period_changes });
+                        monitors.push(Monitor {
+                            rule,
+                            terms,
+                            predicate,
+                            is_periodic,
+                            uploads_every,
+                            sensors,
+                            period_changes,
+                        });
                     }
                 }
             }

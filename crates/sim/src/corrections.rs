@@ -14,13 +14,15 @@ use super::roster::{KINDS, Node, REGIONS, Roster, Sensor};
 use super::world::World;
 
 const PERIODS: [Option<i64>; 6] = [None, None, Some(1000), Some(2000), Some(5000), Some(14_000)];
+const UPLOADS: [Option<i64>; 5] = [None, None, None, Some(4000), Some(11_000)];
 const LIMITS: [Option<i64>; 4] = [None, None, None, Some(5000)];
 /// So many seeds must between them meet each of these outcomes.
 pub const OUTCOMES: [&str; 3] = ["readings_under_old_labels", "slow_sensors_not_silent", "rejections_shown"];
 
 fn profile(seed: usize) -> Profile {
     let valid_max = LIMITS[seed / PERIODS.len() % LIMITS.len()];
-    Profile { period: PERIODS[seed % PERIODS.len()], valid_min: valid_max.map(|max| -max), valid_max }
+    let uploads_every = UPLOADS[seed / PERIODS.len() / LIMITS.len() % UPLOADS.len()];
+    Profile { period: PERIODS[seed % PERIODS.len()], uploads_every, valid_min: valid_max.map(|max| -max), valid_max }
 }
 
 impl Plan {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::Cursor;
-use tiertrack_query::{DepotId, Millis, RuleText, Time, Version};
+use tiertrack_query::{DepotId, Millis, Profile, RuleText, Time, Version};
 use tiertrack_root::{Excursion, State};
 
 use super::action::Action;
@@ -363,11 +363,21 @@ impl Ruling {
         }
     }
 
-    /// Notes that nothing which was logged by `time` has ended the runs.
-    fn wait_until<'a>(&self, runs: impl IntoIterator<Item = &'a mut Run>, time: Time, is_sure: bool) {
-        let time = self.until.map_or(time, |until| until.min(time));
-        let due = runs.into_iter().filter(|run| run.readings[0].logged_at + self.rule.held_for <= time);
-        due.filter(|run| run.has_stood == Some(false)).for_each(|run| run.has_stood = is_sure.then_some(true));
+    /// Notes that nothing which was logged by `time` has ended a sensor's run. A depot waits for uploads by the latest profile that
+    /// it has, however old the readings are.
+    fn wait_until(&self, run: Option<&mut Run>, sensor: &Sensor, time: Time, is_sure: bool) {
+        let Some(run) = run.filter(|run| run.has_stood == Some(false)) else { return };
+        let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
+        let (time, deadline) = (self.until.map_or(time, |until| until.min(time)), first.logged_at + self.rule.held_for);
+        let later = sensor.profiles.iter().filter(|it| it.0 > Some(first.fleet)).map(|it| it.1);
+        let is_due = |profile: Profile| match profile.uploads_every {
+            None => deadline <= time,
+            Some(wait) => deadline.max(last.logged_at) + wait <= time && Some(last.logged_at) > self.since,
+        };
+        let verdicts = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(is_due));
+        if verdicts.contains(&true) {
+            run.has_stood = (is_sure && !verdicts.contains(&false)).then_some(true);
+        }
     }
 
     /// Takes in what has been covered since the last call.
@@ -424,7 +434,7 @@ impl Ruling {
                 {
                     continue;
                 }
-                self.wait_until(trail.running.get_mut(&sensor), logged.logged_at - 1, true);
+                self.wait_until(trail.running.get_mut(&sensor), &sensors[sensor], logged.logged_at - 1, true);
                 let last = trail.running.get(&sensor).and_then(|run| run.readings.last()).map(|it| it.reading.time);
                 if let Some(last) = last.filter(|_| fact.previous.is_none()) {
                     end(&mut trail, sensor, last, true);
@@ -451,7 +461,7 @@ impl Ruling {
         }
         for (sensor, time) in trail.late_retired.clone() {
             if let Some(run) = trail.running.get_mut(&sensor).filter(|run| run.readings[0].logged_at <= time) {
-                self.wait_until([run], time, false);
+                self.wait_until(Some(run), &sensors[sensor], time, false);
                 end(&mut trail, sensor, self.until.map_or(time, |until| until.min(time)), true);
             }
         }
@@ -461,7 +471,7 @@ impl Ruling {
                 || scene.released >> depot & 1 == 1
         };
         for (&sensor, run) in &mut trail.running {
-            self.wait_until([run], truth.covered_to, !is_gone(sensor));
+            self.wait_until(Some(run), &sensors[sensor], truth.covered_to, !is_gone(sensor));
         }
         self.until.filter(|&until| until <= truth.covered_to).into_iter().for_each(|until| cut_all(&mut trail, until));
         for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {

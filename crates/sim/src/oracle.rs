@@ -252,7 +252,9 @@ impl Oracle {
             let (name, last) = (&sensor.name, fact.map(|fact| fact.logged));
             // The depot may have heard of a later profile than its cursor's.
             let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);
-            let graces = later.chain([sensor.profile_in(source.fleet)]).map(|it| 2 * it.period.unwrap_or(0));
+            let graces = later
+                .chain([sensor.profile_in(source.fleet)])
+                .map(|it| 2 * it.period.unwrap_or(0) + it.uploads_every.unwrap_or(0));
             let (least, most) = graces.fold((Time::MAX, 0), |(least, most), it| (least.min(it), most.max(it)));
             match source.silent.get(name) {
                 Some(&since) => {

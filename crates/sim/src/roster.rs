@@ -163,17 +163,18 @@ impl Roster {
             labels: vec![self.depots[number].region.to_owned()],
         };
         let sensors = self.working_depots().flat_map(|depot| &self.depots[depot].sensors).filter(|s| !s.retired);
-        let columns = ["spare", "kind", "max_c", "period", "valid_min", "valid_max"]
+        let columns = ["spare", "kind", "max_c", "period", "uploads_every", "valid_min", "valid_max"]
             .into_iter()
             .skip((!self.has_spare_column).into());
         let sensor = |sensor: &Sensor| {
-            let Profile { period, valid_min, valid_max } = sensor.profile_in(Version::MAX);
+            let Profile { period, uploads_every, valid_min, valid_max } = sensor.profile_in(Version::MAX);
             let [min, max] = [valid_min, valid_max].map(|limit| limit.map(|it| (it as f64 / 1000.0).to_string()));
             let fields = [
                 Some(sensor.name.clone()),
                 Some(sensor.labels.kind.to_owned()),
                 Some(sensor.labels.limit.to_owned()),
                 period.map(|it| format!("{it}ms")),
+                uploads_every.map(|it| format!("{it}ms")),
                 min,
                 max,
             ];
@@ -187,7 +188,7 @@ impl Roster {
             depots: self.working_depots().map(depot).collect(),
             sensor_labels: columns.map(String::from).collect(),
             sensors: sensors.map(sensor).collect(),
-            mappings: String::new(),
+            ..Fleet::default()
         }
     }
 }

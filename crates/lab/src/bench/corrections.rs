@@ -14,8 +14,8 @@ use tiertrack_check::corrections::{self, Correction};
 use tiertrack_check::fleet::Fleet;
 
 const EVERY: Ms = 12_000;
-/// One sensor in four has a period.
-const PERIODS: [&str; 12] = ["2s", "5s", "20s", "", "", "", "", "", "", "", "", ""];
+/// One sensor in four has a period, and one in six an `uploads_every`.
+const PERIODS: [&str; 12] = ["2s,", "5s,15s", "20s,", ",8s", ",", ",", ",", ",", ",", ",", ",", ","];
 /// A step takes up to this many of the depots that are in trouble then, and as many others.
 const DEPOTS: usize = 3;
 
@@ -23,8 +23,8 @@ const DEPOTS: usize = 3;
 pub fn write(dir: &Path, plan: &Plan) -> Result<()> {
     let (path, mut rng) = (dir.join("sensors.csv"), plan.dice(Dice::Corrections, 0));
     let text = std::fs::read_to_string(&path)?;
-    let periods =
-        std::iter::once("period").chain(std::iter::repeat_with(|| PERIODS[rng.random_range(0..PERIODS.len())]));
+    let periods = std::iter::once("period,uploads_every")
+        .chain(std::iter::repeat_with(|| PERIODS[rng.random_range(0..PERIODS.len())]));
     std::fs::write(
         &path,
         String::from_iter(text.lines().zip(periods).map(|(row, period)| format!("{row},{period}\n"))),
@@ -46,7 +46,9 @@ pub fn write(dir: &Path, plan: &Plan) -> Result<()> {
                     .iter()
                     .flat_map(|&a| fleet.depots[other].sensors.iter().map(move |&b| [a, b]));
                 let fits = |&[a, b]: &[usize; 2]| {
-                    ["kind", "period"].iter().all(|column| fleet.label(a, column) == fleet.label(b, column))
+                    ["kind", "period", "uploads_every"]
+                        .iter()
+                        .all(|column| fleet.label(a, column) == fleet.label(b, column))
                         && fleet.sensors[a].labels[1..] != fleet.sensors[b].labels[1..]
                         && !used.contains(&a)
                         && !used.contains(&b)

@@ -288,6 +288,7 @@ impl Run {
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
         let (held_for, deadline) = (monitor.terms.held_for, self.first.logged_at + monitor.terms.held_for);
+        let deadline = monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait);
         let time = monitor.terms.until.map_or(time, |until| until.min(time));
         let at = if self.last.time - self.first.time >= held_for {
             Some(self.last.logged_at)
@@ -324,10 +325,11 @@ impl Track {
         (self.run, self.is_in_doubt) = (None, false);
     }
 
-    /// Whether the root may have an open excursion. A period that the sensor no longer has may have confirmed a run.
+    /// Whether the root may have an open excursion. A period that the sensor no longer has may have confirmed a run, and so may
+    /// a wait for an upload that has come since.
     fn may_be_open(&self, monitor: &Monitor, at: Time) -> bool {
-        let has_stood =
-            |run: Run| !monitor.has_period(self.sensor, at, at) && at > run.first.logged_at + monitor.terms.held_for;
+        let is_unsure = || !monitor.has_period(self.sensor, at, at) || monitor.uploads_every.is_some();
+        let has_stood = |run: Run| is_unsure() && at > run.first.logged_at + monitor.terms.held_for;
         self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run))
     }
 
@@ -379,8 +381,15 @@ mod tests {
     #[test]
     fn a_sensor_that_starts_afresh_ends_a_run_that_is_no_longer_known_to_be_confirmed() {
         let (terms, predicate) = (RuleTerms { held_for: 5000, ..RuleTerms::default() }, Predicate::constant(true));
-        let monitor =
-            Monitor { rule: 0, terms, predicate, is_periodic: false, sensors: vec![0], period_changes: Vec::new() };
+        let monitor = Monitor {
+            rule: 0,
+            terms,
+            predicate,
+            is_periodic: false,
+            uploads_every: None,
+            sensors: vec![0],
+            period_changes: Vec::new(),
+        };
         let at = |time| Logged { logged_at: time, time, value: 1 };
         for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
             let mut track = Track { sensor: 0, monitor: 0, run: Some(Run::of(at(last))), is_in_doubt };

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use crate::{
-    Fold, LONGEST_PERIOD, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, SensorNo, Time,
-};
+use crate::{Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, SensorNo, Time};
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
 const MOST_TAP_LISTS: usize = 1 << 24;
@@ -117,20 +115,19 @@ impl Layout {
     /// Whether it can be evaluated without a panic, and in bounded memory, and is in the order that its digest assumes.
     pub fn is_sound(&self) -> bool {
         let rhythms: BTreeSet<_> = self.measures.iter().map(|measure| (measure.rule.every, measure.since)).collect();
-        let mut periods = self.sensors.iter().filter_map(|sensor| sensor.profile().period);
         let first_cell = |measure: &Measure| measure.feeds.first().map(|feed| feed.cell);
         let is_in_order = self.measures.is_sorted_by(|a, b| first_cell(a) < first_cell(b))
             && self.measures.iter().all(|it| !it.feeds.is_empty() && it.feeds.is_sorted_by(|a, b| a.cell < b.cell));
         is_in_order
-            && periods.all(|period| (1..=LONGEST_PERIOD).contains(&period))
+            && self.sensors.iter().all(|sensor| sensor.profile().is_sound())
             && rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS
             && self.measures.iter().all(|it| is_sound(it, self))
             && self.has_sound_monitors()
     }
 
     fn has_sound_monitors(&self) -> bool {
-        let is_sound = |Monitor { terms, sensors, .. }: &Monitor| {
-            (0..=LONGEST).contains(&terms.held_for)
+        let is_sound = |Monitor { terms, sensors, uploads_every, .. }: &Monitor| {
+            uploads_every.iter().chain([&terms.held_for]).all(|length| (0..=LONGEST).contains(length))
                 && terms.since.into_iter().chain(terms.until).all(|time| (-LONGEST..LONGEST << 8).contains(&time))
                 && sensors.iter().all(|&sensor| usize::from(sensor) < self.sensors.len())
         };

@@ -67,7 +67,11 @@ pub fn load_catalog(dir: &Path) -> Result<Catalog, Problems> {
 /// The fleet of a network that has been founded, and has hubs and depots of these names. Its queries and rules are not read.
 pub fn load_founded<'a>(dir: &Path, nodes: impl IntoIterator<Item = &'a str>) -> Result<Fleet, Problems> {
     let mut problems = Vec::new();
-    let tidy = WrittenFleet::read(dir)?.tidy(&Spellings::of_nodes(nodes), &mut problems);
+    let mut written = WrittenFleet::read(dir)?;
+    // Only the roots know whether this is a label from before it had a meaning.
+    let columns = written.fleet.sensor_labels.iter().filter(|name| name.eq_ignore_ascii_case("uploads_every"));
+    written.fleet.always_labels = columns.cloned().collect();
+    let tidy = written.tidy(&Spellings::of_nodes(nodes), &mut problems);
     Problems::check(problems).map(|()| tidy.expect("only a problem leaves no fleet").fleet)
 }
 
@@ -122,7 +126,7 @@ impl WrittenFleet {
         let path = dir.join("mappings.toml");
         let mappings = if path.exists() { read_text(&path) } else { Ok(String::new()) };
         let mappings = mappings.map_err(|problem| problems.push(problem)).ok()?;
-        let fleet = Fleet { hubs, depot_labels, depots, sensor_labels, sensors, mappings };
+        let fleet = Fleet { hubs, depot_labels, depots, sensor_labels, sensors, mappings, always_labels: Vec::new() };
         let places = Places { hubs: hub_table, depots: depot_table, sensors: sensor_table, mappings: path };
         Some(WrittenFleet { fleet, places })
     }

@@ -102,7 +102,8 @@ fn periods_and_valid_ranges_are_not_labels_and_change_in_place() {
     let mut catalog = catalog(&[]);
     let diff = catalog.apply(&profiled("15m", "-40.0005", "1.001"), 0).unwrap();
     assert!(diff.sensors_reconfigured == ["s1"] && diff.columns_added.is_empty(), "{diff:?}");
-    let profile = Profile { period: Some(900_000), valid_min: Some(-40_000), valid_max: Some(1001) };
+    let profile =
+        Profile { period: Some(900_000), uploads_every: None, valid_min: Some(-40_000), valid_max: Some(1001) };
     assert_eq!(Vec::from_iter(catalog.depots[0].sensors.iter().map(|it| it.profile())), [profile, Profile::default()]);
     catalog.put_query("q", &exact("SELECT count(*) FROM latest GROUP BY period"), 0).unwrap_err();
 

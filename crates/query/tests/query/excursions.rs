@@ -37,14 +37,13 @@ fn backfill(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time, aim: 
 fn monitor() -> impl Strategy<Value = Monitor> {
     let when = select(&["value > 0", "value <> 1", "previous >= 0", "value BETWEEN -3 AND 8 OR previous > 8"][..]);
     let times = (proptest::option::of(random::time()), proptest::option::weighted(0.2, random::time()));
-    (when, select(&["5s", "12s", "70s"][..]), any::<bool>(), times).prop_map(
-        |(when, held_for, is_periodic, (since, until))| {
+    (when, select(&["5s", "12s", "70s"][..]), any::<bool>(), select(&[None, None, Some(1000), Some(30_000)][..]), times)
+        .prop_map(|(when, held_for, is_periodic, uploads_every, (since, until))| {
             let mut monitor =
                 catalog().with_rules(&[("r".into(), rule(when, held_for))].into()).unwrap().monitors(0).remove(0);
             (monitor.terms.since, monitor.terms.until) = (since, until.max(since).filter(|_| until.is_some()));
-            Monitor { is_periodic, sensors: (0..SENSORS_EACH as SensorNo).collect(), ..monitor }
-        },
-    )
+            Monitor { is_periodic, uploads_every, sensors: (0..SENSORS_EACH as SensorNo).collect(), ..monitor }
+        })
 }
 
 fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time) -> Found {
@@ -59,10 +58,14 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
         for run in places.chunk_by(|a, b| a + 1 == *b) {
             let (first, last, end) = (own[run[0]], own[run[run.len() - 1]], own.get(run[run.len() - 1] + 1));
             let deadline = first.logged_at + held_for;
-            let has_stood = match end {
-                Some(end) => end.time - first.time >= held_for || end.logged_at > deadline,
-                None => time >= deadline,
+            // After one of its readings, nothing more is logged until it has stood for long enough.
+            let is_left_standing = |&at: &usize| {
+                let due = monitor.uploads_every.map_or(deadline, |wait| deadline.max(own[at].logged_at) + wait);
+                let is_covered = monitor.terms.since.is_none_or(|since| own[at].logged_at > since);
+                own.get(at + 1).map_or(time >= due, |next| next.logged_at > due) && is_covered
             };
+            let has_stood =
+                end.is_some_and(|end| end.time - first.time >= held_for) || run.iter().any(is_left_standing);
             let is_covered = monitor.terms.since.is_none_or(|since| last.logged_at > since);
             if is_covered && (last.time - first.time >= held_for || (monitor.is_periodic && has_stood)) {
                 let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
@@ -74,13 +77,15 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
 }
 
 /// Keeps what the root would, and insists that events come in order and once.
-fn record(found: &mut Found, events: Vec<ExcursionEvent>) {
+fn record(found: &mut Found, events: Vec<ExcursionEvent>, may_repeat: bool) {
     for ExcursionEvent { sensor, stage, extremes, .. } in events {
         let open = found.iter_mut().find(|(key, it)| key.0 == sensor && it.0.is_none()).map(|(_, it)| it);
         match (stage, open) {
             (Stage::Confirmed(start), None) => {
                 assert!(found.insert((sensor, start), (None, extremes.unwrap())).is_none())
             }
+            // A depot that starts again from its log may not know that it has waited for an upload.
+            (Stage::Confirmed(_), Some(open)) if may_repeat => open.1 = open.1.merge(extremes.unwrap()),
             (Stage::Continuing, Some(open)) => open.1 = open.1.merge(extremes.unwrap()),
             (Stage::Ended(end), Some(open)) => *open = (Some(end), open.1.merge(extremes.unwrap())),
             // It is sent in case the sensor has had a period.
@@ -108,12 +113,12 @@ proptest! {
         steps.push((3_000_000, false));
         let (log, monitors, mut found) = (history.log(), [monitor], Found::new());
         let first = if monitors[0].terms.since.is_some() { steps[0].0 } else { floor.logged_at };
-        record(&mut found, backfill(&log, &monitors, floor, first, aim));
+        record(&mut found, backfill(&log, &monitors, floor, first, aim), false);
         let mut finder = ExcursionFinder::at(&log, &monitors, floor, first, &[])?;
         for (time, forgets) in steps {
             let mut events = Events::default();
             finder.advance(&log, floor, time, u64::MAX, &mut events)?;
-            record(&mut found, events.into_list());
+            record(&mut found, events.into_list(), monitors[0].uploads_every.is_some());
             finder = ExcursionFinder::at(&log, &monitors, floor, time, Some(&finder).filter(|_| !forgets).as_slice())?;
 
             let truth = by_definition(&history, &monitors[0], floor, time);
@@ -141,6 +146,24 @@ fn stages(log: &MemoryLog, monitors: &[Monitor], from: Time, to: Time) -> Vec<St
         (ExcursionFinder::at(log, monitors, Floor::NONE, from, &[]).unwrap(), Events::default());
     finder.advance(log, Floor::NONE, to, u64::MAX, &mut events).unwrap();
     events.into_list().iter().map(|event| event.stage).collect()
+}
+
+/// A logger's hourly upload ends on a warm reading, and the next shows that it was warm for five minutes.
+#[test]
+fn an_upload_that_is_not_yet_due_confirms_no_run() {
+    const MINUTE: Time = 60_000;
+    let with_next_upload_at = |minute: Time, uploads_every: &str| {
+        let mut fleet = fleet(&DEPOTS, &[&format!("logger d1 1h {uploads_every}")]);
+        fleet.sensor_labels = vec!["period".into(), "uploads_every".into()];
+        let rules = [("r".into(), rule("value > 8", "30m"))].into();
+        let monitors = Catalog::found(&fleet, &Queries::new()).unwrap().with_rules(&rules).unwrap().monitors(0);
+        let (mut log, at) = (MemoryLog::new(), |minute, value| Reading { sensor: 0, time: minute * MINUTE, value });
+        log.append(5 * MINUTE, 1, &[at(0, 4000), at(5, 9000)]).unwrap();
+        log.append(minute * MINUTE, 1, &[at(10, 4000), at(15, 4000)]).unwrap();
+        stages(&log, &monitors, -1, 1000 * MINUTE).contains(&Stage::Confirmed(5 * MINUTE))
+    };
+    assert_eq!([65, 95, 96].map(|minute| with_next_upload_at(minute, "1h")), [false, false, true]);
+    assert!(with_next_upload_at(65, ""));
 }
 
 #[test]

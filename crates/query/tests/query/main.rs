@@ -26,6 +26,7 @@ fn fleet<S: AsRef<str>>(depots: &[S], sensors: &[S]) -> Fleet {
     let hubs: std::collections::BTreeSet<_> = depots.iter().map(|depot| depot.hub.clone()).collect();
     Fleet {
         mappings: String::new(),
+        always_labels: Vec::new(),
         hubs: hubs.into_iter().map(|name| FleetHub { name, address: None }).collect(),
         depot_labels: vec!["region".into()],
         depots,

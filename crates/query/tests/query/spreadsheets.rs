@@ -151,6 +151,26 @@ fn a_rule_that_is_put_later_names_the_labels_that_it_nearly_matches() {
     assert_eq!(warnings("kind IN ('Temperature', 'temperature') AND value > 8").len(), 0);
 }
 
+#[test]
+fn a_label_named_uploads_every_stays_one_until_it_is_dropped() {
+    let dir = |text: &str| {
+        folder(&[("sensors.csv", format!("sensor,depot,kind,uploads_every\na,leeds,door,{text}\n").as_bytes())])
+    };
+    let written = |text: &str| WrittenFleet::read(dir(text).path()).unwrap().fleet;
+    assert!(Founding::read(dir("weekday").path()).is_err() && load_founded(dir("weekday").path(), []).is_ok());
+    let stored = Fleet { always_labels: vec!["uploads_every".into()], ..written("weekday") };
+    let mut catalog = Catalog::found(&stored, &Queries::new()).unwrap();
+    assert!(catalog.apply(&written("weekday"), 0).unwrap().is_empty());
+    assert_eq!(catalog.apply(&written("1h"), 0).unwrap().sensors_relabelled, ["a"]);
+    assert_eq!(catalog.depots[0].sensors[1].profile().uploads_every, None);
+
+    let mut without = written("");
+    (_, _) = (without.sensor_labels.pop(), without.sensors[0].labels.pop());
+    catalog.apply(&without, 0).unwrap();
+    assert_eq!(catalog.apply(&written("1h"), 0).unwrap().sensors_reconfigured, ["a"]);
+    assert_eq!(catalog.depots[0].sensors[1].profile().uploads_every, Some(3_600_000));
+}
+
 /// Release 0.3.0 founded a network with the fields as they were written.
 #[test]
 fn padding_that_a_running_fleet_has_keeps_its_meaning_until_the_file_is_mended() {

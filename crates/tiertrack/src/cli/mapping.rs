@@ -65,7 +65,7 @@ fn try_message(Trial { dir, message, topic, webhook, lines, depot }: Trial) -> a
     let definitions = fleet.mapping_definitions()?;
     let used = definitions.iter().filter(|it| it.depots.as_ref().is_none_or(|depots| depots.iter().any(is_chosen)));
     let (mappings, _) = Mappings::load(used.map(|definition| &*definition.text));
-    let profile = |sensor: &FleetSensor| Profile::read(&fleet.sensor_labels, &sensor.labels).unwrap_or_default();
+    let profile = |sensor: &FleetSensor| Profile::read(&fleet, &sensor.labels).unwrap_or_default();
     let sensors = fleet.sensors.iter().filter(|it| is_chosen(&it.depot));
     let sensors: HashMap<_, _> = sensors.map(|it| (&*it.name, profile(it))).collect();
     let working = sensors.keys().map(|&name| name.to_owned()).collect();

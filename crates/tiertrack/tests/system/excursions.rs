@@ -98,6 +98,22 @@ fn a_door_that_reports_only_changes_is_an_excursion_with_no_second_reading() {
 }
 
 #[test]
+fn a_logger_that_uploads_in_batches_is_neither_silent_nor_an_excursion_between_them() {
+    let fleet = |folder: &Path| {
+        write_fleet(folder);
+        let sensors = "sensor,depot,kind,period,uploads_every\nlogger,d1,temperature,1s,1h\nlive,d1,temperature,1s,\n";
+        fs::write(folder.join("sensors.csv"), sensors).unwrap();
+        fs::write(folder.join("rules.toml"), "[warm]\nwhen = \"value > 8\"\nfor = \"5s\"\n").unwrap();
+    };
+    let network = Network::start_with(fleet, &["--no-sensors"]);
+    let logged_at = ["logger", "live"].map(|sensor| network.log("d1", sensor, 9.0))[1];
+    network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at + 5000));
+    let listed = Vec::from_iter(list(&network.api("r1"), "").unwrap().iter().map(|it| it["sensor"].clone()));
+    let silent = network.api("r1").get("/api/v1/answers").unwrap()["sources"][0]["silent"].take();
+    assert_eq!((listed, silent), (vec![json!("live")], json!({ "live": logged_at })));
+}
+
+#[test]
 fn a_change_of_rule_a_retirement_and_a_lost_disk_each_cut_a_run() {
     let mut network = Network::start_with(fleet_with_rule, &["--no-sensors"]);
     let (root, start) = (network.api("r1"), now() - 20_000);

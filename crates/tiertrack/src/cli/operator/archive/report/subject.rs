@@ -135,7 +135,7 @@ fn sensors_of(fleet: &Fleet) -> HashMap<String, Sensor> {
         let mut labels: BTreeMap<_, _> =
             own.chain(inherited).map(|(key, value)| (key.clone(), value.clone())).collect();
         labels.insert("depot".into(), sensor.depot.clone());
-        let period = Profile::read(&fleet.sensor_labels, &sensor.labels).ok().and_then(|profile| profile.period);
+        let period = Profile::read(fleet, &sensor.labels).ok().and_then(|profile| profile.period);
         (sensor.name.clone(), Sensor { name: sensor.name.clone(), labels, period, ..Sensor::default() })
     };
     fleet.sensors.iter().map(describe).collect()
