@@ -82,7 +82,7 @@ impl Evaluator {
             }
             (time, step) = ((time - step).min(oldest - 1), shortfall.max(2 * step));
         }
-        if step == 0 || found.is_some_and(|time| log.tip_at(time).is_ok_and(|tip| tip.mark.count > 0)) {
+        if step == 0 || found.is_some_and(|time| log.tip_at(time).is_ok_and(|tip| tip.readings() > 0)) {
             return Ok(found);
         }
         // The steps have passed the whole log, which may begin with history that was logged in a moment.
