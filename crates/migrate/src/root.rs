@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Time, Version};
-use tiertrack_root::{Command, Reached, State};
+use tiertrack_query::{DepotId, Fleet, Time, Version};
+use tiertrack_root::{Change, Command, Outcome, Reached, State};
 
 use crate::{Error, Release, Value, first_release};
 
@@ -56,7 +56,7 @@ pub fn state_of_folder(
             [0, list @ ..] if !list.is_empty() => (Release::V0_3, list),
             list => (Release::V0_2, list),
         };
-        release.decode("Commands", list)?.items().try_for_each(|command| replay.take(command))?;
+        release.decode("Commands", list)?.items().try_for_each(|command| replay.take(command, release))?;
         if release == Release::V0_2 {
             replay.state.keep_excursion_ids();
         }
@@ -80,18 +80,30 @@ struct Replay {
 }
 
 impl Replay {
-    fn take(&mut self, command: &Value) -> Result<(), Error> {
+    fn take(&mut self, command: &Value, release: Release) -> Result<(), Error> {
         if let Some(link) = command.of_variant("Link") {
             self.state.apply_without_reports(None);
             let heard = link.get("event.event")?.of_variant("Heard");
             return heard.map_or(Ok(()), |heard| self.note(heard.get("message")?));
         }
         let mut command = command.clone().read()?;
+        if let Command::Admin { change: Change::ApplyFleet(fleet), .. } = &command
+            && release == Release::V0_2
+            && has_padding(fleet)
+        {
+            self.beyond_recall.insert("a fleet was applied with spaces that this release would trim".into());
+        }
         if let Command::Vetted { tried_on: Some(version), .. } = &mut command {
             self.note_version(*version);
             *version = version.saturating_sub(self.versions_left_out);
         }
-        self.state.apply_without_reports(Some(command));
+        // It was tried out before it was committed, so the release that committed it took it.
+        let was_taken = matches!(command, Command::Vetted { tried_on: Some(_), .. });
+        if let Outcome::Refused(problems) = self.state.apply_without_reports(Some(command))
+            && was_taken
+        {
+            self.beyond_recall.insert(format!("a change was made that this release would refuse ({problems})"));
+        }
         Ok(())
     }
 
@@ -139,4 +151,10 @@ impl Replay {
         self.state.await_depots(std::mem::take(&mut self.reached));
         Ok(())
     }
+}
+
+fn has_padding(fleet: &Fleet) -> bool {
+    let depots = fleet.depots.iter().flat_map(|it| [&it.name, &it.hub].into_iter().chain(&it.labels));
+    let sensors = fleet.sensors.iter().flat_map(|it| [&it.name, &it.depot].into_iter().chain(&it.labels));
+    depots.chain(sensors).chain(&fleet.depot_labels).chain(&fleet.sensor_labels).any(|text| text.trim() != text)
 }

@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use tiertrack_group::{Config, Error, Group, Machine, Stream, Transport, Unavailable};
+use tiertrack_group::{Config, Error, Group, Machine, Older, Stream, Transport, Unavailable};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -56,6 +56,16 @@ impl Machine for List {
         self.0.push(number + self.1.swap(0, Ordering::Relaxed));
         assert_ne!(number, POISON);
         self.0.len()
+    }
+
+    /// It ends the list with a random number, so that no two members make the same.
+    fn convert(older: Older) -> io::Result<Vec<u8>> {
+        let mut list = older.snapshot.as_deref().map(List::restore).transpose()?.unwrap_or_default();
+        for entry in older.entries {
+            list.0.extend(postcard::from_bytes::<(u8, Vec<u64>)>(&entry).unwrap().1);
+        }
+        list.0.push(rand::random_range(1 << 32..1 << 63));
+        Ok(list.snapshot()())
     }
 
     fn snapshot(&self) -> impl FnOnce() -> Vec<u8> + Send + Sync + 'static {

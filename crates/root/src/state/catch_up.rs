@@ -37,8 +37,8 @@ pub(super) struct CatchUp {
 
 impl State {
     /// Applies a command again, though the reports before it are missing. `None` stands for one of those.
-    pub fn apply_without_reports(&mut self, command: Option<Command>) {
-        let Some(command) = command else { return self.version += 1 };
+    pub fn apply_without_reports(&mut self, command: Option<Command>) -> Outcome {
+        let Some(command) = command else { return self.pass_over() };
         let is_allowed = match &command {
             Command::Vetted { token, tried_on, .. } => self.objection(token, *tried_on).is_none(),
             _ => true,
@@ -48,9 +48,14 @@ impl State {
         {
             let given = Acknowledgement { by: who.clone(), at: *time, note: note.clone() };
             self.catch_up.acknowledgements.push((ids.clone(), given));
-            return self.version += 1;
+            return self.pass_over();
         }
-        self.apply(command);
+        self.apply(command).outcome
+    }
+
+    fn pass_over(&mut self) -> Outcome {
+        self.version += 1;
+        Outcome::Done
     }
 
     /// From now on it [`State::is_catching_up`], until every depot is back where it had been.

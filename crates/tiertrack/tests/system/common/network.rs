@@ -26,7 +26,8 @@ pub struct Network {
     up: Option<Group>,
     /// Nodes that the test has started, which `up` knows nothing of.
     restarted: HashMap<String, Group>,
-    environment: Vec<(&'static str, String)>,
+    /// For the nodes that `up` starts.
+    pub environment: Vec<(&'static str, String)>,
     scratch: TempDir,
 }
 

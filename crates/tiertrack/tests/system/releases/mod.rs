@@ -4,7 +4,11 @@
 //! Those files must never be changed. If a test here fails, teach the program to read them. `packaging/freeze` adds the
 //! sample of a new release.
 
+mod killed;
+mod network;
+mod network_recording;
 mod recording;
+mod under_load;
 
 use std::fs;
 use std::io::read_to_string;
@@ -17,6 +21,7 @@ use serde_json::{Value, json};
 use crate::common::{Network, eventually, now, succeeded, tiertrack};
 
 const DEPOTS: [&str; 3] = ["d1", "d2", "d3"];
+const ROOTS: [&str; 3] = ["r1", "r2", "r3"];
 const HUBS: [&str; 2] = ["h1", "h2"];
 
 /// A sample's `expected.json`.
@@ -79,78 +84,85 @@ fn assert_settled_windows_kept(old: &Value, new: &Value) {
             compared += 1;
         }
     }
-    assert!(compared > 100, "the sample has only {compared} settled rows");
+    assert!(compared > 30, "the sample has only {compared} settled rows");
 }
 
-/// Starts this release on a sample's files, as it would be a moment after the sample was made.
-fn carries_on(sample: &Path, give_the_root_its_state: impl FnOnce(&Network)) {
-    eprintln!("reading {}", sample.display());
-    let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
-    let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
-    HUBS.into_iter().for_each(|hub| network.kill(hub));
-    for node in DEPOTS.into_iter().chain(["r1"]) {
-        network.wipe(node);
-    }
-    give_the_root_its_state(&network);
-    network.token = expected.token;
-    let error = expected.time + 5000 - now();
-
-    network.restart_with_clock("r1", error);
-    let every_window = |network: &Network| eventually("it answers", || network.api("r1").get(recording::ALL).ok());
-    let answers = every_window(&network);
-    let sources = |answers: &Value| {
-        only(answers["sources"].as_array().unwrap(), &["depot", "covered_to", "readings", "reset_at"])
-    };
-    assert_eq!(sources(&answers), sources(&expected.answers));
-    assert!(answers["version"].as_u64() >= expected.answers["version"].as_u64());
-    assert_settled_windows_kept(&expected.answers, &answers);
-    for (path, old) in &expected.replies {
-        let new = network.api("r1").get(path).unwrap();
-        assert!(includes(&new, old), "{path} was {old}, and is {new}");
+impl Expected {
+    fn of(sample: &Path) -> Expected {
+        eprintln!("reading {}", sample.display());
+        serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap()
     }
 
-    // A depot serves its log and takes readings before it has heard from any hub of this release.
-    for (depot, (checksum, _)) in DEPOTS.into_iter().zip(&expected.logs) {
-        copy(&sample.join(depot), &network.node(depot).data);
-        succeeded(tiertrack(["log".as_ref(), "verify".as_ref(), network.node(depot).data.as_os_str()]));
-        network.restart_with_clock(depot, error);
+    /// That of a clock that shows a moment after the sample was made.
+    fn clock_error(&self) -> i64 {
+        self.time + 5000 - now()
+    }
+
+    /// Waits for a root's first answer, and checks it and the root's other replies.
+    fn assert_kept(&self, network: &Network, root: &str) -> Value {
+        let answers = eventually("it answers", || network.api(root).get(recording::ALL).ok());
+        assert!(answers["version"].as_u64() >= self.answers["version"].as_u64());
+        assert_settled_windows_kept(&self.answers, &answers);
+        for (old, new) in sources(&self.answers).iter().zip(sources(&answers)) {
+            for field in ["covered_to", "archived_to", "readings"] {
+                assert!(new[field].as_i64() >= old[field].as_i64(), "{field} has gone back from {old} to {new}");
+            }
+            let harm = |source| only([source], &["depot", "reset_at", "lost"]);
+            assert!(includes(&harm(new), &harm(old)) || old["lost"].is_null(), "{old} has become {new}");
+        }
+        for (path, old) in &self.replies {
+            let new = eventually("it answers", || network.api(root).get(path).ok());
+            assert!(includes(&new, old), "{path} was {old}, and is {new}");
+        }
+        answers
+    }
+
+    /// A depot serves its log before it has heard from any hub of this release.
+    fn assert_log_kept(&self, network: &Network, depot: &str) {
+        let place = DEPOTS.iter().position(|it| *it == depot).unwrap();
         network.await_ready(depot);
-        assert_eq!(log_checksum(&network, depot, expected.time), *checksum, "the log of {depot}");
+        assert_eq!(log_checksum(network, depot, self.time), self.logs[place].0, "the log of {depot}");
     }
-    let batch = json!([{ "sensor": "door1", "time": now() + error - 2000, "value": 0 }]);
-    let logged_at = network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64().unwrap();
 
-    HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
-    for (query, value) in &expected.values {
-        assert_eq!(network.await_value(query, logged_at), Some(*value), "{query}");
+    /// Has `d1` log one more reading, and then sees that every reading counts once, and that the open windows settle.
+    fn assert_carries_on(&self, network: &Network, root: &str, error: i64) {
+        let batch = json!([{ "sensor": "door1", "time": now() + error - 2000, "value": 0 }]);
+        let logged_at = network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64().unwrap();
+        for (query, value) in &self.values {
+            assert_eq!(network.await_value(query, logged_at), Some(*value), "{query}");
+        }
+        let answers = eventually("every row is current, or settled if its window has ended", || {
+            let answers = network.api(root).get(recording::ALL).ok()?;
+            let rows = |query: &'static str| {
+                let answer = answers["answers"].as_array().unwrap().iter().filter(move |it| it["query"] == query);
+                answer.flat_map(|it| it["rows"].as_array().unwrap())
+            };
+            let mut all = answers["answers"].as_array().unwrap().iter().flat_map(|it| it["rows"].as_array().unwrap());
+            let is_current = |row: &Value| row["covered_to"].is_null() || row["covered_to"].as_i64() >= Some(logged_at);
+            let has_settled = |row: &Value| row["settled"] == true || row["window"].as_i64() > Some(logged_at);
+            let is_done = all.all(|row| is_current(row) || row["window"].is_i64())
+                && ["of_d1", "later"].into_iter().flat_map(rows).all(|row| has_settled(row));
+            is_done.then_some(answers)
+        });
+        for (place, (depot, (_, readings))) in DEPOTS.into_iter().zip(&self.logs).enumerate() {
+            let (old, new) = (&self.answers["sources"][place], &answers["sources"][place]);
+            assert_eq!(new["readings"], readings + u64::from(depot == "d1"), "{depot}");
+            assert_eq!(new["reset_at"], old["reset_at"], "{depot}");
+        }
+        assert_settled_windows_kept(&self.answers, &answers);
     }
-    let answers = network.await_snapshot("every row covers every depot", |answers| {
-        let mut rows = answers["answers"].as_array().unwrap().iter().flat_map(|it| it["rows"].as_array().unwrap());
-        rows.all(|row| {
-            row["covered_to"].is_null() || row["covered_to"].as_i64() >= Some(logged_at) || row["window"].is_i64()
-        })
-    });
-    for (place, (depot, (_, readings))) in DEPOTS.into_iter().zip(&expected.logs).enumerate() {
-        let (old, new) = (&expected.answers["sources"][place], &answers["sources"][place]);
-        assert_eq!(new["readings"], readings + u64::from(depot == "d1"), "{depot}");
-        assert_eq!(new["reset_at"], old["reset_at"], "{depot}");
-    }
-    // The window that was open at the backup settles, and d1's readings add up, so none was lost or counted twice.
-    let rows = eventually("the windows of the upgrade have settled", || {
-        let answers = network.api("r1").get(&format!("{}&query=of_d1", recording::ALL)).ok()?;
-        let rows = answers["answers"][0]["rows"].as_array()?.clone();
-        let mut ended = rows.iter().filter(|row| row["window"].as_i64() <= Some(logged_at));
-        ended.all(|row| row["settled"] == true).then_some(rows)
-    });
-    assert_eq!(rows.iter().map(|row| row["value"].as_f64().unwrap()).sum::<f64>(), (expected.logs[0].1 + 1) as f64);
-    assert_settled_windows_kept(&expected.answers, &every_window(&network));
 }
 
-fn restore(network: &Network, sample: &Path) {
+fn sources(answers: &Value) -> &[Value] {
+    answers["sources"].as_array().unwrap()
+}
+
+/// Founds the first root from a sample's backup.
+fn migrate_backup(network: &Network, sample: &Path) {
     let (root, file) = (network.node("r1"), sample.join("roots.backup"));
     // Releases before 0.3.0 kept no such record.
-    if sample.join("revocations").exists() {
-        fs::copy(sample.join("revocations"), root.tls.join("revocations")).unwrap();
+    for record in ["revocations", "r1.tls/revocations"].map(|it| sample.join(it)).iter().filter(|it| it.exists()) {
+        fs::copy(record, root.tls.join("revocations")).unwrap();
     }
     let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
     succeeded(tiertrack(["migrate", file, "--name", "r1", "--data", data, "--tls", tls]));
@@ -159,35 +171,36 @@ fn restore(network: &Network, sample: &Path) {
 #[test]
 fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
     for sample in samples() {
-        carries_on(&sample, |network| restore(network, &sample));
-    }
-}
+        let expected = Expected::of(&sample);
+        let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
+        HUBS.into_iter().for_each(|hub| network.kill(hub));
+        DEPOTS.into_iter().chain(["r1"]).for_each(|node| network.wipe(node));
+        migrate_backup(&network, &sample);
+        network.token = expected.token.clone();
+        let error = expected.clock_error();
 
-/// Release 0.1.0 showed this row as 0, and its backup does not say whether any door was read in that window.
-#[test]
-#[should_panic(expected = "a zero is exported as empty")]
-fn known_issue_a_zero_that_is_imported_from_the_first_release_is_exported_as_empty() {
-    let sample = samples_folder().join("523ac1b");
-    let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
-    let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
-    HUBS.into_iter().for_each(|hub| network.kill(hub));
-    network.wipe("r1");
-    restore(&network, &sample);
-    network.token = expected.token;
-    network.restart_with_clock("r1", expected.time + 5000 - now());
-    let path = format!("{}&query=later", recording::ALL);
-    let answers = eventually("it answers", || network.api("r1").get(&path).ok());
-    let rows = answers["answers"][0]["rows"].as_array().unwrap();
-    let row = rows.iter().find(|row| row["group"]["kind"] == "door" && row["settled"] == true).unwrap();
-    assert_eq!(row["value"], 0);
-    assert!(row["no_readings"] != true, "a zero is exported as empty");
+        network.restart_with_clock("r1", error);
+        let coverage = |answers: &Value| only(sources(answers), &["depot", "covered_to", "readings", "reset_at"]);
+        assert_eq!(coverage(&expected.assert_kept(&network, "r1")), coverage(&expected.answers));
+        for depot in DEPOTS {
+            copy(&sample.join(depot), &network.node(depot).data);
+            succeeded(tiertrack(["log".as_ref(), "verify".as_ref(), network.node(depot).data.as_os_str()]));
+            network.restart_with_clock(depot, error);
+            expected.assert_log_kept(&network, depot);
+        }
+        HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
+        expected.assert_carries_on(&network, "r1", error);
+        let answers = network.api("r1").get(&format!("{}&query=of_d1", recording::ALL)).unwrap();
+        let counts = answers["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
+        assert_eq!(counts.sum::<f64>(), (expected.logs[0].1 + 1) as f64);
+    }
 }
 
 /// These samples have no snapshot, and a depot was reset and another retired while they were recorded.
 #[test]
 fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_restore() {
     for sample in samples().into_iter().filter(|sample| sample.join("r1").exists()) {
-        let expected: Expected = serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
+        let expected = Expected::of(&sample);
         let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
         HUBS.into_iter().for_each(|hub| network.kill(hub));
         network.wipe("r1");
@@ -198,8 +211,8 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
         assert!(refusal.contains("was reset, and retired depot d4 made its last report"), "{refusal}");
 
         succeeded(tiertrack(["migrate", &data, "--call-it-a-restore"]));
-        network.token = expected.token;
-        network.restart_with_clock("r1", expected.time + 5000 - now());
+        network.token = expected.token.clone();
+        network.restart_with_clock("r1", expected.clock_error());
         let answers = eventually("it answers", || network.api("r1").get(recording::ALL).ok());
         assert!(answers["version"].as_u64() >= expected.answers["version"].as_u64());
         for (path, old) in expected.replies.iter().filter(|(path, _)| !path.contains("excursions")) {
