@@ -607,16 +607,25 @@ mod tests {
             }
         };
         let founded = Catalog::found(&fleet(&["a"], &[]), &Default::default()).unwrap();
-        let mut backup: Catalog =
-            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        let mut backup = without_lineage(&founded);
         let (mut catalog, mut noted) = (backup.clone(), Incarnations::default());
-        catalog.apply_as(&fleet(&["a", "b"], &[]), 0, true).unwrap();
+        catalog.apply(&fleet(&["a", "b"], &[]), 0).unwrap();
+        catalog = without_lineage(&catalog);
         for aisle in ["1", "2"] {
             catalog.apply(&fleet(&["a", "b"], &[aisle]), 0).unwrap();
             noted = noted.follow(&layout(&catalog), 1, 50).unwrap();
         }
         backup.apply(&fleet(&["a", "b"], &["2"]), 0).unwrap();
         assert_eq!(noted.follow(&layout(&backup), 2, 90).unwrap().in_log, [0, 3]);
+    }
+
+    /// As it is read from a backup of release 0.2.0.
+    fn without_lineage(catalog: &Catalog) -> Catalog {
+        let mut fields = serde_json::to_value(catalog).unwrap();
+        for depot in fields["depots"].as_array_mut().unwrap() {
+            depot["lineage"] = serde_json::to_value(Lineage::default()).unwrap();
+        }
+        serde_json::from_value(fields).unwrap()
     }
 
     /// Sensors with their kinds, or without that column if those are empty.
@@ -638,8 +647,7 @@ mod tests {
     /// come the `later` fleets, and the restore. Says whether the readings of the log's second number are then listed as lost.
     fn is_second_lost(kind: &str, sql: &str, later: &[&[(&str, &str)]], is_depot_older: bool) -> bool {
         let founded = Catalog::found(&fleet_of(&[("a", kind)]), &Default::default()).unwrap();
-        let mut backup: Catalog =
-            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        let mut backup = without_lineage(&founded);
         backup.apply(&fleet_of(&[("a", "dairy")]), 0).unwrap();
         let (mut roots, mut noted) = (backup.clone(), Incarnations::default());
         let (sql, within) = (sql.into(), Within::Absolute(0.0));
@@ -720,8 +728,7 @@ mod tests {
         fleet.depots.push(FleetDepot { name: "e".into(), hub: "h".into(), labels: Vec::new() });
         fleet.sensors[0].depot = "e".into();
         let founded = Catalog::found(&fleet, &Default::default()).unwrap();
-        let mut backup: Catalog =
-            tiertrack_query::format::older(|| postcard::from_bytes(&postcard::to_stdvec(&founded).unwrap())).unwrap();
+        let mut backup = without_lineage(&founded);
         let (sql, within) = (BY_KIND.into(), Within::Absolute(0.0));
         backup
             .put_query("q", &QueryText { sql, within, every: None, over: None, held_for: None, alarm: None }, 0)
@@ -768,9 +775,8 @@ mod tests {
             let (sql, within) = (sql.into(), Within::Absolute(0.0));
             let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
             new.put_query("q", &text, 0).unwrap();
-            later.iter().for_each(|kind| drop(new.apply_as(&fleet(kind), 0, true).unwrap()));
-            let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
-            tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
+            later.iter().for_each(|kind| drop(new.apply(&fleet(kind), 0).unwrap()));
+            without_lineage(&new)
         };
         let noted = Incarnations::default().follow(&layout(&older("vaccines", &[])), 1, 0).unwrap();
         let mut backup = older("dairy", later);
@@ -838,8 +844,7 @@ mod tests {
             let (sql, within) = (sql.into(), Within::Absolute(0.0));
             let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
             new.put_query("q", &text, 0).unwrap();
-            let bytes = tiertrack_query::format::older(|| postcard::to_stdvec(&new).unwrap());
-            tiertrack_query::format::older(|| postcard::from_bytes(&bytes)).unwrap()
+            without_lineage(&new)
         };
         let restored = |mut backup: Catalog| {
             backup.forget_unread_older_columns();

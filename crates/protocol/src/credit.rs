@@ -22,7 +22,6 @@ pub struct Credit {
     /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
     most_in_hand: u64,
     /// What `granted` was when the hub asked for more, and what the held message costs.
-    #[serde(with = "tiertrack_query::format::added")]
     asked_with: (u64, u64),
 }
 

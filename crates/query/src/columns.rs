@@ -73,12 +73,7 @@ impl Columns {
 
 impl Catalog {
     /// Gives the catalog the fleet's columns, and returns those of depots and of sensors.
-    pub(crate) fn merge_columns(
-        &mut self,
-        fleet: &Fleet,
-        diff: &mut FleetDiff,
-        keeps_texts: bool,
-    ) -> Result<[Columns; 2], Problems> {
+    pub(crate) fn merge_columns(&mut self, fleet: &Fleet, diff: &mut FleetDiff) -> Result<[Columns; 2], Problems> {
         let schema = self.schema.clone();
         let (of_depots, from_depots) =
             Columns::update(&mut self.schema.depot_labels, &fleet.depot_labels, |_| true, diff);
@@ -99,9 +94,7 @@ impl Catalog {
             let mut before = self.clone();
             before.schema = schema;
             self.carry_labels(fleet, &of_depots, &of_sensors);
-            if keeps_texts {
-                self.keep_texts(&before, !diff.columns_added.is_empty());
-            }
+            self.keep_texts(&before, !diff.columns_added.is_empty());
         }
         Ok([of_depots, of_sensors])
     }

@@ -73,23 +73,17 @@ pub struct Layout {
     /// The excursion rules, in order of id.
     pub monitors: Vec<Monitor>,
     /// The last log time at which a sensor was working, where a restore has left no version of the fleet to say so.
-    #[serde(with = "crate::format::added")]
     pub ended: BTreeMap<SensorNo, Time>,
     /// For each retired sensor that an old copy went on logging for, the newest of those readings that the root knows of.
-    #[serde(with = "crate::format::added")]
     pub revived: BTreeMap<SensorNo, Time>,
     /// Nothing is evaluated by them. They let a depot tell restored roots what its readings were logged as.
-    #[serde(with = "crate::format::added")]
     pub labels: Arc<Labels>,
     /// `None` for a fleet that release 0.2.0 applied or passed on.
-    #[serde(with = "crate::format::added")]
     pub applied: Option<Applied>,
     /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.
-    #[serde(with = "crate::format::added")]
     pub moved: Vec<SensorNo>,
     /// For a sensor that has come from other depots, the ranges of time, ends included, that hold all that had been covered there when
     /// it came. An entry speaks for its name. It changes only with the depot's sensors, so the digest leaves it out.
-    #[serde(with = "crate::format::added")]
     pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
 }
 

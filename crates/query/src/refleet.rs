@@ -58,17 +58,17 @@ impl FleetDiff {
 
 impl Catalog {
     pub fn diff(&self, fleet: &Fleet) -> Result<FleetDiff, Problems> {
-        self.changed(fleet, 0, false).map(|(_, diff)| diff)
+        self.changed(&self.tidy(fleet.clone())?, 0).map(|(_, diff)| diff)
     }
 
     /// Makes `fleet` the fleet, less any padding that is new. A fleet that changes nothing leaves the version as it is, unless it is the first since a restore.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
-        self.apply_as(fleet, now, false)
+        self.apply_verbatim(&self.tidy(fleet.clone())?, now)
     }
 
-    /// The same, but if `is_older`, as release 0.2.0 did it. That kept nothing of a column that it dropped.
-    pub fn apply_as(&mut self, fleet: &Fleet, now: Time, is_older: bool) -> Result<FleetDiff, Problems> {
-        let (changed, diff) = self.changed(fleet, now, is_older)?;
+    /// The same, but it keeps all padding.
+    pub fn apply_verbatim(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
+        let (changed, diff) = self.changed(fleet, now)?;
         if !diff.is_empty() {
             *self = changed;
         }
@@ -93,15 +93,12 @@ impl Catalog {
         self.depots.iter_mut().zip(moved).for_each(|(depot, moved)| depot.moved = moved);
     }
 
-    fn changed(&self, fleet: &Fleet, now: Time, is_older: bool) -> Result<(Catalog, FleetDiff), Problems> {
-        let fleet = &if is_older { fleet.clone() } else { self.tidy(fleet.clone())? };
+    fn changed(&self, fleet: &Fleet, now: Time) -> Result<(Catalog, FleetDiff), Problems> {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
         changed.version += 1;
-        if !is_older {
-            (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
-        }
-        let mut diff = changed.merge(fleet, now, is_older)?;
+        (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
+        let mut diff = changed.merge(fleet, now)?;
         diff.confirms_backup = std::mem::take(&mut changed.is_restored) && diff.is_empty();
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
@@ -111,9 +108,9 @@ impl Catalog {
     }
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
-    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time, is_older: bool) -> Result<FleetDiff, Problems> {
+    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
         let mut diff = FleetDiff::default();
-        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff, !is_older)?;
+        let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
         let mut merge = Merge { catalog: self, fleet, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);
@@ -122,9 +119,7 @@ impl Catalog {
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
         let diff = merge.diff;
-        if !is_older {
-            (0..self.depots.len() as DepotId).for_each(|depot| self.extend_lineage(depot));
-        }
+        (0..self.depots.len() as DepotId).for_each(|depot| self.extend_lineage(depot));
         Ok(diff)
     }
 }

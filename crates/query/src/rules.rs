@@ -279,16 +279,6 @@ impl RuleSet {
         self.by_id.values().filter(|rule| !rule.is_in_force() && rule.kept_for.is_empty())
     }
 
-    /// What release 0.2.0 did for [`Catalog::retire_rules`]. It dropped the oldest if there were too many.
-    pub fn forget_ended(&mut self, is_reported: impl Fn(RuleTerms) -> bool) {
-        let mut excess = (self.by_id.len() - self.in_force().count()).saturating_sub(MAX_ENDED_RULES);
-        self.by_id.retain(|_, rule| {
-            let goes = !rule.is_in_force() && (excess > 0 || is_reported(rule.terms));
-            excess = excess.saturating_sub(goes.into());
-            !goes
-        });
-    }
-
     fn insert(&mut self, rule: ExcursionRule) -> Result<RuleId, Flaw> {
         let replaced = self.named(&rule.name).map(|(id, _)| id);
         if replaced.is_none() && self.in_force().count() >= MAX_RULES {

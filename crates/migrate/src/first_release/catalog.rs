@@ -31,7 +31,7 @@ pub fn rebuild(old: &old::Catalog) -> Result<(Catalog, Renumbering), Problems> {
         catalog.version = version - 1;
         match added.get(&version) {
             Some(query) => drop(catalog.put_query(&query.name, &text(query), query.since.map_or(0, |it| it - 1))?),
-            None => drop(catalog.apply_as(&fleet_at(old, version), 0, true)?),
+            None => drop(catalog.apply_verbatim(&fleet_at(old, version), 0)?),
         }
     }
     catalog.version = old.version;

@@ -63,11 +63,9 @@ fn a_column_that_comes_back_relabels_only_the_sensors_whose_text_differs() {
     let room = |catalog: &Catalog, no| catalog.labels(0, no).find(|it| it.0 == "room").unwrap().1.to_owned();
     catalog.apply(&with_column(plain.clone(), "room", &["a", "b", "c"]), 0).unwrap();
     catalog.apply(&plain, 0).unwrap();
-    let mut older = catalog.clone();
     let back = with_column(plain.clone(), "room", &["z", "b", "c"]);
     assert_eq!(catalog.apply(&back, 0).unwrap().sensors_relabelled, ["s1"]);
     assert_eq!([0, 1, 2].map(|no| room(&catalog, no)), ["a", "b", "z"]);
-    assert!(older.apply_as(&back, 0, true).unwrap().sensors_relabelled.is_empty());
 
     let mut of_depots = plain;
     of_depots.depot_labels.push("room".into());

@@ -218,7 +218,7 @@ fn a_changed_rule_ends_and_stays_until_it_has_been_reported() {
         catalog.monitors(0).into_iter().map(|it| (it.terms.since, it.terms.until, it.sensors)).collect()
     };
     assert_eq!(spans(&catalog), [(Some(100), Some(200), vec![0, 1]), (Some(200), None, vec![1])]);
-    catalog.rules.forget_ended(|_| true);
+    catalog.retire_rules(|_| true, &Default::default());
     assert_eq!(spans(&catalog), [(Some(200), None, vec![1])]);
 }
 

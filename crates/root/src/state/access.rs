@@ -111,11 +111,9 @@ impl Access {
         self.audit.push_back(entry);
     }
 
-    /// Call after a command that has recorded something. Release 0.2.0 kept the last entries, whoever had made them.
-    pub(super) fn trim_audit(&mut self, is_replaying_older: bool) {
-        if is_replaying_older {
-            self.audit.drain(..self.audit.len().saturating_sub(AUDIT_ENTRIES));
-        } else if self.audit.back().is_some_and(is_acknowledgement) {
+    /// Call after a command that has recorded something.
+    pub(super) fn trim_audit(&mut self) {
+        if self.audit.back().is_some_and(is_acknowledgement) {
             self.bound_acknowledgements();
         } else {
             let changes = self.audit.iter().filter(|it| !is_acknowledgement(it)).count();
@@ -200,7 +198,7 @@ mod tests {
         access.record(entry(0, "ann", "acknowledged 1-0-0-0 (warm of t1): stock destroyed".into()));
         for time in 1..=80 {
             access.record(entry(time, "thief", format!("acknowledged {}", "x".repeat(1 << 20))));
-            access.trim_audit(false);
+            access.trim_audit();
         }
         let times = |who| Vec::from_iter(access.audit.iter().filter(|it| it.who == who).map(|it| it.time));
         assert_eq!((times("admin").len(), times("ann").len()), (AUDIT_ENTRIES, 1));
@@ -213,7 +211,7 @@ mod tests {
         let mut access = Access::default();
         access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry("admin", "deleted query q")));
         access.record(entry("d1", "told of 1 changes of its sensors that a restore had undone"));
-        access.trim_audit(false);
+        access.trim_audit();
         assert_eq!(access.audit.len(), AUDIT_ENTRIES + 1);
     }
 }

@@ -16,10 +16,8 @@ impl State {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.restore_id = time as u64;
-            if !self.is_replaying_older {
-                self.catalog.note_applied(self.restore_id, time);
-                self.registry.moves.note_founding();
-            }
+            self.catalog.note_applied(self.restore_id, time);
+            self.registry.moves.note_founding();
             self.keep_rule_numbers();
             self.horizon.advance(Duration::ZERO, time);
             let token = Token { hash: admin, role: Role::Admin };
@@ -53,7 +51,7 @@ impl State {
         self.access.record(AuditEntry { time, who, what });
 
         let is_new_fleet = matches!(outcome, Outcome::Fleet(_));
-        if is_new_fleet && !self.is_replaying_older {
+        if is_new_fleet {
             self.catalog.pin_ended_rules(&before);
         }
         self.revise(&before, is_new_fleet);
@@ -65,9 +63,7 @@ impl State {
         if self.catalog.version != version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));
             self.backlog.follow(&self.catalog, time);
-            if !self.is_replaying_older {
-                self.forget_reports_of_edited(&before, time);
-            }
+            self.forget_reports_of_edited(&before, time);
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
@@ -92,7 +88,7 @@ impl State {
                     return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
                 }
                 self.note_retirements_heard();
-                let kept = (!self.is_replaying_older).then(|| self.catalog.reword_query(&name, &text)).flatten();
+                let kept = self.catalog.reword_query(&name, &text);
                 let id =
                     kept.map_or_else(|| self.catalog.put_query(&name, &text, time), Ok).map_err(Outcome::Refused)?;
                 let text = serde_json::to_string(&text).expect("a query can be serialised");
@@ -106,7 +102,7 @@ impl State {
             Change::PutRule { name, text } => {
                 let (version, old) = (self.catalog.version, self.catalog.rules.named(&name).map(|(id, _)| id));
                 self.note_retirements_heard();
-                let kept = (!self.is_replaying_older).then(|| self.catalog.reword_rule(&name, &text)).flatten();
+                let kept = self.catalog.reword_rule(&name, &text);
                 let put = || self.catalog.put_rule(&name, &text, time + RULE_NOTICE);
                 let id = kept.map_or_else(put, Ok).map_err(Outcome::Refused)?;
                 if self.catalog.version != version {
@@ -127,13 +123,12 @@ impl State {
                 unreachable!("it changes no config, and is made apart")
             }
             Change::ApplyFleet(fleet) => {
-                let diff = self.catalog.apply_as(&fleet, time, self.is_replaying_older).map_err(Outcome::Refused)?;
-                if !diff.is_empty() && !self.is_replaying_older {
+                let diff = self.catalog.apply(&fleet, time).map_err(Outcome::Refused)?;
+                if !diff.is_empty() {
                     self.catalog.note_applied(self.restore_id, time);
                     self.note_readings_elsewhere(&diff, time);
                 }
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
-                // The entries of release 0.2.0 lack that field, and must be the same when they are replayed.
                 let text = serde_json::to_string(&diff).expect("names can be serialised");
                 let what = format!("applied a fleet: {}", text.replace(r#","confirms_backup":false"#, ""));
                 return Ok((what, Outcome::Fleet(Box::new(diff))));
@@ -156,7 +151,7 @@ impl State {
                     return refuse(format!("{name} is the last token that can administer; create another first"));
                 }
                 let revoked = self.access.revoke_token(&name).ok_or(Outcome::NotFound)?;
-                self.access.revoked_tokens.extend((!self.is_replaying_older).then_some(revoked.token.hash));
+                self.access.revoked_tokens.insert(revoked.token.hash);
                 format!("revoked token {name}")
             }
             Change::RevokeAgain(revocations) => {

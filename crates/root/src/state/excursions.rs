@@ -53,7 +53,6 @@ pub struct Excursion {
     /// Oldest first.
     pub acknowledgements: Box<[Arc<Acknowledgement>]>,
     /// How often its run had been listed before, under rules of the same name.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) ordinal: u32,
 }
 
@@ -63,7 +62,6 @@ pub struct RuleCaption {
     pub name: String,
     pub unit: Option<String>,
     /// What stands for it in [ids](super::excursion_ids), if not its own number.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) stem: Option<String>,
 }
 
@@ -83,22 +81,16 @@ pub struct ExcursionRecord {
     count: usize,
     /// Counts every change, so that a reader can tell that there has been none.
     changes: u64,
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) late_starts: BTreeMap<RuleId, LateStart>,
     /// For each ended rule that the catalog still has.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) clocks_at_end: BTreeMap<RuleId, ClocksAtEnd>,
     /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) numbered_to: Version,
     /// The rules that were in force in that version, or else at the founding.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) rule_numbers: Shared<BTreeMap<String, RuleId>>,
     /// Runs that are not listed under one rule for now, since they are under another of its name.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
     /// The first covered time at which each retired sensor's depot had the change.
-    #[serde(with = "tiertrack_query::format::added")]
     retired_at: Shared<BTreeMap<(DepotId, SensorNo), Time>>,
 }
 
@@ -174,9 +166,9 @@ impl ExcursionRecord {
         self.outbox.ended(id, now);
     }
 
-    fn keep_newest(&mut self, most: usize, is_fair: bool) {
+    fn keep_newest(&mut self, most: usize) {
         let all = || self.pages.values().flat_map(|page| &page.excursions);
-        let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most, is_fair);
+        let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most);
         let oldest = all().take(self.count.saturating_sub(most)).filter(|(id, _)| excess.take_one(id.depot));
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let page = self.page(id);
@@ -206,7 +198,7 @@ impl State {
         self.cut_outlasting(depot, events);
         self.cut_overtaken(depot);
         let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
-        if cursor.fleet > before.fleet && !self.is_replaying_older {
+        if cursor.fleet > before.fleet {
             let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
             for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
                 self.excursions.retired_at.insert((depot, no), cursor.time);
@@ -265,7 +257,7 @@ impl State {
         let entry = &self.catalog.depots[depot as usize];
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
-        let is_news = at > before.time && !self.is_replaying_older;
+        let is_news = at > before.time;
         let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
         let is_looked_back_to = self.retirement_under_new_rule(id(at), before) >= Some(at);
         let is_retired = entry.sensors[usize::from(sensor)].is_retired_by(before.fleet);
@@ -298,7 +290,7 @@ impl State {
         let (listed_at, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
-        let stem = record.stem_for(rule).filter(|_| !self.is_replaying_older);
+        let stem = record.stem_for(rule);
         let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
         record.rules.entry(id.rule).or_insert_with(caption);
         let (end, acknowledgements, ordinal) = (None, Box::default(), record.next_ordinal(id));
@@ -322,7 +314,7 @@ impl State {
         time: Time,
         notice: Duration,
     ) {
-        if self.is_replaying_older || ended == begun {
+        if ended == begun {
             return;
         }
         let ahead = (0..).zip(&self.depots).filter_map(|(id, depot)| {
@@ -364,10 +356,7 @@ impl State {
         let is_reported = |terms: RuleTerms| {
             terms.until <= Some(covered_to) && terms.born <= heard_of && !awaited.contains(&(terms.born, terms.until))
         };
-        match self.is_replaying_older {
-            true => self.catalog.rules.forget_ended(is_reported),
-            false => self.catalog.retire_rules(is_reported, &left),
-        }
+        self.catalog.retire_rules(is_reported, &left);
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
         }
@@ -388,9 +377,9 @@ impl State {
 
     pub(super) fn tidy_excursions(&mut self, now: Time) {
         if self.excursions.count > MOST_KEPT {
-            self.excursions.keep_newest(MOST_KEPT, !self.is_replaying_older);
+            self.excursions.keep_newest(MOST_KEPT);
         }
-        self.excursions.outbox.tidy(now, !self.is_replaying_older);
+        self.excursions.outbox.tidy(now);
     }
 }
 
@@ -429,7 +418,7 @@ mod tests {
             );
             record.end(id, start, false, 0);
         }
-        record.keep_newest(10, true);
+        record.keep_newest(10);
         [1, 2].map(|depot| record.newest_first(None, false).filter(|(id, _)| id.depot == depot).count())
     }
 
@@ -459,7 +448,7 @@ mod tests {
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
         let note = Arc::new(Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
         [1, 4, 4].into_iter().for_each(|no| record.add_note(id(no), note.clone()));
-        record.keep_newest(3, true);
+        record.keep_newest(3);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
         assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));

@@ -21,22 +21,18 @@ pub(super) fn over_fair_shares<K: Ord>(held: impl Iterator<Item = (K, usize)>, m
 }
 
 /// How many things each depot has yet to give up.
-pub(super) struct Excess {
-    left: BTreeMap<Option<DepotId>, usize>,
-    /// Otherwise all depots count as one, as they did in release 0.2.0.
-    is_fair: bool,
-}
+pub(super) struct Excess(BTreeMap<DepotId, usize>);
 
 impl Excess {
     /// `owners` has the depot of each thing, and there is room for `most`.
-    pub fn by_depot(owners: impl Iterator<Item = DepotId>, most: usize, is_fair: bool) -> Excess {
+    pub fn by_depot(owners: impl Iterator<Item = DepotId>, most: usize) -> Excess {
         let mut held = BTreeMap::new();
-        owners.for_each(|depot| *held.entry(is_fair.then_some(depot)).or_default() += 1);
-        Excess { left: over_fair_shares(held.into_iter(), most), is_fair }
+        owners.for_each(|depot| *held.entry(depot).or_default() += 1);
+        Excess(over_fair_shares(held.into_iter(), most))
     }
 
     /// Whether a depot must give up one more, which is then counted.
     pub fn take_one(&mut self, depot: DepotId) -> bool {
-        self.left.get_mut(&self.is_fair.then_some(depot)).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+        self.0.get_mut(&depot).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
     }
 }

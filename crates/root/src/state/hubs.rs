@@ -66,13 +66,10 @@ pub(crate) struct HubRecord {
     /// When a report of its last took long to arrive, or failed to. Only a prompt one clears that, since a hub that is
     /// waiting for credit says nothing.
     slow_at: Option<Mono>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) witness: Witness,
     /// When its link was made active, until it has answered there.
-    #[serde(with = "tiertrack_query::format::added")]
     activated_at: Option<Mono>,
     /// When a report of its last came in good time.
-    #[serde(with = "tiertrack_query::format::added")]
     prompt_at: Option<Mono>,
 }
 
@@ -200,7 +197,7 @@ impl State {
                 self.hubs[hub as usize].slow_at = Some(self.now);
                 self.declare_down(hub, "it has fallen silent");
                 // The fault may lie between it and that root only. And credit is given up only with its link.
-                let has_much = !self.is_replaying_older && self.budget.has_much_credit(hub, self.limit());
+                let has_much = self.budget.has_much_credit(hub, self.limit());
                 if has_much || !self.hubs[hub as usize].standbys.is_empty() {
                     self.unlink(hub, link, false);
                 }
@@ -229,15 +226,13 @@ impl State {
             record.health = Health::Up { since: self.now };
         }
         record.activated_at = None;
-        if !self.is_replaying_older {
-            self.budget.note_serving(self.now);
-        }
+        self.budget.note_serving(self.now);
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
         if is_timely && arrival.1 > ANSWER {
             record.slow_at = Some(self.now);
         } else if is_beat && arrival.1 <= ANSWER {
             record.slow_at.take_if(|at| self.now - *at >= STEADY);
-            record.prompt_at = Some(self.now).filter(|_| !self.is_replaying_older);
+            record.prompt_at = Some(self.now);
         }
         let holding_since = matches!(message, HubToRoot::Want(_)).then_some(self.ticks);
         let reported = match &message {
@@ -247,7 +242,7 @@ impl State {
         match message {
             HubToRoot::Resumed { unspent, before, elapsed } => {
                 elapsed.into_iter().for_each(|(read, ago)| self.budget.hear_elapsed(read, ago));
-                let is_first = !self.budget.has_written_off(hub) && !self.is_replaying_older;
+                let is_first = !self.budget.has_written_off(hub);
                 self.budget.settle(hub, unspent);
                 if let Some((usage, age)) = before.filter(|_| self.budget.may_have_had_predecessors(self.now)) {
                     self.budget.inherit(self.now, usage, age.max(Duration::ZERO), self.limit());
@@ -299,7 +294,7 @@ impl State {
         if record.cohort.is_none() || record.run != run {
             // If its machine has rebooted, its depots do not know yet.
             let was_well = matches!(record.health, Health::Up { .. } | Health::Unlinked { was_closed: true, .. });
-            if was_well && !self.is_replaying_older {
+            if was_well {
                 self.declare_down(hub, "it has restarted");
             }
             let record = &mut self.hubs[hub as usize];
@@ -427,9 +422,7 @@ impl State {
     }
 
     fn follow_leader(&mut self, clock: LeaderClock) {
-        if !self.is_replaying_older {
-            self.budget.follow_leader(self.now, clock.epoch);
-        }
+        self.budget.follow_leader(self.now, clock.epoch);
     }
 
     pub(crate) fn budget_clock(&self) -> Mono {
@@ -475,7 +468,7 @@ impl State {
             bytes_per_s: self.index.limit(self.tuning),
             hubs: self.index.working_hubs.max(1),
             beat: self.tuning.beat,
-            is_older: self.is_replaying_older,
+            is_older: false,
         }
     }
 

@@ -17,10 +17,8 @@ pub(crate) struct Liveness {
     is_overdue: bool,
     confirmed: Option<LeaderClock>,
     /// How far its coverage was ahead of the root's time when it last moved.
-    #[serde(with = "tiertrack_query::format::added")]
     lead: Duration,
     /// The epoch of the leader whose time that was.
-    #[serde(with = "tiertrack_query::format::added")]
     lead_epoch: u64,
 }
 

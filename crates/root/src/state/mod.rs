@@ -111,7 +111,6 @@ pub struct State {
     restore_id: u64,
     pub(super) horizon: Horizon,
     /// Windows have ended up to here. It never goes back, and gives up a lead from a wrong clock as fast as a depot's log does.
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) ended_to: Time,
     pub(super) tuning: Tuning,
     pub(super) catalog: Shared<Catalog>,
@@ -140,7 +139,6 @@ pub struct State {
     excursions: Shared<ExcursionRecord>,
     backlog: Backlog,
     pub(super) timeline: Shared<Timeline>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) remnants: Shared<Vec<Remnant>>,
     #[serde(default)]
     catch_up: CatchUp,
@@ -188,7 +186,7 @@ impl State {
         let audited = self.audit().len();
         self.obey(command);
         if self.audit().len() > audited {
-            self.access.trim_audit(self.is_replaying_older);
+            self.access.trim_audit();
         }
         self.applied.version = self.version;
         self.forget_remnants();
@@ -327,13 +325,11 @@ impl State {
         self.applied.ticked = Some(clock);
         self.applied.hubs = self.index.working_hubs as usize;
         let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
-        if !is_new && !self.is_replaying_older && step.abs() > CLOCK_GRAIN {
+        if !is_new && step.abs() > CLOCK_GRAIN {
             self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));
         }
         self.horizon.advance(elapsed.max(TICK), time);
-        if !self.is_replaying_older {
-            self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
-        }
+        self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
         self.choose_archive();

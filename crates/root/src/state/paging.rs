@@ -61,13 +61,13 @@ impl Outbox {
         self.0.remove(&id);
     }
 
-    pub fn tidy(&mut self, now: Time, is_fair: bool) {
+    pub fn tidy(&mut self, now: Time) {
         let is_awaited = self.1;
         if is_awaited && self.0.len() > MOST_WAITING {
             // Those that have paged make room first.
             self.0.retain(|_, notice| notice.resolved_at.is_none());
         }
-        let mut excess = Excess::by_depot(self.0.keys().map(|id| id.depot), MOST_WAITING, is_fair);
+        let mut excess = Excess::by_depot(self.0.keys().map(|id| id.depot), MOST_WAITING);
         self.0.retain(|id, notice| {
             let is_done = notice.resolved_at.is_some_and(|at| (now - at).abs() >= REPEAT_RESOLVED.as_millis());
             let is_crowded = (is_done || notice.ended_at.is_some()) && excess.take_one(id.depot);
