@@ -7,7 +7,7 @@ use crate::shape::{Shape, Shapes};
 use crate::value::{Record, Value, Variant};
 
 /// Far deeper than any release has nested a condition, and far shallower than the stack.
-const DEEPEST: usize = 1000;
+const DEEPEST: usize = 250;
 
 pub struct Decoder<'a> {
     shapes: &'static Shapes,

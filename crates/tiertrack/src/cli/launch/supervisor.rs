@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use crate::client::Client;
+use crate::daemon::root::api::CATCHING_UP;
 use crate::pki::Role;
 
 /// How long the next level waits for this one. A depot must start, and log, even while its hub is down.
@@ -39,18 +40,20 @@ impl Supervisor {
 
     /// Starts every node from the top down, and returns once all are ready. Fails if one dies first.
     pub async fn start_all(&mut self) -> anyhow::Result<()> {
-        let mut unready = Vec::new();
+        let (mut starting, mut unready) = (Vec::new(), Vec::new());
         for role in [Role::Root, Role::Hub, Role::Depot] {
-            self.await_ready(&mut unready, HEAD_START).await?;
+            // Roots that have been migrated cannot be ready before the depots are.
+            self.await_ready(&mut starting, HEAD_START, |why| why.contains(CATCHING_UP)).await?;
             for index in 0..self.nodes.len() {
                 if self.nodes[index].role == role {
                     self.start(index)?;
+                    starting.push(index);
                     unready.push(index);
                 }
             }
         }
         loop {
-            self.await_ready(&mut unready, REMINDER).await?;
+            self.await_ready(&mut unready, REMINDER, |_| false).await?;
             let Some(&last) = unready.last() else { return Ok(()) };
             // The others may be waiting only for the roots.
             for index in unready.iter().copied().filter(|&it| it == last || self.nodes[it].role == Role::Root) {
@@ -122,13 +125,18 @@ impl Supervisor {
         }
     }
 
-    /// Takes nodes off `unready` as they become ready, until none is left or `patience` runs out.
-    async fn await_ready(&mut self, unready: &mut Vec<usize>, patience: Duration) -> anyhow::Result<()> {
+    /// Takes nodes off `unready` as they become ready or give a reason that `is_excused`, until none is left or `patience` runs out.
+    async fn await_ready(
+        &mut self,
+        unready: &mut Vec<usize>,
+        patience: Duration,
+        is_excused: fn(String) -> bool,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + patience;
         while let Some(&index) = unready.last().filter(|_| Instant::now() < deadline) {
             let url = self.nodes[index].http.clone();
             let probe = async {
-                let ready = unreadiness(url).await.is_none();
+                let ready = unreadiness(url).await.is_none_or(is_excused);
                 if !ready {
                     sleep(POLL).await;
                 }

@@ -141,7 +141,7 @@ impl Expected {
             let is_current = |row: &Value| row["covered_to"].is_null() || row["covered_to"].as_i64() >= Some(logged_at);
             let has_settled = |row: &Value| row["settled"] == true || row["window"].as_i64() > Some(logged_at);
             let is_done = all.all(|row| is_current(row) || row["window"].is_i64())
-                && ["of_d1", "later"].into_iter().flat_map(rows).all(|row| has_settled(row));
+                && ["of_d1", "later"].into_iter().flat_map(rows).all(has_settled);
             is_done.then_some(answers)
         });
         for (place, (depot, (_, readings))) in DEPOTS.into_iter().zip(&self.logs).enumerate() {

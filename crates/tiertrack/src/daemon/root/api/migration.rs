@@ -12,6 +12,8 @@ use super::{Admin, Refusal, Viewer};
 use crate::daemon::root::Root;
 use crate::http::{ApiError, Bearer, hash_token};
 
+/// What `/-/ready` says meanwhile.
+pub(crate) const CATCHING_UP: &str = "waiting for depots to catch up after a migration";
 /// Enough for a hub's worth of depots, and still a line that can be read.
 const MOST_NAMED: usize = 50;
 

@@ -22,7 +22,7 @@ use crate::http::{self, ApiError, OPEN_METRICS};
 pub(super) async fn ready(State(root): State<Root>) -> Result<&'static str, ApiError> {
     root.be_sure().await?;
     // Only those who have a token may learn the depots' names.
-    root.be_caught_up().await.map_err(|_| ApiError::unavailable("waiting for depots to catch up after a migration"))?;
+    root.be_caught_up().await.map_err(|_| ApiError::unavailable(super::CATCHING_UP))?;
     root.alarm_health.judging_failure().map_or(Ok("ready\n"), |why| Err(ApiError::unavailable(why)))
 }
 
