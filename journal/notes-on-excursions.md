@@ -23,3 +23,8 @@ Two tabs may both send it. Drafts are stored under the token's name, and not cle
 another's words as their own, and the first must not lose them when a token is replaced.
 
 We also found that the field's `maxlength` cut a pasted note at 1,000 characters with no word. It is gone, and the root's refusal is shown instead.
+
+**In the simulator** a note that went through the usual proposals would have drawn random numbers, and so redrawn every seed, with its one failure in 1,500 from
+other causes. Notes change nothing below the roots, so they are slipped into the log between commits, from a generator of their own. Over 300 seeds every count was
+the same with and without them, but for 11,516 more commands. It took 3% more CPU. The first version dropped each note's result, which a root reads as a gap
+in its log; that was caught by reading, before a run.

@@ -4,6 +4,8 @@
 //! some point and the rest never do. Its successor starts from a snapshot and the commands since. A root that is paused,
 //! or cut off from the others, forwards nothing, and applies what it has missed when it is back.
 
+mod shift;
+
 use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
@@ -17,6 +19,7 @@ use tiertrack_root::{
     Applied, Change, ClockVerdict, Command, Forward, Selection, Sequencer, Sessions, State, Timekeeper, Trouble,
 };
 
+use self::shift::Shift;
 use super::clock::{Clock, Instant, NEVER};
 use super::net::Arrival;
 use super::oracle::Edit;
@@ -82,6 +85,7 @@ pub struct ControlRoom {
     snapshot: Vec<u8>,
     /// The commands since, as they would be on disk.
     journal: Vec<Vec<u8>>,
+    shift: Shift,
 }
 
 impl ControlRoom {
@@ -93,6 +97,7 @@ impl ControlRoom {
         state.apply(founding);
         let (snapshot, proposed, journal) = (state.snapshot(), VecDeque::new(), Vec::new());
         ControlRoom {
+            shift: Shift::new(rng.get_seed()),
             rng,
             state,
             roots,
@@ -233,6 +238,13 @@ impl ControlRoom {
     }
 
     pub fn apply(&mut self, command: Command) -> Applied {
+        let commit = |state: &mut State, note: Command| {
+            self.journal.push(postcard::to_stdvec(&note).expect("a command can be serialised"));
+            let applied = state.apply(note);
+            self.roots.iter_mut().filter(|it| it.sessions.is_some()).for_each(|it| it.unapplied.push(applied.clone()));
+            applied.outcome
+        };
+        self.shift.work(&mut self.state, commit).expect("every note is kept");
         self.journal.push(postcard::to_stdvec(&command).expect("a command can be serialised"));
         self.largest_command = self.largest_command.max(self.journal.last().map_or(0, Vec::len));
         let is_step = matches!(command, Command::SetTime(_));
@@ -301,7 +313,7 @@ impl ControlRoom {
         ensure!(restored.snapshot() == self.state.snapshot(), "a restored root's state differs: at {time}");
         ensure!(restored.digest()() == self.state.digest()(), "a restored root's digest differs: at {time}");
         self.state = restored;
-        Ok(())
+        self.shift.check(&self.state)
     }
 
     /// Call while no root is running.
@@ -309,7 +321,7 @@ impl ControlRoom {
         self.state = State::restore(backup)?;
         self.state.branch(restore_id);
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
-        Ok(())
+        self.shift.restored(&self.state)
     }
 
     /// The time that answers are given at.

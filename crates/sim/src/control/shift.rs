@@ -1,0 +1,97 @@
+//! The people on the shift, who write notes on excursions all through a run. No note may be lost, doubled or moved.
+//!
+//! A note changes nothing that hubs or depots hear of. So it is slipped into the roots' log between two commits, with random
+//! numbers of its own, and every seed has notes under all its faults without playing out any differently.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use tiertrack_query::Time;
+use tiertrack_root::{Acknowledgement, Change, Command, ExcursionId, Outcome, State};
+
+use crate::pick;
+
+/// One commit in this many has a note before it.
+const ODDS: u32 = 25;
+/// People look at the top of the list.
+const NEWEST: usize = 6;
+
+pub struct Shift {
+    rng: Rng,
+    /// What each excursion must list.
+    notes: BTreeMap<ExcursionId, Vec<Acknowledgement>>,
+    /// Every list that an excursion has had, for a backup may have any.
+    past: Vec<(ExcursionId, Vec<Acknowledgement>)>,
+}
+
+impl Shift {
+    pub fn new(seed: u64) -> Shift {
+        Shift { rng: Rng::with_seed(seed ^ 0x5_41f7), notes: BTreeMap::new(), past: Vec::new() }
+    }
+
+    /// Now and then writes a note through `commit`, and checks every list. There are few people and few words, so that
+    /// many are requests which have been made before.
+    pub fn work(&mut self, state: &mut State, commit: impl FnOnce(&mut State, Command) -> Outcome) -> Result<()> {
+        if self.rng.u32(0..ODDS) > 0 {
+            return Ok(());
+        }
+        let newest = Vec::from_iter(state.excursions().newest_first(None, false).take(NEWEST).map(|it| it.0));
+        let ids = Vec::from_iter((0..self.rng.usize(1..4)).filter_map(|_| self.rng.choice(&newest).copied()));
+        let Some(first) = ids.first().copied() else { return self.check(state) };
+        let (by, note) = (pick(&mut self.rng, &["ann", "bob"]), pick(&mut self.rng, &["seen", "moved", "mended"]));
+        // Roots' clocks differ, so a note's time says nothing of its place.
+        let time: Time = first.start + self.rng.i64(0..100_000);
+        let is_same = |it: &Acknowledgement| it.by == by && it.note == note;
+        for &id in &ids {
+            let list = self.notes.entry(id).or_default();
+            if !list.iter().any(is_same) {
+                list.push(Acknowledgement { by: by.into(), at: time, note: note.into() });
+                self.past.push((id, list.clone()));
+            }
+        }
+        let change = Change::Acknowledge { ids, note: note.into() };
+        let outcome = commit(state, Command::Admin { who: by.into(), time, change });
+        let kept = self.notes[&first].iter().find(|it| is_same(it)).cloned().map(Outcome::Acknowledged);
+        ensure!(Some(&outcome) == kept.as_ref(), "a note has the wrong reply: {outcome:?}");
+        self.check(state)
+    }
+
+    pub fn check(&self, state: &State) -> Result<()> {
+        let (listed, record) = (listed(state), state.excursions());
+        ensure!(listed == self.notes, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
+        let waiting = record.newest_first(None, false).count() - listed.len();
+        ensure!(record.unacknowledged() == waiting, "the count of excursions with no note is wrong: not {waiting}");
+        Ok(())
+    }
+
+    /// The notes that were written after a backup are gone with its restore.
+    pub fn restored(&mut self, state: &State) -> Result<()> {
+        self.notes = listed(state);
+        let invented = self.notes.iter().find(|&now| !self.past.iter().any(|(id, list)| (id, list) == now));
+        ensure!(invented.is_none(), "a restore has brought back notes that never stood: {invented:?}");
+        Ok(())
+    }
+}
+
+fn listed(state: &State) -> BTreeMap<ExcursionId, Vec<Acknowledgement>> {
+    let record = state.excursions();
+    let noted = record.newest_first(None, false).filter(|(_, it)| it.acknowledged().is_some());
+    noted.map(|(id, it)| (id, it.acknowledgements.iter().map(|it| Acknowledgement::clone(it)).collect())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::plan::Plan;
+    use crate::trial::play;
+    use crate::world::World;
+
+    #[test]
+    fn seeds_have_excursions_with_several_notes() {
+        let has_several = |seed| {
+            let mut world = World::new(Plan::random(seed).with_rules(), false).unwrap();
+            play(&mut world).is_ok() && world.control.shift.notes.values().any(|notes| notes.len() > 2)
+        };
+        assert!((0..30).any(has_several));
+    }
+}
