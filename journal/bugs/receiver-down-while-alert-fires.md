@@ -15,7 +15,7 @@ finished alert firing, and paging again, for ever. So an alert then waits for th
 **No fix is possible.** Take an Alertmanager with two webhooks, of which one is down, and an alert that is routed to one of them. Whichever is down, its counters, its status and its list of alerts are
 the same, since they count by kind of receiver and its log of notifications has no API. In one case the alert has paged, and if it goes on firing it pages again at each `repeat_interval`. In the other it has not, and
 must go on. So any choice is wrong in one of them. Three hours is about the longest wait that pages nobody twice with the default timers. With no `/metrics`, a receiver that is down looks just like one that works.
-`known_issue_an_alert_counts_as_paged_after_hours_in_which_only_some_notifications_fail` shows it.
+[An excursion now fires in that case until someone acknowledges it](../knowing-that-an-alert-paged.md), so this is left only for alarms.
 
 **Tests.** `an_alert_has_not_paged_while_every_notification_fails`, `an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses`.
 It was also tried with a real Alertmanager whose webhook answered 503 for two minutes. Before the fix nobody was paged. After it the page came once, and was then resolved.

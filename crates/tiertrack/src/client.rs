@@ -19,7 +19,7 @@ pub fn builder() -> reqwest::ClientBuilder {
     builder_trusting(public_authorities())
 }
 
-fn builder_trusting(authorities: RootCertStore) -> reqwest::ClientBuilder {
+pub(crate) fn builder_trusting(authorities: RootCertStore) -> reqwest::ClientBuilder {
     let tls = ClientConfig::builder_with_provider(provider().into()).with_safe_default_protocol_versions();
     let tls = tls.expect("the provider has ciphers").with_root_certificates(authorities).with_no_client_auth();
     reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls)

@@ -1,5 +1,7 @@
 //! Alarms on a real network, at the API and at a real Alertmanager.
 
+mod paging_with_alertmanager;
+
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;

@@ -11,6 +11,7 @@
 
 mod acknowledging;
 mod alarms;
+mod alertmanagers;
 pub mod api;
 pub mod backup;
 mod change;
@@ -93,9 +94,8 @@ pub struct Args {
     /// A protocol setting to found the network with.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
-    /// An Alertmanager to deliver alarms to. Repeat it for each of a cluster, and give the same to every root.
-    #[arg(long, value_name = "URL")]
-    alertmanager: Vec<alarms::Alertmanager>,
+    #[command(flatten)]
+    alertmanagers: alertmanagers::AlertmanagerArgs,
     /// How long the certificates that this root signs last. Give the same to every root.
     #[arg(long, value_name = "DURATION", default_value = pki::DEFAULT_LIFE, value_parser = pki::parse_life)]
     certificate_life: Duration,
@@ -232,7 +232,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     duties.spawn(alarms::watch(root.clone()));
     let scheme = if args.node.http.cert.is_some() { "https" } else { "http" };
     let page = args.page_url.unwrap_or_else(|| format!("{scheme}://{}", args.node.http.address));
-    for alertmanager in args.alertmanager {
+    for alertmanager in args.alertmanagers.open()? {
         duties.spawn(alarms::Pager::new(alertmanager.clone(), &page).run(root.clone()));
         duties.spawn(alertmanager.deliver(root.clone()));
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::DATE;
 use reqwest::redirect::{Attempt, Policy};
@@ -19,7 +20,7 @@ use tiertrack_root::{
 };
 use tokio::time::sleep;
 
-use super::contact::{Contact, Notifications, period};
+use super::contact::{Contact, Fingerprint, Group, Muting, Notifications, Paging, period};
 use super::health::FAILING_FOR;
 use super::{ROUND, leftovers};
 use crate::daemon::root::Root;
@@ -33,6 +34,13 @@ const REPEAT: Duration = Duration::from_secs(10);
 const REPEAT_ENDS_FOR: Millis = 300_000;
 const UNSURE_LEASE: Millis = 30_000;
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// Its list of alerts is read this often while any is waiting to page. One that is slow to come, as in a mass thaw, is asked for
+/// so much less often that Alertmanager spends a tenth of its time on it.
+const LIST_EVERY: Duration = Duration::from_secs(4);
+const REST_PER_LIST: u32 = 9;
+const LIST_TIMEOUT: Duration = Duration::from_secs(30);
+const DROPPING: &str =
+    "it accepts alerts and drops them, for being past a limit such as --alerts.per-alertname-limit; raise that";
 const MOST_REDIRECTS: usize = 10;
 const ALERTS_A_REQUEST: usize = 500;
 /// In one entry of the group's log.
@@ -46,19 +54,7 @@ pub struct Alertmanager {
     client: reqwest::Client,
     /// Forgotten whenever a request fails.
     contact: Arc<Mutex<Option<Contact>>>,
-}
-
-impl std::str::FromStr for Alertmanager {
-    type Err = &'static str;
-
-    fn from_str(base: &str) -> Result<Self, Self::Err> {
-        let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse::<Url>().ok();
-        let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
-        let redirects = Policy::custom(|it| if is_the_same_request(&it) { it.follow() } else { it.stop() });
-        let client = crate::client::builder().timeout(TIMEOUT).redirect(redirects).build();
-        let client = client.expect("these settings are valid");
-        Ok(Self { url: url.ok_or("give a URL such as http://host:9093")?, client, contact: Arc::default() })
-    }
+    muting: Arc<Mutex<Arc<Muting>>>,
 }
 
 /// Any other redirect turns a POST into a GET, or leads to a page for signing in, and its 200 would pass for a delivery.
@@ -69,6 +65,11 @@ fn is_the_same_request(attempt: &Attempt) -> bool {
         && attempt.previous().first().and_then(last_part) == last_part(attempt.url())
 }
 
+fn explain(error: &anyhow::Error) -> String {
+    let text = format!("{error:#}");
+    if text.contains("UnknownIssuer") { text + "; give the roots its authority with --alertmanager-ca" } else { text }
+}
+
 fn check_taken(reply: reqwest::Result<Response>) -> anyhow::Result<()> {
     // The URL may hold a password.
     let status = reply.and_then(Response::error_for_status).map_err(reqwest::Error::without_url)?.status();
@@ -77,8 +78,19 @@ fn check_taken(reply: reqwest::Result<Response>) -> anyhow::Result<()> {
 }
 
 impl Alertmanager {
+    pub fn new(base: &str, client: reqwest::ClientBuilder) -> anyhow::Result<Alertmanager> {
+        let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse()?;
+        let redirects = Policy::custom(|it| if is_the_same_request(&it) { it.follow() } else { it.stop() });
+        let client = client.timeout(TIMEOUT).redirect(redirects).build()?;
+        Ok(Alertmanager { url, client, contact: Arc::default(), muting: Arc::default() })
+    }
+
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
     pub async fn deliver(self, root: Root) {
+        tokio::join!(self.send_alarms(&root), self.watch_muting(&root));
+    }
+
+    async fn send_alarms(&self, root: &Root) {
         let host = self.host();
         let (mut sent, mut sure_at, mut repeated_at) = (Ledger::new(), Instant::now(), None::<Instant>);
         let mut swept_at = None;
@@ -108,17 +120,18 @@ impl Alertmanager {
                 // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
                 if !alerts.is_empty() || repeat {
                     self.post(&alerts).await?;
-                    root.alarm_health.delivered(&host, Ok(()));
+                    root.alarm_health
+                        .delivered(&host, if contact.is_dropping() { Err(DROPPING.into()) } else { Ok(()) });
                 }
                 if repeat && swept_at.is_none_or(|at| !contact.is_unbroken_since(at)) {
-                    swept_at = self.end_leftovers(&root, &contact).await.ok().map(|()| Instant::now());
+                    swept_at = self.end_leftovers(root, &contact).await.ok().map(|()| Instant::now());
                 }
-                anyhow::Ok(note_sent(&mut sent, due, &contact))
+                anyhow::Ok(note_sent(&mut sent, due, &contact, &self.muting()))
             };
             let verdicts = match outcome.await {
                 Ok(verdicts) => verdicts,
                 Err(error) => {
-                    root.alarm_health.delivered(&host, Err(format!("{error:#}")));
+                    root.alarm_health.delivered(&host, Err(explain(&error)));
                     repeated_at = None;
                     continue;
                 }
@@ -135,11 +148,42 @@ impl Alertmanager {
         }
     }
 
+    /// This is apart from sending, so that a long list delays no new alert.
+    async fn watch_muting(&self, root: &Root) {
+        let mut rest = ROUND;
+        loop {
+            sleep(rest).await;
+            let (alarms, excursions) = root.glance(|state| (state.alarm_record(), state.excursions())).await;
+            let is_owed = move || {
+                alarms.alerts().any(|(_, it)| it.alert.is_owed)
+                    || excursions.notices().any(|(_, it)| it.fired_at.is_none())
+            };
+            if !(root.leads() && blocking(is_owed).await) {
+                (*self.muting.lock(), rest) = (Arc::default(), ROUND);
+                continue;
+            }
+            let (asked_at, last) = (Instant::now(), self.muting());
+            let reply = self.list("alerts/groups").await.ok();
+            let groups = move || reply.and_then(|json| serde_json::from_slice::<Vec<Group>>(&json).ok());
+            *self.muting.lock() = blocking(move || last.after(groups(), asked_at)).await.into();
+            rest = (REST_PER_LIST * asked_at.elapsed()).clamp(LIST_EVERY, LIST_TIMEOUT);
+        }
+    }
+
+    pub(super) fn muting(&self) -> Arc<Muting> {
+        self.muting.lock().clone()
+    }
+
+    /// One of its lists, with only the alerts that are of our kinds.
+    async fn list(&self, path: &str) -> anyhow::Result<Bytes> {
+        let mut url = self.url.join(path)?;
+        url.query_pairs_mut().append_pair("filter", r#"alertname=~"Tiertrack.+""#);
+        Ok(self.client.get(url).timeout(LIST_TIMEOUT).send().await?.error_for_status()?.bytes().await?)
+    }
+
     /// Resolves the alerts that it still has, whose ends it missed under another leader.
     async fn end_leftovers(&self, root: &Root, contact: &Contact) -> anyhow::Result<()> {
-        let mut url = self.url.clone();
-        url.query_pairs_mut().append_pair("filter", r#"alertname=~"Tiertrack.+""#);
-        let firing = self.client.get(url).send().await?.error_for_status()?.bytes().await?;
+        let firing = self.list("alerts").await?;
         let look = |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions());
         let ((alarms, catalog, excursions), now) = (root.glance(look).await, contact.now());
         let ends = blocking(move || {
@@ -246,12 +290,14 @@ fn known(record: &AlarmRecord) -> BTreeSet<AlertId> {
 }
 
 /// Returns what the replicated state has yet to record of them.
-fn note_sent(sent: &mut Ledger, due: Vec<(Trouble, Episode)>, contact: &Contact) -> Verdicts {
+fn note_sent(sent: &mut Ledger, due: Vec<(Trouble, Episode)>, contact: &Contact, muting: &Muting) -> Verdicts {
     let mut verdicts = Verdicts { has_alerts: true, ..Verdicts::default() };
     for (trouble, episode) in due {
         let id = (trouble, episode.alert.noticed_at);
         let since = contact.firing_since(sent.get(&id).filter(|(last, _)| last.alert.is_owed).map(|it| it.1));
-        if episode.alert.is_owed && contact.has_paged(since) {
+        // Nobody acknowledges an alarm, so nothing but time could end a doubt.
+        let paging = || contact.paging(muting, Fingerprint::of(&alert(&id.0, &episode, 0)["labels"]), since);
+        if episode.alert.is_owed && paging() >= Paging::InDoubt {
             verdicts.paged.push(id.clone());
         } else if !episode.is_firing() && !episode.alert.is_ended {
             verdicts.ended.push(id.clone());
@@ -381,7 +427,9 @@ mod tests {
             let redirect = move || async move { (StatusCode::from_u16(status).unwrap(), [("location", to)]) };
             let routes = axum::Router::new().route("/api/v2/alerts", any(redirect)).fallback(async || "");
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let alertmanager: Alertmanager = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+            let alertmanager =
+                Alertmanager::new(&format!("http://{}", listener.local_addr().unwrap()), crate::client::builder())
+                    .unwrap();
             tokio::spawn(axum::serve(listener, routes).into_future());
             assert_eq!(alertmanager.post(&[json!({})]).await.is_ok(), is_taken, "{status} to {to}");
         }
@@ -398,11 +446,14 @@ mod tests {
         };
         let routes = axum::Router::new().route("/api/v2/status", get(status)).route("/metrics", get(metrics));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let alertmanager: Alertmanager = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let alertmanager =
+            Alertmanager::new(&format!("http://{}", listener.local_addr().unwrap()), crate::client::builder()).unwrap();
         tokio::spawn(axum::serve(listener, routes).into_future());
 
         let since = alertmanager.contact(0).await.unwrap().firing_since(None);
         sleep(2 * REPEAT).await;
-        assert!(!alertmanager.contact(0).await.unwrap().has_paged(since), "it is taken to have paged");
+        let paging =
+            alertmanager.contact(0).await.unwrap().paging(&Muting::Hidden, Fingerprint::of(&Value::Null), since);
+        assert_eq!(paging, Paging::Blocked);
     }
 }

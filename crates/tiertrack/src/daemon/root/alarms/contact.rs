@@ -2,14 +2,19 @@
 //!
 //! Alertmanager does not say whom it has paged. It looks at a new group of alerts after `group_wait`, at an old one only
 //! every `group_interval`, and tells nobody of an alert that was resolved before it looked. So an alert is taken to have
-//! paged once it has fired, without a break, for twice the longest of those timers, and no notification has failed in that time.
+//! paged once it has fired, without a break, for twice the longest of those timers, and in that time
+//! it has not been muted and no notification has failed. Where Alertmanager does not show all that, the alert is in doubt.
 
+mod muting;
+
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::ALARM_MEMORY;
 
+pub use self::muting::{Fingerprint, Group, Muting};
 use crate::utc::rfc3339;
 
 /// Alertmanager's own defaults.
@@ -20,7 +25,7 @@ const PEER_WAIT: Duration = Duration::from_secs(15);
 /// However short its timers are, it waits 10 s for a receiver that hangs before it counts a failure. This is twice that.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(20);
 /// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
-/// so an alert then waits only for this long. By default Alertmanager pages again after four hours.
+/// so an alert is then in doubt after this long. By default Alertmanager pages again after four hours.
 const WAITS_AMONG_SUCCESSES: Duration = Duration::from_secs(3 * 3600);
 /// Its time is known only to the second, and is that of a reply which took a while to come.
 const CLOCK_DOUBT: Millis = 2000;
@@ -34,11 +39,31 @@ pub struct Contact {
     started: Value,
     /// Since when it has neither failed nor restarted.
     since: Instant,
+    config: Arc<str>,
+    /// When that was first seen. It may have ended quiet hours, and groups are then notified afresh.
+    configured_at: Instant,
+    /// Some of its routes have hours in which they notify nobody.
+    has_quiet_hours: bool,
     fires_for: Duration,
     notifications: Option<Notifications>,
     /// When each of those counts was last seen to have grown.
     failed_at: Option<Instant>,
     succeeded_at: Option<Instant>,
+    dropped_at: Option<Instant>,
+    /// The first success after the last time in which a whole wait had none.
+    succeeding_since: Option<Instant>,
+}
+
+/// What has come of an alert that is firing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Paging {
+    /// It has not fired for long enough.
+    Early,
+    /// It has, but was muted, or notifications were failing.
+    Blocked,
+    /// Alertmanager would show the same whether or not it had paged, and more waiting may not tell.
+    InDoubt,
+    Paged,
 }
 
 /// An Alertmanager's attempts to reach its receivers, since it started.
@@ -46,6 +71,8 @@ pub struct Contact {
 pub struct Notifications {
     failed: f64,
     succeeded: f64,
+    /// Alerts that it has accepted and not kept, for being past one of its limits.
+    dropped: f64,
 }
 
 impl Notifications {
@@ -57,7 +84,13 @@ impl Notifications {
         };
         let [requests, refused] = ["notification_requests_total", "notification_requests_failed_total"].map(total);
         let (requests, refused) = (requests.unwrap_or(0.0), refused.unwrap_or(0.0));
-        Some(Notifications { failed: total("notifications_failed_total")? + refused, succeeded: requests - refused })
+        let limits = ["alerts_limited_total", "dispatcher_aggregation_group_limit_reached_total"];
+        let dropped = limits.into_iter().filter_map(total).sum();
+        Some(Notifications {
+            failed: total("notifications_failed_total")? + refused,
+            succeeded: requests - refused,
+            dropped,
+        })
     }
 }
 
@@ -65,18 +98,49 @@ impl Contact {
     /// `status` is its reply to `GET /api/v2/status`, or null. `last` is the contact before, if nothing has failed since.
     pub fn new(time: Time, status: &Value, notifications: Option<Notifications>, last: Option<Contact>) -> Contact {
         let (asked_at, started) = (Instant::now(), status["uptime"].clone());
-        let last = last.filter(|last| last.started == started);
-        let since = last.as_ref().map_or(asked_at, |last| last.since);
+        let config: Arc<str> = status["config"]["original"].as_str().unwrap_or("").into();
         let peers = status["cluster"]["peers"].as_array().map_or(0, |it| it.len().saturating_sub(1));
-        let fires_for = fires_for(status["config"]["original"].as_str().unwrap_or(""), peers as u32);
-        let (before, mut failed_at, mut succeeded_at) =
-            last.map_or((None, None, None), |last| (last.notifications, last.failed_at, last.succeeded_at));
-        if let (Some(before), Some(now)) = (before, notifications) {
-            failed_at = (now.failed > before.failed).then_some(asked_at).or(failed_at);
-            succeeded_at = (now.succeeded > before.succeeded).then_some(asked_at).or(succeeded_at);
+        let last = last.filter(|last| last.started == started);
+        let last = last.as_ref();
+        let mut contact = Contact {
+            time,
+            asked_at,
+            started,
+            since: last.map_or(asked_at, |last| last.since),
+            configured_at: last.filter(|last| last.config == config).map_or(asked_at, |last| last.configured_at),
+            has_quiet_hours: has_quiet_hours(&config),
+            fires_for: fires_for(&config, peers as u32),
+            config,
+            notifications: last.and_then(|last| last.notifications),
+            failed_at: last.and_then(|last| last.failed_at),
+            succeeded_at: last.and_then(|last| last.succeeded_at),
+            dropped_at: last.and_then(|last| last.dropped_at),
+            succeeding_since: last.and_then(|last| last.succeeding_since),
+        };
+        notifications.into_iter().for_each(|counts| contact.count(counts));
+        contact
+    }
+
+    /// Takes in the counts that were read at `asked_at`.
+    fn count(&mut self, now: Notifications) {
+        let (Some(before), at) = (self.notifications.replace(now), Some(self.asked_at)) else { return };
+        if now.dropped > before.dropped {
+            (self.dropped_at, self.failed_at) = (at, at);
         }
-        let notifications = notifications.or(before);
-        Contact { time, asked_at, started, since, fires_for, notifications, failed_at, succeeded_at }
+        if now.failed > before.failed {
+            self.failed_at = at;
+        }
+        if now.succeeded > before.succeeded {
+            if self.succeeded_at.is_none_or(|last| self.asked_at - last > self.fires_for) {
+                self.succeeding_since = at;
+            }
+            self.succeeded_at = at;
+        }
+    }
+
+    /// Whether it has lately answered 200 for alerts that it did not keep. Each is sent again within that time.
+    pub fn is_dropping(&self) -> bool {
+        self.dropped_at.is_some_and(|at| self.asked_at - at <= FIRES_AT_LEAST)
     }
 
     pub fn age(&self) -> Duration {
@@ -98,24 +162,42 @@ impl Contact {
         before.filter(|&before| before >= self.since).unwrap_or_else(Instant::now)
     }
 
-    pub fn has_paged(&self, firing_since: Instant) -> bool {
-        self.has_paged_by(firing_since, Instant::now())
+    /// It goes by when the counts and the list were read, and not by the present. A receiver that hangs is not counted as
+    /// failing until a whole interval has passed.
+    pub fn paging(&self, muting: &Muting, alert: Fingerprint, firing_since: Instant) -> Paging {
+        let has_lasted = |from: Instant, to: Instant| to.saturating_duration_since(from) >= self.fires_for;
+        if firing_since < self.since || !has_lasted(firing_since.max(self.configured_at), self.asked_at) {
+            return Paging::Early;
+        }
+        let shows_quiet_hours = match muting {
+            Muting::Watched(watch) if has_lasted(watch.heard_since(alert).max(firing_since), watch.listed_at) => {
+                watch.shows_quiet_hours
+            }
+            Muting::Hidden => false,
+            Muting::Watched(_) | Muting::Unasked => return Paging::Blocked,
+        };
+        let in_doubt_if = |may_have_paged| if may_have_paged { Paging::InDoubt } else { Paging::Blocked };
+        if self.failed_at.is_some_and(|at| !has_lasted(at, self.asked_at)) {
+            let may_be_anothers = self.succeeded_at.is_some_and(|at| has_lasted(firing_since, at));
+            return in_doubt_if(may_be_anothers && self.asked_at - firing_since >= WAITS_AMONG_SUCCESSES);
+        }
+        match (self.notifications, muting) {
+            (None, _) => Paging::InDoubt,
+            // When quiet hours end, each group is notified in its own time.
+            _ if self.has_quiet_hours && !shows_quiet_hours => in_doubt_if(
+                self.succeeded_at > Some(firing_since)
+                    && self.succeeding_since.is_some_and(|at| has_lasted(at, self.asked_at)),
+            ),
+            (_, Muting::Hidden) => Paging::InDoubt,
+            _ => Paging::Paged,
+        }
     }
+}
 
-    fn has_paged_by(&self, firing_since: Instant, now: Instant) -> bool {
-        let fired_for = now.saturating_duration_since(firing_since);
-        // That nothing has failed is known only as far as the counts were read.
-        let is_quiet = self.failed_at.is_none_or(|at| self.asked_at - at >= self.fires_for);
-        // A receiver that hangs is not counted as failing until a whole interval has passed.
-        let is_read =
-            self.notifications.is_none() || self.asked_at.saturating_duration_since(firing_since) >= self.fires_for;
-        let may_be_anothers =
-            self.succeeded_at.is_some_and(|at| at.saturating_duration_since(firing_since) > self.fires_for);
-        firing_since >= self.since
-            && fired_for >= self.fires_for
-            && is_read
-            && (is_quiet || may_be_anothers && fired_for >= WAITS_AMONG_SUCCESSES)
-    }
+/// A list of intervals that is not indented only names them, and no route need use it.
+fn has_quiet_hours(config: &str) -> bool {
+    let mut keys = config.lines().filter(|line| line.starts_with(' ')).map(|line| line.trim_start_matches([' ', '-']));
+    keys.any(|key| key.starts_with("mute_time_intervals:") || key.starts_with("active_time_intervals:"))
 }
 
 /// Alertmanager prints its configuration in one way, with the top route's settings indented by two spaces. It may wait for all its
@@ -142,6 +224,7 @@ pub fn period(start: Time, resolved_at: Option<Time>, now: Time) -> (String, Str
 mod tests {
     use serde_json::json;
 
+    use super::Paging::*;
     use super::*;
 
     #[test]
@@ -157,67 +240,122 @@ mod tests {
         }
     }
 
+    const SHORT: &str = "route:\n  group_wait: 5s\n  group_interval: 5s\n";
+    const HOUR: u64 = 3600;
+
+    /// An alert that has fired from the first contact on.
+    struct Story {
+        contact: Contact,
+        muting: Muting,
+    }
+
+    impl Story {
+        fn new(status: Value) -> Story {
+            let contact = Contact::new(0, &status, Some(Notifications::default()), None);
+            Story { muting: Muting::Unasked.after(Some(Vec::new()), contact.since), contact }
+        }
+
+        fn with_config(config: &str) -> Story {
+            Story::new(json!({"config": {"original": config}}))
+        }
+
+        /// Its paging once these have been read at this second: counts of failures and successes, and its status in each group.
+        fn read(&mut self, second: u64, (failed, succeeded): (u8, u8), statuses: &[Value]) -> Paging {
+            self.contact.asked_at = self.contact.since + Duration::from_secs(second);
+            self.contact.count(Notifications { failed: failed.into(), succeeded: succeeded.into(), dropped: 0.0 });
+            let groups = statuses.iter().map(|status| json!({"alerts": [{"labels": {"a": "b"}, "status": status}]}));
+            self.muting = self.muting.after(serde_json::from_value(groups.collect()).unwrap(), self.contact.asked_at);
+            self.paging()
+        }
+
+        fn paging(&self) -> Paging {
+            self.contact.paging(&self.muting, Fingerprint::of(&json!({"a": "b", "c": ""})), self.contact.since)
+        }
+    }
+
     #[test]
     fn a_member_of_a_cluster_has_not_paged_while_it_may_be_waiting_for_its_peers() {
         let config = json!({"original": "route:\n  group_wait: 10s\n  group_interval: 10s\n"});
-        let contact = Contact::new(0, &json!({"config": config, "cluster": {"peers": [{}, {}, {}]}}), None, None);
-        let has_paged = |seconds| contact.has_paged_by(contact.since, contact.since + Duration::from_secs(seconds));
-        assert_eq!([40, 79, 80].map(has_paged), [false, false, true]);
+        let mut story = Story::new(json!({"config": config, "cluster": {"peers": [{}, {}, {}]}}));
+        assert_eq!([40, 79, 80].map(|second| story.read(second, (0, 0), &[])), [Early, Early, Paged]);
     }
 
     #[test]
     fn with_short_timers_an_alert_has_not_paged_before_a_receiver_that_hangs_would_be_counted() {
-        let status = json!({"config": {"original": "route:\n  group_wait: 5s\n  group_interval: 5s\n"}});
-        let first = Contact::new(0, &status, Some(Notifications::default()), None);
-        let has_paged = |read_after, after| {
-            let contact = Contact { asked_at: first.since + Duration::from_secs(read_after), ..first.clone() };
-            contact.has_paged_by(first.since, first.since + Duration::from_secs(after))
-        };
-        assert_eq!([has_paged(14, 14), has_paged(14, 23), has_paged(24, 24)], [false, false, true]);
+        let mut story = Story::with_config(SHORT);
+        assert_eq!([14, 19, 24].map(|second| story.read(second, (0, 0), &[])), [Early, Early, Paged]);
     }
 
     #[test]
     fn a_failure_or_a_restart_starts_an_alerts_time_afresh() {
         let contact = |uptime: u8, last| {
             std::thread::sleep(Duration::from_millis(1));
-            Contact { fires_for: Duration::ZERO, ..Contact::new(0, &json!({"uptime": uptime}), None, last) }
+            let status = json!({"uptime": uptime});
+            Contact { fires_for: Duration::ZERO, ..Contact::new(0, &status, None, last) }
         };
         let first = contact(1, None);
-        let since = first.firing_since(None);
-        let later = [contact(1, Some(first.clone())), contact(2, Some(first)), contact(1, None)];
-        assert_eq!(later.map(|it| it.has_paged(since)), [true, false, false]);
+        let (since, first) = (first.firing_since(None), || Some(first.clone()));
+        let later = [contact(1, first()), contact(2, first()), contact(1, None)];
+        let paging = later.map(|it| it.paging(&Muting::Hidden, Fingerprint::of(&Value::Null), since));
+        assert_eq!(paging, [InDoubt, Early, Early]);
     }
 
-    /// Whether an alert has paged after these counts of failures and successes, read an hour apart.
-    fn has_paged_after(counts: &[(u8, u8)]) -> bool {
-        let mut last = None::<Contact>;
-        for &(failed, succeeded) in counts {
-            let counts = Notifications { failed: failed.into(), succeeded: succeeded.into() };
-            let mut next = Contact::new(0, &Value::Null, Some(counts), last.clone());
-            let (real, pretended) = (next.asked_at, last.map_or(next.asked_at, |it| it.asked_at + HOUR));
-            let pretend = |at| if at == real { pretended } else { at };
-            (next.asked_at, next.failed_at) = (pretended, next.failed_at.map(pretend));
-            next.succeeded_at = next.succeeded_at.map(pretend);
-            last = Some(next);
-        }
-        last.is_some_and(|it| it.has_paged_by(it.since, it.asked_at))
+    /// An alert's paging after these counts of failures and successes, read an hour apart.
+    fn after(counts: &[(u8, u8)]) -> Paging {
+        let mut story = Story::with_config("");
+        (0..).zip(counts).map(|(hour, &counts)| story.read(hour * HOUR, counts, &[])).last().unwrap()
     }
-
-    const HOUR: Duration = Duration::from_secs(3600);
 
     #[test]
     fn an_alert_waits_for_a_receiver_that_is_down_but_not_for_ever_for_someone_elses() {
-        assert!(has_paged_after(&[(7, 0), (7, 1)]), "failures from before it fired");
-        assert!(!has_paged_after(&[(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)]), "nobody has been reached");
-        assert!(has_paged_after(&[(0, 0), (1, 0), (2, 0), (2, 1)]), "the receiver is back");
-        assert!(!has_paged_after(&[(0, 0), (1, 1), (2, 2)]), "either receiver may be ours");
+        assert_eq!(after(&[(7, 0), (7, 1)]), Paged, "failures from before it fired");
+        assert_eq!(after(&[(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)]), Blocked, "nobody has been reached");
+        assert_eq!(after(&[(0, 0), (1, 0), (2, 0), (2, 1)]), Paged, "the receiver is back");
+        assert_eq!(after(&[(0, 0), (1, 1), (2, 2)]), Blocked, "either receiver may be ours");
     }
 
-    /// Known issue: the receiver that fails may be ours, and the one that works someone else's.
     #[test]
-    #[should_panic(expected = "it is taken to have paged")]
-    fn known_issue_an_alert_counts_as_paged_after_hours_in_which_only_some_notifications_fail() {
-        assert!(!has_paged_after(&[(0, 0), (1, 1), (2, 2), (3, 3)]), "it is taken to have paged");
+    fn an_alert_is_in_doubt_after_hours_in_which_only_some_notifications_fail_or_if_a_proxy_hides_them() {
+        assert_eq!(after(&[(0, 0), (1, 1), (2, 2), (3, 3)]), InDoubt);
+        let mut story = Story::with_config(SHORT);
+        assert_eq!(story.read(60, (0, 0), &[]), Paged);
+        let without_counts =
+            Story { contact: Contact { notifications: None, ..story.contact.clone() }, muting: story.muting.clone() };
+        let without_list = Story { muting: Muting::Unasked.after(None, story.contact.asked_at), ..story };
+        assert_eq!([without_counts.paging(), without_list.paging()], [InDoubt; 2]);
+    }
+
+    #[test]
+    fn an_alert_has_not_paged_until_a_whole_wait_after_it_was_muted_in_all_its_groups() {
+        let status = |silences: &[&str], intervals: &[&str]| json!({"silencedBy": silences, "mutedBy": intervals});
+        let config = format!("{SHORT}  routes:\n  - mute_time_intervals:\n    - night\n");
+        for muted in [status(&["id"], &[]), status(&[], &["night"])] {
+            let (mut story, heard) = (Story::with_config(&config), status(&[], &[]));
+            assert_eq!(story.read(HOUR, (0, 9), &[muted.clone(), muted.clone()]), Blocked);
+            // A list that does not come says nothing.
+            story.muting = story.muting.after(None, story.contact.asked_at + Duration::from_secs(HOUR));
+            assert_eq!(story.paging(), Blocked);
+            let later = [19, 20].map(|after| story.read(HOUR + after, (0, 9), &[muted.clone(), heard.clone()]));
+            assert_eq!(later, [Blocked, Paged]);
+        }
+    }
+
+    #[test]
+    fn where_quiet_hours_are_not_shown_an_alert_waits_for_some_notification_and_is_then_in_doubt() {
+        let mut story = Story::with_config(&format!("{SHORT}  routes:\n  - active_time_intervals:\n    - day\n"));
+        let rounds = [(8 * HOUR, 0), (8 * HOUR + 10, 1), (8 * HOUR + 20, 2), (8 * HOUR + 30, 3)];
+        let paging = rounds.map(|(second, succeeded)| story.read(second, (0, succeeded), &[json!({"silencedBy": []})]));
+        assert_eq!(paging, [Blocked, Blocked, Blocked, InDoubt]);
+    }
+
+    #[test]
+    fn an_alert_has_not_paged_while_alerts_are_dropped_for_a_limit() {
+        let mut story = Story::with_config(SHORT);
+        assert_eq!(story.read(60, (0, 0), &[]), Paged);
+        let metrics =
+            "alertmanager_notifications_failed_total 0\nalertmanager_alerts_limited_total{alertname=\"A\"} 3\n";
+        story.contact.count(Notifications::read(metrics).unwrap());
+        assert_eq!((story.paging(), story.contact.is_dropping()), (Blocked, true));
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Sends one alert for each excursion to one Alertmanager.
 //!
 //! Alertmanager tells nobody of an alert that was resolved before it paged. So every alert fires until the replicated
-//! state says that it [has paged](Contact::has_paged), even if its excursion was over before the roots learned of it, and its
-//! text then says so. No root's clock has a part in that, and a new leader fires nothing that an old one has resolved.
+//! state says that it [has paged](Contact::paging), even if its excursion was over before the roots learned of it, and its
+//! text then says so. One that may not have paged fires until a person acknowledges it. No root's clock has a part in that, and a new leader fires nothing that an old one has resolved.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::ROUND;
 use super::alertmanager::Alertmanager;
-use super::contact::{Contact, period};
+use super::contact::{Contact, Fingerprint, Muting, Paging, period};
 use crate::daemon::root::Root;
 use crate::daemon::root::api::excursions::ListedExcursion;
 use crate::daemon::root::handle::blocking;
@@ -43,6 +43,7 @@ struct Sent {
     has_paged: bool,
     /// Enough to resolve it, should it leave the replicated state while this Alertmanager is out of reach.
     labels: Value,
+    fingerprint: Fingerprint,
 }
 
 pub struct Pager {
@@ -123,18 +124,20 @@ impl Pager {
     }
 
     fn batch(&mut self, catalog: &Catalog, record: &ExcursionRecord, is_round: bool, contact: &Contact) -> Batch {
-        let (mut batch, mut repeats) = (Batch::default(), Vec::new());
+        let (mut batch, mut repeats, muting) = (Batch::default(), Vec::new(), self.alertmanager.muting());
+        let known = (contact, &*muting);
         for (id, notice) in record.notices() {
             let (Some(excursion), sent) = (record.get(id), self.sent.get(&id)) else { continue };
             let is_firing = excursion.end.is_none() || notice.fired_at.is_none();
             let due = (id, notice, excursion, is_firing);
             match sent {
                 Some(sent) if (&sent.excursion, sent.is_firing) == (excursion, is_firing) => {
-                    let is_ripe = is_firing && !sent.has_paged && has_paged(contact, sent.since);
+                    let is_ripe =
+                        is_firing && !sent.has_paged && has_paged(known, excursion, sent.fingerprint, sent.since);
                     repeats
                         .extend((is_round && (is_ripe || sent.at.elapsed() >= REPEAT_AFTER)).then_some((sent.at, due)));
                 }
-                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, contact),
+                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, known),
                 _ => {}
             }
             if let Some(sent) = sent.filter(|_| is_round) {
@@ -144,7 +147,7 @@ impl Pager {
         }
         repeats.sort_unstable_by_key(|(at, _)| *at);
         for (_, due) in repeats.into_iter().take(MOST_REPEATED) {
-            self.add(&mut batch, (catalog, record), due, contact);
+            self.add(&mut batch, (catalog, record), due, known);
         }
         if is_round {
             self.sent.retain(|&id, sent| sent.is_firing || record.notice(id).is_some());
@@ -162,15 +165,16 @@ impl Pager {
         batch: &mut Batch,
         (catalog, record): (&Catalog, &ExcursionRecord),
         (id, notice, excursion, is_firing): (ExcursionId, &Notice, &Excursion, bool),
-        contact: &Contact,
+        known @ (contact, _): (&Contact, &Muting),
     ) {
         let resolved_at = (!is_firing).then(|| notice.ended_at.max(notice.fired_at).unwrap_or(Time::MAX));
         let period = period(id.start.min(excursion.listed_at), resolved_at, contact.now());
         let alert = alert(&ListedExcursion::new(catalog, record, id, excursion), notice, period, &self.page);
         let since = contact.firing_since(self.sent.get(&id).map(|sent| sent.since));
-        let has_paged = has_paged(contact, since);
+        let fingerprint = Fingerprint::of(&alert["labels"]);
+        let has_paged = has_paged(known, excursion, fingerprint, since);
         let (excursion, labels) = (excursion.clone(), alert["labels"].clone());
-        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), since, has_paged, labels }));
+        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), since, has_paged, labels, fingerprint }));
         batch.alerts.push(alert);
     }
 }
@@ -181,8 +185,10 @@ pub fn parse_page_url(text: &str) -> Result<String, &'static str> {
     url.map(String::from).ok_or("give a URL such as https://control.example.net")
 }
 
-fn has_paged(contact: &Contact, since: Instant) -> bool {
-    contact.has_paged(since) && since.elapsed() >= FIRES_AT_LEAST
+/// A note proves that a person knows, whatever Alertmanager has done.
+fn has_paged((contact, muting): (&Contact, &Muting), it: &Excursion, alert: Fingerprint, since: Instant) -> bool {
+    let enough = if it.acknowledged().is_some() { Paging::Blocked } else { Paging::Paged };
+    contact.paging(muting, alert, since) >= enough && since.elapsed() >= FIRES_AT_LEAST
 }
 
 fn alert(it: &ListedExcursion, notice: &Notice, (starts, ends): (String, String), page: &str) -> Value {
