@@ -340,6 +340,7 @@ impl Session {
             },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             archival: old.archival,
+            copied_to: old.copied_to,
         };
         let mut boot_ends = Vec::new();
         if old.mark.is_none_or(|mark| mark.boot != tip.mark.boot) {

@@ -1,14 +1,16 @@
 //! The hub: merges its depots' intervals, and forwards a cell only when it drifts outside the hub's own.
 //!
-//! It keeps nothing that cannot be had again, and on disk only what its dials have cost and how far depots have reported. The root's word settles every doubt: a sync replaces
-//! the hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
+//! No answer rests on anything that it keeps. The root's word settles every doubt: a sync replaces the
+//! hub's idea of what the root holds, and the next report is the difference between that and what the depots say.
 //!
 //! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
-//! and makes reports of it, and `allowance` decides how precise each depot must be.
+//! and makes reports of it, and `allowance` decides how precise each depot must be. `copy` keeps the depots' records on its disk and
+//! on its watchers'.
 
 mod allowance;
 mod archive;
 mod cohort;
+mod copy;
 mod depots;
 mod enrolment;
 mod inquiries;
@@ -28,6 +30,7 @@ use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
 use self::cohort::report::{Remains, ReportStream};
 use self::cohort::tallies::Ration;
+use self::copy::Copying;
 use self::depots::DepotLink;
 use self::depots::accounts::Account;
 use self::depots::heavy_frames::HeavyFrames;
@@ -130,6 +133,7 @@ pub struct Hub {
     enrolment: Enrolment,
     archive: Option<Archiving>,
     archive_id: ArchiveId,
+    copy: Copying,
     traffic: Traffic,
     out: Outbox,
 }
@@ -178,6 +182,7 @@ impl Hub {
             enrolment: Enrolment::default(),
             archive: config.has_archive.then(Archiving::default),
             archive_id: ArchiveId::default(),
+            copy: Copying::default(),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -286,6 +291,8 @@ impl Hub {
             Event::Closed(conn) => self.forget_link(conn),
             Event::Received(conn, bytes) => self.receive(conn, bytes),
         }
+        self.watch.shun(&self.revoked, &mut self.out);
+        let copy_at = self.tend_copy();
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
@@ -318,7 +325,7 @@ impl Hub {
             }
         }
         let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at), Mono::min);
+        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at).min(copy_at), Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
@@ -444,7 +451,10 @@ impl Hub {
         if is_foreign {
             tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
             self.members.clear();
-            std::mem::take(&mut self.links).into_keys().for_each(|conn| self.out.close(conn));
+            for conn in std::mem::take(&mut self.links).into_keys() {
+                self.out.close(conn);
+                self.close_copy(conn);
+            }
             // A new link has nothing in flight, so it can be kept. After a restore, every hub's handshakes would empty the budget.
             if !is_first || !self.uplink.is_free() {
                 return self.uplink.start_afresh(self.clock, &mut self.out);

@@ -6,12 +6,16 @@
 //!
 //! An echo also carries what depots have [reported](tiertrack_protocol::Memory) since the last, so that one hub is not all that knows.
 //! As far as there is room, so it does the last steps of their [trails](tiertrack_protocol::Trail).
-//! Each piece of news is a frame that has no zero in it but its last byte. So to release 0.2.0 it is just an echo.
+//!
+//! The same link carries the [copy](crate::copy) of the watched hub's depots' records. Each message, either way, is postcard in
+//! a frame that has no zero in it but its last byte. The byte that is echoed is an empty frame.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::copy::{Ack, Push};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::time::Mono;
@@ -21,15 +25,64 @@ use tiertrack_protocol::{Conn, Event, Memory, ReportedMark, Route, Trail, valida
 
 /// Links from watchers. A hub has two, and they may be redialling.
 const MOST_WATCHERS: usize = 16;
-/// An echo takes no more news once it is this long, so that it is not late. Nor is any one frame longer.
+/// An echo takes no more news once it is this long, so that it is not late.
 const LONGEST_ECHO: usize = 8192;
+/// Frames from a watched hub and from a watcher. The first holds the largest extract, at 100 bytes a record.
+const LONGEST_PUSH: usize = 16 << 20;
+const LONGEST_ACK: usize = 2048;
 /// Of the watched hubs' depots. They take 8 MB at most.
 const MOST_TRAILS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
-enum News {
+pub(crate) enum FromWatched {
     Reported { depot: String, process: ProcessId, marks: Vec<ReportedMark> },
     Step { depot: String, step: LastStep },
+    Copy(Push),
+}
+
+impl FromWatched {
+    pub fn frame(&self) -> Vec<u8> {
+        frame(self)
+    }
+}
+
+pub(crate) fn frame(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec_cobs(message).expect("what hubs say to each other can be serialised")
+}
+
+/// What the copy needs to know of the links between hubs.
+pub(crate) enum Heard {
+    WatcherCame(Conn),
+    /// A link of either kind has ended.
+    Gone(Conn),
+    /// From the named hub.
+    Push(Conn, String, Push),
+    Ack(Conn, Ack),
+}
+
+/// The start of a frame.
+#[derive(Default)]
+struct Partial(Vec<u8>);
+
+impl Partial {
+    /// The messages that these bytes complete. A frame that is too long or makes no sense is passed over.
+    fn read<T: DeserializeOwned>(&mut self, bytes: &[u8], longest: usize) -> Vec<T> {
+        let mut messages = Vec::new();
+        for part in bytes.split_inclusive(|&byte| byte == 0) {
+            self.0.extend(&part[..part.len().min(longest - self.0.len())]);
+            if part.ends_with(&[0]) {
+                messages.extend(postcard::from_bytes_cobs(&mut std::mem::take(&mut self.0)).ok());
+            }
+        }
+        messages
+    }
+}
+
+struct Watcher {
+    /// Of its certificate.
+    serial: u64,
+    untold: Untold,
+    partial: Partial,
 }
 
 /// The hubs that this one of `count` should watch: the one before it, to whose depots it is the first fallback, and one far
@@ -42,8 +95,7 @@ struct Target {
     route: Route,
     conn: Option<Conn>,
     state: State,
-    /// The start of a frame.
-    partial: Vec<u8>,
+    partial: Partial,
 }
 
 /// The depots that a watcher has yet to be told of.
@@ -77,7 +129,8 @@ enum State {
 
 pub(super) struct Watch {
     targets: Vec<Target>,
-    watchers: BTreeMap<Conn, Untold>,
+    watchers: BTreeMap<Conn, Watcher>,
+    heard: Vec<Heard>,
     /// What the watched hubs have passed on, by the depots' names.
     trails: BTreeMap<String, Trail>,
     due_at: Mono,
@@ -85,9 +138,10 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn new(routes: Vec<Route>, clock: Mono) -> Watch {
-        let target = |route| Target { route, conn: None, state: State::Unheard { until: clock }, partial: Vec::new() };
-        let (watchers, trails) = Default::default();
-        Watch { targets: routes.into_iter().map(target).collect(), watchers, trails, due_at: clock }
+        let target =
+            |route| Target { route, conn: None, state: State::Unheard { until: clock }, partial: Partial::default() };
+        let (watchers, heard, trails) = Default::default();
+        Watch { targets: routes.into_iter().map(target).collect(), watchers, heard, trails, due_at: clock }
     }
 
     pub fn trail_of(&self, depot: &str) -> Option<&Trail> {
@@ -102,9 +156,22 @@ impl Watch {
         self.watchers.contains_key(&conn) || self.targets.iter().any(|target| target.conn == Some(conn))
     }
 
+    pub fn take_heard(&mut self) -> Vec<Heard> {
+        std::mem::take(&mut self.heard)
+    }
+
+    /// A watcher is sent every reading, so one whose key is revoked must go. Call in each step.
+    pub fn shun(&mut self, revoked: &BTreeSet<u64>, out: &mut Outbox) {
+        for (conn, _) in self.watchers.extract_if(.., |_, watcher| revoked.contains(&watcher.serial)) {
+            out.close(conn);
+            self.heard.retain(|heard| !matches!(heard, Heard::WatcherCame(came) if *came == conn));
+            self.heard.push(Heard::Gone(conn));
+        }
+    }
+
     /// Call when a depot has reported.
     pub fn pass_on(&mut self, depot: &str) {
-        for untold in self.watchers.values_mut() {
+        for Watcher { untold, .. } in self.watchers.values_mut() {
             untold.marks.entry(depot.to_owned()).or_insert(true);
             untold.steps.insert(depot.to_owned());
         }
@@ -114,9 +181,14 @@ impl Watch {
     pub fn hear(&mut self, clock: Mono, event: &Event, memory: &mut Memory, out: &mut Outbox) -> bool {
         let conn = match *event {
             Event::Accepted(conn, ref peer) if peer.is_hub => {
-                self.watchers.insert(conn, Untold::all_of(memory));
-                if self.watchers.len() > MOST_WATCHERS {
-                    self.watchers.pop_first().into_iter().for_each(|(oldest, _)| out.close(oldest));
+                let (untold, partial) = (Untold::all_of(memory), Partial::default());
+                self.watchers.insert(conn, Watcher { serial: peer.serial, untold, partial });
+                self.heard.push(Heard::WatcherCame(conn));
+                if self.watchers.len() > MOST_WATCHERS
+                    && let Some((oldest, _)) = self.watchers.pop_first()
+                {
+                    out.close(oldest);
+                    self.heard.push(Heard::Gone(oldest));
                 }
                 return true;
             }
@@ -127,23 +199,28 @@ impl Watch {
         match (self.targets.iter_mut().find(|target| target.conn == Some(conn)), event) {
             (Some(target), Event::Connected(_)) => {
                 out.send(conn, vec![0]);
-                target.partial.clear();
+                target.partial = Partial::default();
                 target.state = State::Unheard { until: clock + GIVE_UP };
             }
             (Some(target), Event::Received(_, bytes)) => {
                 target.state = State::Well { ask_at: clock + WATCH_EVERY };
-                target.read(bytes, memory, &mut self.trails);
+                let pushes = target.read(bytes, memory, &mut self.trails);
+                self.heard.extend(pushes.into_iter().map(|push| Heard::Push(conn, target.route.name.clone(), push)));
             }
             // If the hub has died, the root has seen its own links close.
             (Some(target), Event::Closed(_)) => {
                 (target.conn, target.state) = (None, State::Unheard { until: clock + REDIAL_EVERY / 2 });
             }
-            (None, Event::Received(..)) => {
-                self.watchers.get_mut(&conn).into_iter().for_each(|untold| out.send(conn, echo(untold, memory)))
+            (None, Event::Received(_, bytes)) => {
+                if let Some(Watcher { untold, partial, .. }) = self.watchers.get_mut(&conn) {
+                    self.heard.extend(partial.read(bytes, LONGEST_ACK).into_iter().map(|ack| Heard::Ack(conn, ack)));
+                    out.send(conn, echo(untold, memory));
+                }
             }
             (None, Event::Closed(_)) => drop(self.watchers.remove(&conn)),
             _ => {}
         }
+        self.heard.extend((is_ours && matches!(event, Event::Closed(_))).then_some(Heard::Gone(conn)));
         is_ours
     }
 
@@ -164,7 +241,10 @@ impl Watch {
                     State::Unheard { until: clock + GIVE_UP }
                 }
                 _ => {
-                    target.conn.replace(out.dial(&target.route)).into_iter().for_each(|old| out.close(old));
+                    if let Some(old) = target.conn.replace(out.dial(&target.route)) {
+                        out.close(old);
+                        self.heard.push(Heard::Gone(old));
+                    }
                     State::Unheard { until: clock + GIVE_UP }
                 }
             };
@@ -182,38 +262,36 @@ fn echo(untold: &mut Untold, memory: &Memory) -> Vec<u8> {
         let (process, reported) = &memory.own[&depot];
         // A cursor has two marks at most.
         let marks = reported.0[if knows_earlier { reported.0.len().saturating_sub(2) } else { 0 }..].to_vec();
-        let news = News::Reported { depot, process: *process, marks };
-        bytes.extend(postcard::to_stdvec_cobs(&news).expect("marks can be serialised"));
+        bytes.extend(FromWatched::Reported { depot, process: *process, marks }.frame());
     }
     while bytes.len() < LONGEST_ECHO
         && let Some(depot) = untold.steps.pop_first()
     {
-        let news = memory.trails.get(&depot).and_then(Trail::last_step).map(|step| News::Step { depot, step });
-        let frame = news.map(|news| postcard::to_stdvec_cobs(&news).expect("a step can be serialised"));
+        let news = memory.trails.get(&depot).and_then(Trail::last_step).map(|step| FromWatched::Step { depot, step });
+        let frame = news.map(|news| news.frame());
         bytes.extend(frame.filter(|frame| frame.len() <= LONGEST_ECHO).unwrap_or_default());
     }
     bytes
 }
 
 impl Target {
-    /// A frame that makes no sense may be a later release's, and is passed over.
-    fn read(&mut self, bytes: &[u8], memory: &mut Memory, trails: &mut BTreeMap<String, Trail>) {
-        for part in bytes.split_inclusive(|&byte| byte == 0) {
-            self.partial.extend(part.iter().take(LONGEST_ECHO - self.partial.len()));
-            if !part.ends_with(&[0]) {
-                continue;
-            }
-            match postcard::from_bytes_cobs(&mut std::mem::take(&mut self.partial)) {
-                Ok(News::Reported { depot, process, marks }) if validate::is_fit_to_pass_on(&depot, &marks) => {
+    /// Returns what is for the copy.
+    fn read(&mut self, bytes: &[u8], memory: &mut Memory, trails: &mut BTreeMap<String, Trail>) -> Vec<Push> {
+        let mut pushes = Vec::new();
+        for message in self.partial.read(bytes, LONGEST_PUSH) {
+            match message {
+                FromWatched::Reported { depot, process, marks } if validate::is_fit_to_pass_on(&depot, &marks) => {
                     memory.hear(&self.route.name, depot, process, marks);
                 }
-                Ok(News::Step { depot, step }) if validate::is_fit_to_pass_on(&depot, &[]) => {
+                FromWatched::Step { depot, step } if validate::is_fit_to_pass_on(&depot, &[]) => {
                     trails.entry(depot).or_default().follow(step);
                     keep_at_most(trails, MOST_TRAILS);
                 }
+                FromWatched::Copy(push) => pushes.push(push),
                 _ => {}
             }
         }
+        pushes
     }
 
     fn due_at(&self) -> Mono {
@@ -238,7 +316,7 @@ mod tests {
         }
         let mut watch = Watch::new(vec![Route { name: "h".into(), address: String::new() }], Mono::ZERO);
         let mut untold = Untold::all_of(&own);
-        let mut read = |bytes: &[u8]| watch.targets[0].read(bytes, &mut watchers, &mut watch.trails);
+        let mut read = |bytes: &[u8]| drop(watch.targets[0].read(bytes, &mut watchers, &mut watch.trails));
         read(rubbish);
         while !untold.marks.is_empty() {
             echo(&mut untold, &own).chunks(piece).for_each(&mut read);

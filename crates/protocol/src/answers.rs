@@ -68,6 +68,9 @@ pub struct Source {
     /// Why it has been rejecting readings lately. `GET /api/v1/rejections` has the details.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rejecting: Vec<Reason>,
+    /// What is covered up to this time is on a hub's disk. It is `covered_to`, except behind a backlog or a disk's fault.
+    #[serde(default)]
+    pub copied_to: Option<i64>,
     /// Every reading that counts and was logged by this time is in the archive, unless it was lost first.
     #[serde(default)]
     pub archived_to: Option<i64>,

@@ -38,6 +38,8 @@ pub struct Cursor {
     /// Why the depot has been rejecting readings lately.
     pub rejecting: Reasons,
     pub archival: Archival,
+    /// What is covered up to this log time is on a hub's disk. `None` until a hub has been seeded. Hubs set it, and not the depot.
+    pub copied_to: Option<Time>,
 }
 
 impl Default for Cursor {
@@ -60,6 +62,7 @@ impl Cursor {
         losses: Losses::NONE,
         rejecting: Reasons(0),
         archival: Archival::NONE,
+        copied_to: None,
     };
 
     pub fn covered_to(self) -> Option<Time> {
@@ -73,6 +76,7 @@ impl Cursor {
             time: floor.logged_at,
             mark: None,
             floor,
+            copied_to: self.copied_to.map(|to| if to == self.time { floor.logged_at } else { to }),
             losses: Losses { latest: self.losses.latest, damaged_files: self.losses.damaged_files, ..Losses::NONE },
             ..self
         }

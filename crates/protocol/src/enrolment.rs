@@ -74,6 +74,18 @@ pub struct NodeFacts {
     pub expires: i64,
     /// Where a hub says that depots can dial it.
     pub address: Option<String>,
+    /// What a hub says is wrong with the disk that has its copy of its depots' logs.
+    pub disk: Option<DiskFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// It is full, or gives errors.
+    Failing,
+    Hung,
+    Damaged,
+    /// Records have been turned away, or dropped before their time.
+    ShortOfRoom,
 }
 
 impl Request {

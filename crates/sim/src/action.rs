@@ -9,6 +9,7 @@ use tiertrack_root::{Change, Command};
 use super::clock::EPOCH;
 use super::disk::Disk;
 use super::excursions::Rule;
+use super::hub_disks::DiskFault;
 use super::net::{Host, Trouble};
 use super::oracle::Edit;
 use super::question::{LONGEST_FOR, Question};
@@ -145,6 +146,11 @@ pub enum Action {
     ArchiveDown {
         millis: Millis,
     },
+    /// Do something to a hub's disk.
+    HubDisk {
+        hub: usize,
+        fault: DiskFault,
+    },
     BackupRoots,
     /// Restart every root from their last backup, or else from the fleet files.
     RestoreRoots,
@@ -254,7 +260,7 @@ impl Action {
         use Action::{Ambush, Backup, BackupRoots, FreeDisk, Heal, Mend, SetTemper, Silence, Start, StartCopy};
         let is_repair = matches!(self, Start { .. } | Mend { .. } | FreeDisk { .. } | Heal);
         let is_preparation = matches!(self, Ambush { .. } | Backup { .. } | StartCopy { .. } | BackupRoots);
-        !is_repair && !is_preparation && !matches!(self, Silence { .. } | SetTemper { .. })
+        !is_repair && !is_preparation && !matches!(self, Silence { .. } | SetTemper { .. } | Action::HubDisk { .. })
     }
 
     fn is_failure_above_depots(self) -> bool {
@@ -349,6 +355,7 @@ impl World {
             Action::Resend { depot } => self.sites[depot].sensors.resends = true,
             Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
             Action::ArchiveDown { millis } => self.store.down_until = now + millis,
+            Action::HubDisk { hub, fault } => self.hit_hub_disk(hub, fault),
             Action::BackupRoots => self.back_up_roots(),
             Action::RestoreRoots => self.restore_roots()?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
@@ -389,6 +396,7 @@ impl World {
         for site in &mut self.sites {
             (site.disk().full, site.disk().fails_in_write) = (false, None);
         }
+        (0..self.relays.len()).for_each(|hub| self.hit_hub_disk(hub, DiskFault::Well));
         for node in self.nodes() {
             self.clock(node).wall_error = 0;
             self.start(node)?;

@@ -111,8 +111,13 @@ fn unsimulated() -> [Sent; 4] {
     let sample = Sample { sensor: 16, time: 17, least: 18, greatest: 19 };
     let responses = Responses { samples: vec![(20, sample)], missing: vec![21], ..Responses::default() };
     let join = Join { depot: "d1".into(), key: [1; 32], invitation: [2; 32], signature: [[3; 32], [4; 32]] };
-    let facts =
-        NodeFacts { release: "0.2.0".into(), serial_tag: 5, expires: 1_870_000_000, address: Some("a:1".into()) };
+    let facts = NodeFacts {
+        release: "0.2.0".into(),
+        serial_tag: 5,
+        expires: 1_870_000_000,
+        address: Some("a:1".into()),
+        disk: None,
+    };
     let hubs = vec![Route { name: "h1".into(), address: "a:1".into() }];
     let home = Home { name: "h1".into(), address: Some("a:1".into()) };
     let issued = Issued { chain: "chain".into(), time: 6, authorities: "authorities".into(), hubs };

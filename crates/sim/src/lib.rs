@@ -20,6 +20,8 @@ mod excursions;
 mod expected;
 mod gap;
 pub mod hostile;
+mod hub_copies;
+mod hub_disks;
 mod ingress;
 mod look_backs;
 mod mixtures;
@@ -145,8 +147,10 @@ impl Outcome {
 }
 
 fn run_seed(args: &Args, seed: u64) -> Outcome {
-    let mut plan =
-        Plan { forbidden: args.forbid.clone(), ..Plan::random(seed).with_copy().with_rules().with_archive() };
+    let mut plan = Plan {
+        forbidden: args.forbid.clone(),
+        ..Plan::random(seed).with_copy().with_rules().with_archive().with_hub_disks()
+    };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
@@ -228,19 +232,6 @@ mod tests {
         [101_008_204, 101_005_422].into_iter().for_each(assert_passes);
     }
 
-    /// The scripted case shows only the wait, which breaks no promise by itself.
-    #[test]
-    #[should_panic(expected = "a depot with a path is stale")]
-    fn known_issue_a_hubs_wait_to_dial_keeps_a_depot_stale_for_too_long() {
-        [99_311_538, 99_314_399].into_iter().for_each(assert_passes);
-    }
-
-    #[test]
-    #[should_panic(expected = "an excursion is missing")]
-    fn known_issue_a_seed_misses_an_excursion() {
-        assert_passes(101_014_755);
-    }
-
     #[test]
     #[should_panic(expected = "a rule moves wrongly")]
     fn known_issue_a_seed_with_a_fast_boot_moves_a_rule_wrongly() {
@@ -254,12 +245,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a good reading was rejected")]
-    fn known_issue_a_seed_rejects_a_good_reading() {
-        assert_passes(101_005_221);
-    }
-
-    #[test]
     #[should_panic(expected = "a copy was welcomed")]
     fn known_issue_a_seed_welcomes_a_copy() {
         assert_passes(101_006_714);
@@ -269,11 +254,5 @@ mod tests {
     #[should_panic(expected = "a reset without a lost disk")]
     fn known_issue_a_seed_resets_a_depot_that_lost_no_disk() {
         assert_passes(101_023_134);
-    }
-
-    #[test]
-    #[should_panic(expected = "a row is not current")]
-    fn known_issue_a_seed_has_a_row_that_is_not_current() {
-        assert_passes(101_023_459);
     }
 }

@@ -26,7 +26,7 @@ pub struct Site {
     pub hubs: Vec<usize>,
     retention: Millis,
     pub look_back: Pace,
-    boot: u64,
+    pub boot: u64,
     warm_at: Instant,
     pub wake_at: Instant,
     pub feed_at: Instant,

@@ -105,6 +105,7 @@ impl World {
         ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");
         self.oracle.go_back_to(oracle);
         self.store.roots_restored(&checked);
+        self.hub_copies.roots_restored();
         self.progress.disturb(self.now);
         self.timekeeping.is_unbounded = true;
         self.check_the_year_at_roots();

@@ -83,6 +83,7 @@ pub(super) fn play(world: &mut World) -> Result<()> {
             world.act(Action::Heal).and_then(|()| world.run_for(AFTERMATH)).and_then(|()| come_to_rest(world))?
         }
     }
+    (0..world.relays.len()).try_for_each(|hub| world.audit_hub_disk(hub))?;
     world.control.recover(world.now)?;
     world.look(true)
 }
@@ -94,7 +95,7 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
     loop {
         world.run_for(4000)?;
         match check_rest(world) {
-            Err(_) if world.now < give_up_at => {}
+            Err(why) if world.now < give_up_at => world.note(format_args!("not at rest: {why:#}")),
             outcome => return outcome.and_then(|()| world.oracle.check_excursions(&world.control.state, true)),
         }
     }
@@ -115,7 +116,8 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_corrections_are_shown()?;
     let gaps = world.check_all_archived()?;
     world.oracle.gaps.extend(gaps);
-    world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))
+    world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
+    world.check_all_copied()
 }
 
 fn count(world: &mut World) -> Counts {
@@ -140,6 +142,7 @@ fn count(world: &mut World) -> Counts {
         .chain(world.storage_outcomes())
         .chain(world.correction_outcomes())
         .chain(world.reset_outcomes())
+        .chain(world.hub_copies.outcomes())
         .chain(oracle.excursions.outcomes())
         .map(|(name, count)| (name.to_owned(), count))
         .collect();

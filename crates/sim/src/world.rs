@@ -13,6 +13,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
 use tiertrack_root::{Command, Outcome};
+use tiertrack_store::{Health, Reply, RequestId};
 
 use super::action::Action;
 use super::archive::Store;
@@ -20,6 +21,8 @@ use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
 use super::hostile::Forger;
+use super::hub_copies::HubCopies;
+use super::hub_disks::HubDisk;
 use super::ingress::Ingress;
 use super::net::{Arrival, Host, Net};
 use super::oracle::{Demands, Edit, Oracle};
@@ -40,6 +43,9 @@ pub struct Relay {
     pub dial_debt: Option<(u64, Instant)>,
     pub minute: Option<(hub::Minute, Instant)>,
     pub reported: Memory,
+    pub disk: HubDisk,
+    /// The hubs that its last run watched.
+    pub watched: Vec<usize>,
 }
 
 enum Due {
@@ -49,6 +55,7 @@ enum Due {
     Election,
     Ambush,
     Write,
+    Store(usize),
     Wake(Node),
     Feed(usize),
 }
@@ -71,6 +78,7 @@ pub struct World {
     /// When a hub or a root last failed or had trouble on its links, and the time before that.
     pub failures: [Option<Instant>; 2],
     pub store: Store,
+    pub hub_copies: HubCopies,
     pub oracle: Oracle,
     pub progress: Progress,
     pub timekeeping: Timekeeping,
@@ -114,6 +122,7 @@ impl World {
             has_own_checker: false,
             faulted_at: None,
             store: Store::new(plan.seed),
+            hub_copies: HubCopies::default(),
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
@@ -182,6 +191,7 @@ impl World {
                 Due::Election => self.elect()?,
                 Due::Ambush => self.sprung.take().map_or(Ok(()), |(_, action)| self.act(action))?,
                 Due::Write => self.finish_write()?,
+                Due::Store(hub) => self.serve_store(hub)?,
                 Due::Wake(node) => self.step(node, Arrival::Tick)?,
                 Due::Feed(depot) => self.feed(depot)?,
             }
@@ -208,13 +218,16 @@ impl World {
                 self.copy(depot).start(&mut rng, now)?;
             }
             Node::Hub(hub) => {
-                let watched = hub::to_watch(hub, self.relays.len()).map(|other| Node::Hub(other).route()).collect();
-                let relay = &mut self.relays[hub];
+                self.audit_hub_disk(hub)?;
+                let (watched, relay) = (hub::to_watch(hub, self.relays.len()).collect(), &mut self.relays[hub]);
+                relay.watched = watched;
+                relay.disk.start(now);
+                let watched = relay.watched.iter().map(|&other| Node::Hub(other).route()).collect();
                 relay.clock.restart(&mut self.rng, now);
                 let roots = (0..self.plan.roots).map(|root| Node::Root(root).route()).collect();
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let age = |at: Instant| Duration::from_millis(now - at);
-                let process = Hub::new(config, relay.clock.now(now));
+                let process = Hub::new(config, relay.clock.now(now)).with_store(&node.name());
                 let process = match relay.dial_debt {
                     Some((debt, at)) => {
                         process.with_dial_debt(debt, age(at)).with_minute(relay.minute.map(|it| (it.0, age(it.1))))
@@ -243,6 +256,11 @@ impl World {
             Node::Hub(hub) => {
                 let relay = &mut self.relays[hub];
                 relay.process.take().into_iter().for_each(|it| relay.reported = it.reported().clone());
+                relay
+                    .disk
+                    .stop(self.now, host)
+                    .into_iter()
+                    .for_each(|write| self.hub_copies.note_write(hub, write, false));
                 self.store.hub_stopped(hub);
             }
             Node::Root(root) => {
@@ -289,6 +307,7 @@ impl World {
         self.note_trimming();
         self.oracle.check(now, &self.control.state, &answers, all_windows, demands)?;
         self.check_archive(&answers, demands)?;
+        self.check_copied_to(&answers, demands)?;
         if let Some(gap) = self.plan.forbidden.iter().find(|gap| self.oracle.gaps.contains(gap)) {
             let stale: Vec<_> = answers.sources.iter().filter(|source| source.stale).collect();
             bail!("{gap:?}: at {}, these are stale: {stale:?}", answers.time);
@@ -318,6 +337,7 @@ impl World {
         consider(self.sprung.map_or(NEVER, |sprung| sprung.0), Due::Ambush);
         self.control.roots.iter().enumerate().for_each(|(no, root)| consider(root.wake_at, Due::Wake(Node::Root(no))));
         self.relays.iter().enumerate().for_each(|(no, relay)| consider(relay.wake_at, Due::Wake(Node::Hub(no))));
+        self.relays.iter().enumerate().for_each(|(no, relay)| consider(relay.disk.due, Due::Store(no)));
         for (no, site) in self.sites.iter().enumerate() {
             consider(site.wake_at, Due::Wake(Node::Depot(no)));
             consider(site.feed_at, Due::Feed(no));
@@ -390,8 +410,17 @@ impl World {
         self.perform_at_hub(hub, &Arrival::Tick, effects)
     }
 
+    pub fn reply_from_store(&mut self, hub: usize, replies: Vec<(RequestId, Reply)>, health: &Health) -> Result<()> {
+        let Relay { process, clock, .. } = &mut self.relays[hub];
+        let process = process.as_mut().expect("only a running hub is answered");
+        let effects = process.store_replied(clock.now(self.now), replies, health);
+        self.perform_at_hub(hub, &Arrival::Tick, effects)
+    }
+
     fn perform_at_hub(&mut self, hub: usize, metered: &Arrival, mut effects: Effects) -> Result<()> {
-        let process = self.relays[hub].process.as_ref().expect("only a running hub acts");
+        let Relay { process, disk, .. } = &mut self.relays[hub];
+        let process = process.as_mut().expect("only a running hub acts");
+        disk.take(self.now, process.store_requests());
         process.assert_invariants();
         let is_watching = |&mut (Effect::Dial(conn, _) | Effect::Send(conn, _) | Effect::Close(conn)): &mut Effect| {
             process.is_watch_link(conn)
@@ -428,6 +457,9 @@ impl World {
                         // One that stops short of the present confirms only the moment that it reaches.
                         let is_copy = node == Node::Copy(depot);
                         let site = if is_copy { &self.copies[&depot].site } else { &self.sites[depot] };
+                        if let Some(process) = &site.process {
+                            self.hub_copies.note_report(depot, site.boot, process.log(), report.cursor.time)?;
+                        }
                         let claim = Claim::of(site, &self.oracle.roster.depots[depot], report.cursor);
                         let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
                         let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
@@ -529,6 +561,8 @@ impl World {
                 dial_debt: Some((0, 0)),
                 minute: None,
                 reported: Memory::default(),
+                disk: HubDisk::new(&self.plan, hub),
+                watched: Vec::new(),
             });
             self.start(Node::Hub(hub))?;
         }

@@ -10,9 +10,12 @@ use std::time::Duration;
 use tiertrack_query::{Batch, Mark, Stretch};
 
 use crate::block::{Block, FULL_BLOCK, Place};
-use crate::disk::{Disk, FileNo, JOURNAL, file_name};
+use crate::disk::{Disk, FileNo, JOURNAL, file_name, is_damage};
 use crate::frame;
 use crate::index::{Index, Shelf};
+
+/// Its files are checked for damage in pieces of about this many bytes.
+const PIECE: u32 = 256 << 10;
 
 pub type Group = Vec<(Shelf, Stretch)>;
 
@@ -26,6 +29,11 @@ pub struct Journal {
     pub bytes: u64,
     /// The store's age at its first write and its last.
     pub ages: Option<(Duration, Duration)>,
+    /// Its files have been damaged, so only memory has all of it.
+    pub is_damaged: bool,
+    /// All of its files' bytes, with their checksums, and how many pieces have been checked.
+    pieces: Vec<(Place, u32)>,
+    checked: usize,
     /// Each block's batches, one after another in postcard.
     slots: Vec<Vec<u8>>,
     by_shelf: BTreeMap<Shelf, u64>,
@@ -41,8 +49,20 @@ pub struct Replay {
 
 impl Journal {
     pub fn new(no: FileNo) -> Journal {
-        let (files, slots, by_shelf, by_hub) = Default::default();
-        Journal { no, files, open: None, bytes: 0, ages: None, slots, by_shelf, by_hub }
+        let (files, pieces, slots, by_shelf, by_hub) = Default::default();
+        Journal {
+            no,
+            files,
+            open: None,
+            bytes: 0,
+            ages: None,
+            is_damaged: false,
+            pieces,
+            checked: 0,
+            slots,
+            by_shelf,
+            by_hub,
+        }
     }
 
     /// Makes a group durable, or else starts another file next time.
@@ -64,8 +84,29 @@ impl Journal {
         }
         outcome?;
         self.open = Some(offset + frame.len() as u64);
-        self.bytes += frame.len() as u64;
+        self.note_written(file, offset, &frame);
         Ok(())
+    }
+
+    fn note_written(&mut self, file: FileNo, offset: u64, bytes: &[u8]) {
+        self.bytes += bytes.len() as u64;
+        if !self.pieces.last().is_some_and(|(place, _)| place.file == file && place.len < PIECE) {
+            self.pieces.push((Place { file, len: 0, offset }, 0));
+        }
+        let (place, sum) = self.pieces.last_mut().expect("there is one now");
+        let mut hasher = crc32fast::Hasher::new_with_initial(*sum);
+        hasher.update(bytes);
+        (place.len, *sum) = (place.len + bytes.len() as u32, hasher.finalize());
+    }
+
+    /// Reads the next piece of its files. Returns the name of one that is newly found to be damaged.
+    pub fn scrub(&mut self, disk: &mut dyn Disk) -> Option<String> {
+        self.checked += 1;
+        let (place, sum) = self.pieces[self.checked.checked_rem(self.pieces.len()).filter(|_| !self.is_damaged)?];
+        let name = file_name(place.file, JOURNAL);
+        let read = disk.read(&name, place.offset, place.len as usize);
+        self.is_damaged = read.map_or_else(|error| is_damage(&error), |bytes| crc32fast::hash(&bytes) != sum);
+        self.is_damaged.then_some(name)
     }
 
     /// Makes a group readable. A stretch that carries on from a block of this journal joins it.
@@ -116,7 +157,10 @@ impl Journal {
             self.remember(index, age, group);
         }
         self.files.push(file);
-        self.bytes += bytes.len() as u64;
+        for (piece, offset) in bytes.chunks(PIECE as usize).zip((0..).step_by(PIECE as usize)) {
+            self.note_written(file, offset, piece);
+        }
+        self.is_damaged |= replay.is_damaged;
         replay
     }
 

@@ -2,7 +2,7 @@
 
 use tiertrack_query::{Mark, Time};
 
-use crate::{Query, Store, Trace, Write};
+use crate::{Health, Query, Store, Trace, Write};
 
 pub type RequestId = u64;
 
@@ -24,6 +24,12 @@ pub enum Reply {
 }
 
 impl Store {
+    /// The replies and the health of a store that could not be opened.
+    pub fn fail(requests: Vec<(RequestId, Request)>, error: &std::io::Error) -> (Vec<(RequestId, Reply)>, Health) {
+        let replies = requests.into_iter().map(|(id, _)| (id, Reply::Failed)).collect();
+        (replies, Health { failure: Some(error.to_string()), ..Health::default() })
+    }
+
     /// All the writes share one sync, and come before the reads. A read is answered only with what is durable.
     pub fn serve(&mut self, requests: Vec<(RequestId, Request)>) -> Vec<(RequestId, Reply)> {
         let (mut ids, mut writes, mut reads) = (Vec::new(), Vec::new(), Vec::new());

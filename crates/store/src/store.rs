@@ -217,7 +217,7 @@ impl Store {
         }
     }
 
-    fn note_damage(&mut self, file: &str, error: &io::Error) {
+    pub(crate) fn note_damage(&mut self, file: &str, error: &io::Error) {
         self.health.damaged += 1;
         if self.health.damaged.is_power_of_two() {
             tracing::error!(file, %error, times = self.health.damaged, "part of the copy is damaged, and will be asked for again");

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use crate::Store;
-use crate::disk::{DRAFT, JOURNAL, TABLE, file_name};
+use crate::disk::{DRAFT, JOURNAL, TABLE, damage, file_name};
 use crate::index::Shelf;
 use crate::journal::Journal;
 use crate::rewrite::Rewrite;
@@ -152,10 +152,10 @@ impl Store {
     }
 
     fn plan_sealing(&mut self) -> Option<Rewrite> {
-        let Journal { bytes, files, ages, .. } = &self.journal;
+        let Journal { bytes, files, ages, is_damaged, .. } = &self.journal;
         // An hour, of a week.
         let is_old = ages.is_some_and(|ages| self.age - ages.0 >= self.limits.keep / 168);
-        let is_full = is_old || *bytes >= self.full_journal_bytes() || files.len() > MOST_JOURNAL_FILES;
+        let is_full = is_old || *is_damaged || *bytes >= self.full_journal_bytes() || files.len() > MOST_JOURNAL_FILES;
         if is_full && self.full_journal.is_none() && self.is_proven() {
             self.full_journal = Some(std::mem::replace(&mut self.journal, Journal::new(self.next_file)));
             self.next_file += 1;
@@ -193,10 +193,13 @@ impl Store {
     }
 
     fn scrub(&mut self) {
-        if self.age < self.upkeep.scrubbed_at + Duration::from_secs(1) || self.tables.is_empty() {
+        if self.age < self.upkeep.scrubbed_at + Duration::from_secs(1) {
             return;
         }
         self.upkeep.scrubbed_at = self.age;
+        if let Some(name) = self.journal.scrub(&mut *self.disk) {
+            self.note_damage(&name, &damage("it is not as it was written"));
+        }
         let (from, done) = self.upkeep.scrubbed.take().unzip();
         let shelves =
             self.index.shelves().range((from.as_ref().map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded));

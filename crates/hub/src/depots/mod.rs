@@ -127,6 +127,18 @@ impl DepotLink {
         &self.peer.name
     }
 
+    pub fn depot(&self) -> Option<DepotId> {
+        self.depot
+    }
+
+    pub fn session(&self) -> u32 {
+        self.session
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        self.stage == Stage::Flowing
+    }
+
     pub fn was_welcomed(&self) -> bool {
         self.session > 0
     }
@@ -254,14 +266,18 @@ impl Hub {
                 };
                 *total += size as u64;
                 self.allowances.earn(if earns { size as u64 } else { 0 });
-                self.hear_depot(conn, message).map_err(str::to_owned)
+                self.hear_in_turn(conn, message).map_err(str::to_owned)
             })
         });
+        self.close_if_faulty(conn, heard);
+        self.reassure(conn);
+    }
+
+    pub(super) fn close_if_faulty(&mut self, conn: Conn, heard: Result<(), String>) {
         if let Err(why) = heard {
             tracing::warn!(depot = self.links[&conn].peer.name, why, "closing the link");
             self.hang_up_on(|other, _| other == conn);
         }
-        self.reassure(conn);
     }
 
     /// A slow link can take longer over one frame than the depot would wait for an answer, so it is answered meanwhile.
@@ -277,6 +293,7 @@ impl Hub {
 
     pub(super) fn forget_link(&mut self, conn: Conn) {
         self.end_session(conn);
+        self.close_copy(conn);
         // A process that was waiting for this one to go may now be alone.
         if let Some(gone) = self.links.remove(&conn)
             && self.links.values().any(|link| link.name() == gone.name() && link.need != Need::Standby)
@@ -311,7 +328,7 @@ impl Hub {
         }
     }
 
-    fn hear_depot(&mut self, conn: Conn, message: DepotToHub) -> Result<(), Fault> {
+    pub(super) fn hear_depot(&mut self, conn: Conn, message: DepotToHub) -> Result<(), Fault> {
         let (clock, beat, horizon) = (self.clock, self.beat(), self.horizon());
         let link = self.links.get_mut(&conn).expect("a link outlives the reading of its messages");
         if clock - link.heard_at >= GATHER {
@@ -359,6 +376,7 @@ impl Hub {
                     self.arrivals.burst.note(clock);
                 }
                 (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, Mono::ZERO);
+                self.open_copy(conn);
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
                 // It may still have the cursor from before its backlog, which is the one that the root could hold.

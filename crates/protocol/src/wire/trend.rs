@@ -140,8 +140,14 @@ impl Cursors {
             readings: last.readings.wrapping_add_signed(readings),
             newest: if last.newest < 0 { last.newest } else { last.newest.wrapping_add(time) },
             mark: last.mark.map(|mark| Mark { count: mark.count.wrapping_add_signed(readings), ..mark }),
+            copied_to: self.likely_copied_to(last.time.wrapping_add(time)),
             ..last
         }
+    }
+
+    /// A copy that has kept up goes on doing so, and one that has not stands still.
+    fn likely_copied_to(&self, time: Time) -> Option<Time> {
+        if self.last.copied_to == Some(self.last.time) { Some(time) } else { self.last.copied_to }
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
@@ -187,6 +193,10 @@ impl Cursors {
             coder.int(Field::Cursor, &on(10, 0), last.rejecting.0.into(), &mut rejecting.0);
         } else {
             (*fleet, *rejecting) = (last.fleet, last.rejecting);
+        }
+        let likely = [self.likely_copied_to(*time), Some(*time), last.copied_to];
+        if !coder.one_of(Field::Cursor, &on(11, 0)[..1], &likely, &mut cursor.copied_to) {
+            coder.plain(&mut cursor.copied_to);
         }
         let mut rare = (*floor, *losses, cursor.looking_back);
         coder.usually(context!(Field::Cursor), &(last.floor, last.losses, last.looking_back), &mut rare);

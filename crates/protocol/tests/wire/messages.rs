@@ -97,6 +97,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
             oldest: mark.map(|mark| mark.count as i64),
         },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
+        copied_to: [None, Some(time), Some(newest)][(readings % 3) as usize],
     });
     let steady = (0..3_u64).prop_map(|beat| {
         let (time, mark) = (beat as i64 * 2000, Some(Mark { count: beat * 80, boot: 7 }));

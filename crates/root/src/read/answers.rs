@@ -204,6 +204,7 @@ impl ReadSnapshot {
             lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
             damaged_files: depot.cursor.losses.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
+            copied_to: depot.cursor.copied_to.map(|to| to.clamp(0, depot.cursor.time.max(0))),
             archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
             archiving: depot.cursor.archival.is_on,
             unarchived: depot.cursor.archival.missed,

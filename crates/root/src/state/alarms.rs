@@ -61,6 +61,10 @@ pub enum Trouble {
     DepotClock(String),
     HubClock(String),
     RootClock(String),
+    /// The named hub says that the disk for its copy of depots' logs has a fault.
+    HubDisk(String),
+    /// Depots that are current through the named hub are not being copied to any hub's disk.
+    CopyBehind(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -125,6 +129,10 @@ impl Trouble {
             Self::RootClock(root) => clock(Root(root)),
             Self::ArchiveBehind(hub) => {
                 ("archive_behind", "TiertrackArchiveBehind", "warning", "is behind with the archive", Hub(hub))
+            }
+            Self::HubDisk(hub) => ("hub_disk", "TiertrackHubDisk", "warning", "has trouble with its disk", Hub(hub)),
+            Self::CopyBehind(hub) => {
+                ("copy_behind", "TiertrackCopyBehind", "warning", "is behind with its copy", Hub(hub))
             }
             Self::ReadingsLost(depot) => {
                 ("readings_lost", "TiertrackReadingsLost", "critical", "has lost readings", Depot(depot))

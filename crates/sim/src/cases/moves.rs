@@ -313,7 +313,8 @@ fn depots_go_to_a_hub_that_has_mended_before_one_that_is_still_slow() {
     for phase in (0..4000).step_by(500) {
         let mut world = super::network(3, 4);
         let (node, other) = (Node::Hub(1), Some(Node::Root(0)));
-        after(&mut world, Action::Cut { node, other, delay: Some(1500), deaf: false, mute: true }, 10_000);
+        // A packet takes from half of this to all of it, so none is prompt.
+        after(&mut world, Action::Cut { node, other, delay: Some(2100), deaf: false, mute: true }, 10_000);
         after(&mut world, Action::Pause { node: Node::Hub(2) }, 4000);
         after(&mut world, Action::Start { node: Node::Hub(2) }, 8000 + phase);
         after(&mut world, Action::Kill { node: HOME }, 3000);
@@ -321,9 +322,9 @@ fn depots_go_to_a_hub_that_has_mended_before_one_that_is_still_slow() {
     }
 }
 
-fn deafen_home(beat: Duration) {
+fn deafen_home(beat: Duration, latency: i64) {
     let mut plan = Plan { commit_delay: 60, ..calm(3, 1) };
-    (plan.tuning.beat, plan.weather.latency, plan.weather.user_timeout) = (beat, 100, true);
+    (plan.tuning.beat, plan.weather.latency, plan.weather.user_timeout) = (beat, latency, true);
     let deaf = Action::Cut { node: HOME, other: None, delay: None, deaf: true, mute: false };
     at_each_phase(&plan, |world| {
         after(world, Action::Silence { depot: 0, millis: 4500 }, 4000);
@@ -333,14 +334,14 @@ fn deafen_home(beat: Duration) {
 
 #[test]
 fn a_depot_leaves_a_hub_that_hears_nobody_before_it_is_stale() {
-    deafen_home(Duration::from_secs(2));
+    deafen_home(Duration::from_secs(2), 100);
 }
 
 /// The hub's word for the first beat shows that it is up, and the depot is not overdue before the second.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_with_a_long_beat_a_hub_that_hears_nobody_makes_a_depot_stale() {
-    deafen_home(Duration::from_secs(3));
+    [100, 120, 140].into_iter().for_each(|latency| deafen_home(Duration::from_secs(3), latency));
 }
 
 /// The first depot loses its link to its hub, whose cohort gains the second while the first is on its way to another.

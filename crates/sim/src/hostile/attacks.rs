@@ -264,7 +264,7 @@ fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
 fn leaves_no_log_ahead(lies: impl Lies + 'static) {
     let mut world = under_attack(THIEF_HUB, lies);
     recover(&mut world).unwrap();
-    assert!(world.sites[0].disk().last_time() < Some(EPOCH + DAY / 4), "a log is still ahead");
+    assert!(world.sites.iter_mut().all(|site| site.disk().last_time() < Some(EPOCH + DAY / 4)), "a log is still ahead");
 }
 
 #[test]

@@ -193,3 +193,17 @@ fn damage_that_nobody_reads_is_found_within_seconds_and_is_not_found_again() {
     assert_eq!(scrub(&mut store), 1);
     assert_eq!(scrub(&mut open(&disk, LIMITS)), 0);
 }
+
+#[test]
+fn damage_to_the_journal_of_a_running_store_loses_nothing() {
+    let (disk, mut work) = (MemoryDisk::default(), Workload::new(4));
+    let mut store = open(&disk, LIMITS);
+    assert!(work.round(&mut store));
+    disk.files().keys().for_each(|name| disk.damage(name, |bytes| bytes[20] ^= 4));
+    for second in 1..3 {
+        store.set_uptime(work.uptime + Duration::from_secs(second));
+        tidy(&mut store);
+    }
+    assert_eq!(store.health().damaged, 1);
+    work.check(&mut open(&disk.with_only_what_is_synced(), LIMITS));
+}

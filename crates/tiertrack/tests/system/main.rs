@@ -24,6 +24,7 @@ mod excursions;
 mod fleet_changes;
 mod hostile_clients;
 mod http;
+mod hub_copies;
 mod intruders;
 mod joining;
 mod large_replies;

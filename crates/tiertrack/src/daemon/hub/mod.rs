@@ -1,9 +1,10 @@
 //! `tiertrack hub`: the protocol's [`Hub`] on one thread, between its depots and the roots.
 //!
-//! It writes only what its dials have cost and what is revoked, and holds no tokens of its own, so losing it, or its machine, loses nothing.
+//! It keeps a copy of its depots' records, as its watchers do. No answer rests on its disk, and it holds no tokens of its own.
 
 mod archiver;
 mod dial_debt;
+mod keeper;
 mod minute;
 mod readiness;
 mod relay;
@@ -13,6 +14,7 @@ mod revoked;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -22,10 +24,12 @@ use tiertrack_archive::Location;
 use tiertrack_hub::{Config, Hub, Status};
 use tiertrack_protocol::Traffic;
 use tiertrack_query::Time;
+use tiertrack_store::Limits;
 use tokio::sync::mpsc;
 
 use self::archiver::Archiver;
 use self::dial_debt::DebtFile;
+use self::keeper::Keeper;
 use self::minute::MinuteFile;
 use self::relay::Relay;
 use self::reported::ReportedFile;
@@ -66,10 +70,22 @@ pub struct Args {
     /// Keep no archive, even if the network has had one. Without this, a missing --archive is then an outage of it.
     #[arg(long)]
     no_archive: bool,
+    /// The most that its copy of the last 7 days of depots' records may take in --data. On a smaller disk it makes do with what
+    /// there is. When room is short, the depots that take most lose their oldest records.
+    #[arg(long, value_name = "SIZE", default_value = "64GiB", value_parser = parse_store_limit)]
+    store_limit: ByteSize,
+}
+
+fn parse_store_limit(text: &str) -> anyhow::Result<ByteSize> {
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    anyhow::ensure!(size >= ByteSize::mb(64), "it must be at least 64MB");
+    Ok(size)
 }
 
 /// Runs `tiertrack hub`.
-pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }: Args) -> anyhow::Result<()> {
+pub fn run(
+    Args { node, listen, advertise, roots, watched, archive, no_archive, store_limit }: Args,
+) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     node::block_on(async {
         let stop = node::stop_signal()?;
@@ -88,6 +104,8 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
         links.register(&mut registry);
         let meters = Meters::register(&mut registry);
         let archiver = Archiver::start(archive.as_ref(), &node.name, &mut registry)?;
+        let limits = Limits { bytes: store_limit.as_u64(), ..Limits::DEFAULT };
+        let keeper = Keeper::start(node.data.join("store"), limits, &mut registry)?;
 
         let server = Server::bind(&node.http)?;
         tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
@@ -98,7 +116,7 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
         let (debt_file, debt) = DebtFile::open(&node.data, clock::now());
         let (minute_file, minute) = MinuteFile::open(&node.data, clock::now());
-        let hub = Hub::new(config, clock::now()).with_minute(minute);
+        let hub = Hub::new(config, clock::now()).with_minute(minute).with_store(&node.name);
         let hub = match debt {
             Some((bytes, age)) => hub.with_dial_debt(bytes, age),
             None => hub.with_unknown_debt(),
@@ -111,7 +129,7 @@ pub fn run(Args { node, listen, advertise, roots, watched, archive, no_archive }
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, (debt_file, minute_file), reported_file, revoked_file), links, (relay, visits), archiver, meters, &root_time) => Ok(()),
+            () = drive((hub, (debt_file, minute_file), reported_file, revoked_file), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
@@ -126,7 +144,7 @@ async fn drive(
     ),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
-    mut archiver: Archiver,
+    (mut archiver, mut keeper): (Archiver, Keeper),
     meters: Meters,
     root_time: &Mutex<Option<Time>>,
 ) {
@@ -142,7 +160,9 @@ async fn drive(
                 continue;
             }
             Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
+            Some((replies, health)) = keeper.replies.recv() => hub.store_replied(clock::now(), replies, &health),
         };
+        keeper.ask(hub.store_requests());
         debt_file.save(hub.dial_debt(), clock::now());
         minute_file.save(hub.minute(), clock::now());
         revoked_file.save(hub.revoked());

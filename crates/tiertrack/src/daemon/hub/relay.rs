@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tiertrack_hub::Hub;
-use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
+use tiertrack_protocol::enrolment::{NodeFacts, Reply, Request, RequestId};
 use tokio::sync::oneshot;
 
 use crate::enrolment::{self, Ask, Desk, Visit, renewal};
@@ -16,13 +16,15 @@ pub(super) struct Relay {
     name: String,
     /// Where depots can dial this hub, if it knows.
     address: Option<String>,
+    /// What the root is to know of this hub.
+    facts: Option<NodeFacts>,
     askers: BTreeMap<RequestId, oneshot::Sender<Reply>>,
     last_id: RequestId,
 }
 
 impl Relay {
     pub fn new(name: String, address: Option<String>) -> Self {
-        Self { name, address, askers: BTreeMap::new(), last_id: 0 }
+        Self { name, address, facts: None, askers: BTreeMap::new(), last_id: 0 }
     }
 
     pub fn receive(&mut self, hub: &mut Hub, visit: Visit) {
@@ -32,7 +34,9 @@ impl Relay {
                 hub.note_facts(&peer.name, enrolment::facts(&peer, release, None));
             }
             Visit::Seen(peer, release) if peer.name == self.name => {
-                hub.note_facts(&peer.name, enrolment::facts(&peer, release, self.address.clone()));
+                let facts =
+                    NodeFacts { disk: hub.disk_fault(), ..enrolment::facts(&peer, release, self.address.clone()) };
+                hub.note_facts(&peer.name, self.facts.insert(facts).clone());
             }
             Visit::Seen(..) => {}
             Visit::Request(request, asker) => {
@@ -64,6 +68,10 @@ impl Relay {
     }
 
     pub fn deliver(&mut self, hub: &mut Hub) {
+        if let Some(facts) = self.facts.as_mut().filter(|facts| facts.disk != hub.disk_fault()) {
+            facts.disk = hub.disk_fault();
+            hub.note_facts(&self.name, facts.clone());
+        }
         for (id, reply) in hub.take_replies() {
             self.askers.remove(&id).map(|asker| asker.send(reply));
         }

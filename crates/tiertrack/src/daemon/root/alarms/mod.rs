@@ -10,6 +10,7 @@
 mod alertmanager;
 mod clocks;
 mod contact;
+mod copies;
 mod health;
 mod judge;
 mod leftovers;

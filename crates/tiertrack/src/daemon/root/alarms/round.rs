@@ -33,11 +33,11 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
         (nodes, state.status(), (copied, waits), state.alarm_record(), queries, state.unjudged_windows())
     });
-    let mut signs = Signs::read(&nodes?.snapshot.sources(), &status.hubs)
-        .with_copies(copied)
-        .with_waits(waits)
-        .with_roots(root.group.troubles());
+    let sources = nodes?.snapshot.sources();
+    let mut signs =
+        Signs::read(&sources, &status.hubs).with_copies(copied).with_waits(waits).with_roots(root.group.troubles());
     signs.of.extend(super::clocks::signs(root, signs.time));
+    signs.add_hub_copies(&sources, &status.hubs, &root.group.read(|state| super::copies::disk_faults(&state.0)));
     signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
     // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
     let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);

@@ -1,0 +1,180 @@
+//! The hub's copy of its depots' logs, and of those of the hubs that it watches.
+//!
+//! Durability is an input: the hub makes [`Request`]s of its store, and hears the [`Reply`]s later. `reports` holds a depot's
+//! report until its records are on disks, and `session` works out `copied_to` and what to ask the depot for. `watchers` passes
+//! records on to the hubs that watch this one, and `watched` is the other end of that.
+//!
+//! No answer depends on any of it. A disk that fails or hangs delays a report by [`COPY_WAIT`] at most, `copied_to` then trails
+//! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
+
+mod health;
+mod reports;
+mod session;
+mod watched;
+mod watchers;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::{Conn, Effects, Event, Now};
+use tiertrack_query::Millis;
+use tiertrack_store::{Health, Reply, Request, RequestId};
+
+use self::health::Faults;
+use self::reports::{Pending, Turn};
+use self::watched::Watched;
+pub(crate) use self::watched::{Ack, Want};
+pub(crate) use self::watchers::Push;
+use self::watchers::{Tip, Watcher};
+use crate::Hub;
+use crate::watch::Heard;
+
+/// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms, and with a
+/// cellular one this still ends within the time that a hub gathers reports for.
+const COPY_WAIT: Duration = Duration::from_millis(250);
+/// How much of a depot's log its home hub and that hub's watchers ask for, if they lack it. For 40 sensors it is 1.2 MB.
+const SEED: Millis = 2 * 86_400_000;
+/// A store that has this many requests and records waiting has hung, and is given no more. They take about 100 MB.
+const MOST_WAITING: usize = 4 << 20;
+/// What a request weighs beside its records.
+const REQUEST_WEIGHT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Copying {
+    /// This hub's own, if it keeps a copy.
+    name: Option<String>,
+    last_id: RequestId,
+    requests: Vec<(RequestId, Request)>,
+    /// The requests that the store has yet to answer, each with when it was made and its weight.
+    unanswered: BTreeMap<RequestId, (Purpose, Mono, usize)>,
+    weight: usize,
+    /// Those that it was not given, and that fail in the next step.
+    turned_away: Vec<Purpose>,
+    faults: Faults,
+
+    /// By the depot's link.
+    turns: BTreeMap<Conn, Turn>,
+    /// This hub's own depots' records, until every disk has answered.
+    pending: BTreeMap<RequestId, Pending>,
+    /// When each is waited for no longer, in order.
+    deadlines: VecDeque<(Mono, RequestId)>,
+
+    /// How far each depot has reported here.
+    tips: BTreeMap<String, Tip>,
+    watchers: BTreeMap<Conn, Watcher>,
+    watched: BTreeMap<Conn, Watched>,
+}
+
+/// Why a request was made.
+#[derive(Clone)]
+enum Purpose {
+    Tips,
+    /// To keep the records of one of this hub's depots, which are [`Pending`] under this number.
+    Keep(RequestId),
+    /// To find what is lacking of the log in a depot's session.
+    Survey(Conn, u32),
+    /// To answer a watcher.
+    Supply(Conn, String),
+    /// To keep what a watched hub has pushed under this number, of this depot.
+    KeepWatched(Conn, RequestId, String),
+    /// To find what is lacking of a watched hub's depot.
+    Check(Conn),
+}
+
+impl Copying {
+    fn next_id(&mut self) -> RequestId {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn request(&mut self, clock: Mono, purpose: Purpose, request: Request) {
+        let records =
+            if let Request::Write(write) = &request { write.stretches.iter().map(|it| it.len()).sum() } else { 0 };
+        if self.weight >= MOST_WAITING {
+            return self.turned_away.push(purpose);
+        }
+        let id = self.next_id();
+        self.weight += records + REQUEST_WEIGHT;
+        self.unanswered.insert(id, (purpose, clock, records + REQUEST_WEIGHT));
+        self.requests.push((id, request));
+    }
+
+    /// Since when the store has owed an answer.
+    fn waiting_since(&self) -> Option<Mono> {
+        self.unanswered.first_key_value().map(|(_, (_, at, _))| *at)
+    }
+
+    /// A store that is late already is not waited for.
+    fn is_prompt(&self, clock: Mono) -> bool {
+        self.waiting_since().is_none_or(|at| clock - at < COPY_WAIT)
+    }
+}
+
+impl Hub {
+    /// Says that the driver will carry out [`Hub::store_requests`]. Otherwise the hub keeps no copy. Its `name`
+    /// tells it which depots are at home here.
+    pub fn with_store(mut self, name: &str) -> Hub {
+        self.copy.name = Some(name.to_owned());
+        self.copy.request(self.clock, Purpose::Tips, Request::Tips);
+        self
+    }
+
+    /// Call after each step. They must be served in order, and each answered once, however long that takes.
+    pub fn store_requests(&mut self) -> Vec<(RequestId, Request)> {
+        std::mem::take(&mut self.copy.requests)
+    }
+
+    /// Call also with no replies, when only the store's health has changed.
+    pub fn store_replied(&mut self, now: Now, replies: Vec<(RequestId, Reply)>, health: &Health) -> Effects {
+        self.clock = now.mono + self.offset;
+        if self.copy.faults.note(self.clock, health) {
+            Vec::from_iter(self.copy.watched.keys().copied()).into_iter().for_each(|conn| self.check_all_again(conn));
+        }
+        for (id, reply) in replies {
+            let (purpose, _, weight) = self.copy.unanswered.remove(&id).expect("a request is answered once");
+            self.copy.weight -= weight;
+            self.hear_store(purpose, reply);
+        }
+        self.step(now, Event::Tick)
+    }
+
+    fn hear_store(&mut self, purpose: Purpose, reply: Reply) {
+        let (is_written, trace) = match reply {
+            Reply::Tips(tips) => return self.hear_tips(tips),
+            Reply::Read(trace) => (false, Some(trace)),
+            reply => (reply == Reply::Written, None),
+        };
+        match purpose {
+            Purpose::Tips => {}
+            Purpose::Keep(id) => self.hear_kept(id, None, is_written),
+            Purpose::Survey(conn, session) => self.hear_survey(conn, session, trace),
+            Purpose::Supply(conn, depot) => self.supply(conn, &depot, trace),
+            Purpose::KeepWatched(conn, id, depot) => self.hear_kept_for_watched(conn, id, depot, is_written),
+            Purpose::Check(conn) => self.hear_check(conn, trace),
+        }
+    }
+
+    /// Call in each step, before any report is made. Returns when to call again.
+    pub(crate) fn tend_copy(&mut self) -> Mono {
+        for heard in self.watch.take_heard() {
+            match heard {
+                _ if self.copy.name.is_none() => {}
+                Heard::WatcherCame(conn) => self.greet_watcher(conn),
+                Heard::Gone(conn) => {
+                    self.copy.watched.remove(&conn);
+                    self.forget_watcher(conn);
+                }
+                Heard::Push(conn, hub, push) => self.hear_push(conn, hub, push),
+                Heard::Ack(conn, ack) => self.hear_ack(conn, ack),
+            }
+        }
+        while let Some((_, id)) = self.copy.deadlines.pop_front_if(|deadline| deadline.0 <= self.clock) {
+            self.stop_waiting(id);
+        }
+        for purpose in std::mem::take(&mut self.copy.turned_away) {
+            self.hear_store(purpose, Reply::Failed);
+        }
+        while self.copy.deadlines.pop_front_if(|deadline| !self.copy.pending.contains_key(&deadline.1)).is_some() {}
+        self.copy.deadlines.front().map_or(Mono::NEVER, |deadline| deadline.0)
+    }
+}

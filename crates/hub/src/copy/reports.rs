@@ -1,0 +1,200 @@
+//! Holds each report until its records are on this hub's disk and on a watcher's, or for [`COPY_WAIT`].
+//!
+//! The link's later messages wait behind it, and only then does the rest of the hub hear any of them. So to the protocol the wait
+//! is just a slower link, and it needs no new case. A disk that is late already is not waited for, so waits do not add up.
+
+use std::collections::VecDeque;
+
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot};
+use tiertrack_protocol::validate::{Fault, check_extract};
+use tiertrack_query::{Extract, Stretch};
+use tiertrack_store::{Request, RequestId, Trace, Write};
+
+use super::session::{Part, Session};
+use super::{COPY_WAIT, Purpose};
+use crate::Hub;
+
+/// As many messages as a depot may send in a beat.
+const MOST_BEHIND: usize = 500;
+
+/// One depot's link.
+#[derive(Default)]
+pub(super) struct Turn {
+    session: Option<Session>,
+    /// The report that is being held, and the write that it waits for.
+    held: Option<(RequestId, Box<DepotReport>)>,
+    behind: VecDeque<DepotToHub>,
+}
+
+/// Records on their way to this hub's disk and its watchers'.
+pub(super) struct Pending {
+    conn: Conn,
+    session: u32,
+    /// Until a disk has them, or all have failed.
+    part: Option<Part>,
+    /// Who has yet to answer, with `None` for this hub's own disk, and whether each is worth waiting for.
+    awaited: Vec<(Option<Conn>, bool)>,
+    is_at_a_watcher: bool,
+}
+
+impl Pending {
+    fn holds_up_report(&self) -> bool {
+        self.awaited.iter().any(|&(who, is_prompt)| is_prompt && (who.is_none() || !self.is_at_a_watcher))
+    }
+}
+
+impl Hub {
+    /// Every message from a depot comes through here.
+    pub(crate) fn hear_in_turn(&mut self, conn: Conn, message: DepotToHub) -> Result<(), Fault> {
+        if let Some(turn) = self.copy.turns.get_mut(&conn).filter(|turn| turn.held.is_some()) {
+            turn.behind.push_back(message);
+            return if turn.behind.len() > MOST_BEHIND { Err("it is flooding") } else { Ok(()) };
+        }
+        match message {
+            DepotToHub::Report(report) if self.session(conn).is_some() => self.hold(conn, report),
+            DepotToHub::Records(records) => {
+                check_extract(&records)?;
+                self.hear_depot(conn, DepotToHub::Records(Extract::default()))?;
+                if let Some(part) = self.session(conn).and_then(|session| session.take_answer(&records)) {
+                    self.keep(conn, part, records.stretches);
+                    self.ask_if_due(conn);
+                }
+                Ok(())
+            }
+            message => self.hear_depot(conn, message),
+        }
+    }
+
+    /// Call when a depot has shown that its log fits the cursor that it was welcomed at.
+    pub(crate) fn open_copy(&mut self, conn: Conn) {
+        let link = &self.links[&conn];
+        let Some(member) = link.depot().and_then(|depot| self.members.get(&depot)).filter(|_| self.copy.name.is_some())
+        else {
+            return;
+        };
+        let cursor = member.latest().cursor();
+        let session = Session::open(link.session(), cursor);
+        self.introduce(conn, cursor);
+        self.copy.turns.entry(conn).or_default().session = Some(session);
+        self.survey_if_due(conn);
+    }
+
+    pub(crate) fn close_copy(&mut self, conn: Conn) {
+        self.copy.turns.remove(&conn);
+    }
+
+    /// The link's session, unless that has ended.
+    fn session(&mut self, conn: Conn) -> Option<&mut Session> {
+        let link = self.links.get(&conn).filter(|link| link.is_reporting())?;
+        self.copy.turns.get_mut(&conn)?.session.as_mut().filter(|session| session.number == link.session())
+    }
+
+    fn hold(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
+        let records = report.records.take();
+        records.as_ref().map_or(Ok(()), check_extract)?;
+        self.note_tip(conn, report.cursor);
+        let part = self.session(conn).and_then(|session| session.advance(report.cursor, records.as_ref()));
+        let write = part.zip(records).and_then(|(part, records)| self.keep(conn, part, records.stretches));
+        match write.filter(|id| self.copy.pending[id].holds_up_report()) {
+            Some(id) => {
+                self.copy.deadlines.push_back((self.clock + COPY_WAIT, id));
+                self.copy.turns.entry(conn).or_default().held = Some((id, report.into()));
+                Ok(())
+            }
+            None => self.pass_on(conn, report),
+        }
+    }
+
+    fn pass_on(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
+        self.session(conn).into_iter().for_each(|session| report.cursor.copied_to = session.copied_to());
+        self.hear_depot(conn, DepotToHub::Report(report))?;
+        self.survey_if_due(conn);
+        self.ask_if_due(conn);
+        Ok(())
+    }
+
+    /// Returns the number of the write, unless there is nothing to write.
+    fn keep(&mut self, conn: Conn, part: Part, stretches: Vec<Stretch>) -> Option<RequestId> {
+        let (clock, depot) = (self.clock, self.links[&conn].name().to_owned());
+        let session = self.session(conn)?;
+        if stretches.is_empty() {
+            session.end(clock, part, true);
+            return None;
+        }
+        let (session, id) = (session.number, self.copy.next_id());
+        let mut awaited = self.push_to_watchers(id, &depot, &stretches);
+        awaited.push((None, self.copy.is_prompt(clock)));
+        self.copy.pending.insert(id, Pending { conn, session, part: Some(part), awaited, is_at_a_watcher: false });
+        self.copy.request(clock, Purpose::Keep(id), Request::Write(Write { depot, origin: None, stretches }));
+        Some(id)
+    }
+
+    /// A watcher has answered, or else this hub's own disk.
+    pub(super) fn hear_kept(&mut self, id: RequestId, watcher: Option<Conn>, is_kept: bool) {
+        let Some(pending) = self.copy.pending.get_mut(&id) else { return };
+        pending.awaited.retain(|awaited| awaited.0 != watcher);
+        pending.is_at_a_watcher |= is_kept && watcher.is_some();
+        let (clock, conn, number, is_last) = (self.clock, pending.conn, pending.session, pending.awaited.is_empty());
+        let (part, is_done) = (pending.part.take_if(|_| is_kept || is_last), !pending.holds_up_report());
+        if is_last {
+            self.copy.pending.remove(&id);
+        }
+        if let Some(session) = self.session(conn).filter(|session| session.number == number) {
+            part.into_iter().for_each(|part| session.end(clock, part, is_kept));
+            match (is_kept, watcher) {
+                (true, _) => session.note_kept(watcher.is_none()),
+                (false, None) => session.note_own_failure(clock),
+                (false, Some(_)) => {}
+            }
+        }
+        if is_done {
+            self.release(conn, id);
+        }
+        self.ask_if_due(conn);
+    }
+
+    pub(super) fn stop_waiting(&mut self, id: RequestId) {
+        if let Some(pending) = self.copy.pending.get(&id) {
+            self.release(pending.conn, id);
+        }
+    }
+
+    fn release(&mut self, conn: Conn, id: RequestId) {
+        let Some(turn) = self.copy.turns.get_mut(&conn) else { return };
+        let Some((_, report)) = turn.held.take_if(|held| held.0 == id) else { return };
+        let behind = std::mem::take(&mut turn.behind);
+        let heard = self
+            .pass_on(conn, *report)
+            .and_then(|()| behind.into_iter().try_for_each(|it| self.hear_in_turn(conn, it)));
+        self.close_if_faulty(conn, heard.map_err(str::to_owned));
+    }
+
+    fn survey_if_due(&mut self, conn: Conn) {
+        let Some(link) = self.links.get(&conn) else { return };
+        let (clock, damaged, depot, number) =
+            (self.clock, self.copy.faults.damaged(), link.name().to_owned(), link.session());
+        let home = link.depot().and_then(|depot| self.members.get(&depot)).map(|member| &member.home().name);
+        let is_home = home == self.copy.name.as_ref();
+        if let Some(query) = self.session(conn).and_then(|session| session.survey(clock, &depot, is_home, damaged)) {
+            self.copy.request(clock, Purpose::Survey(conn, number), Request::Read(query));
+        }
+    }
+
+    pub(super) fn hear_survey(&mut self, conn: Conn, number: u32, trace: Option<Trace>) {
+        let clock = self.clock;
+        if let Some(session) = self.session(conn).filter(|session| session.number == number) {
+            session.take_survey(clock, trace);
+            self.ask_if_due(conn);
+        }
+    }
+
+    /// Never before a session's first report, which ends an outage and must have the link to itself.
+    fn ask_if_due(&mut self, conn: Conn) {
+        let (clock, has_reported) = (self.clock, self.links.get(&conn).is_some_and(|link| link.is_flowing()));
+        let session = self.session(conn).filter(|_| has_reported);
+        if let Some(wanted) = session.and_then(|session| session.next_ask(clock, clock - COPY_WAIT)) {
+            self.send(conn, &HubToDepot::WantRecords(wanted));
+        }
+    }
+}

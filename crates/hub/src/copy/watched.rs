@@ -1,0 +1,144 @@
+//! Keeps what the hubs that this one watches push to it, and asks them for what it has missed, one depot at a time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::validate::{check_extract, is_fit_to_pass_on};
+use tiertrack_query::{Extract, Mark, Stretch, Time};
+use tiertrack_store::{Query, Request, RequestId, Trace, Write};
+
+use super::watchers::Tip;
+use super::{Purpose, Push, SEED};
+use crate::Hub;
+use crate::watch::frame;
+
+/// Twice as many as the links that a hub takes.
+const MOST_DEPOTS: usize = 8192;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Ack {
+    Kept {
+        id: RequestId,
+        is_kept: bool,
+    },
+    /// Answered with pushes, and then [`Push::Supplied`].
+    Want(Want),
+}
+
+/// The records with `after < logged_at <= to`, of the log that ends at `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub depot: String,
+    pub end: Mark,
+    pub after: Time,
+    pub to: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Watched {
+    tips: BTreeMap<String, Tip>,
+    /// The depots of which something may be lacking.
+    unchecked: BTreeSet<String>,
+    /// The one that the store is looking at. Then what it lacks of that, of which the first has been asked for.
+    checking: Option<String>,
+    wants: VecDeque<Want>,
+    /// The last write failed, so there is no use in asking.
+    is_failing: bool,
+}
+
+impl Hub {
+    pub(super) fn hear_push(&mut self, conn: Conn, hub: String, push: Push) {
+        let watched = self.copy.watched.entry(conn).or_default();
+        match push {
+            Push::Tip { depot, tip } => watched.note_tip(depot, tip, false),
+            Push::Supplied(to) => {
+                watched.wants.front_mut().into_iter().for_each(|want| want.after = want.after.max(to));
+                watched.wants.pop_front_if(|want| want.after >= want.to);
+                watched.wants.retain(|_| !watched.is_failing);
+                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, frame(&Ack::Want(want.clone()))));
+            }
+            Push::Records { id, depot, stretches } => {
+                let Some(stretches) = checked(stretches).filter(|_| is_fit_to_pass_on(&depot, &[])) else {
+                    return self.out.send(conn, frame(&Ack::Kept { id, is_kept: false }));
+                };
+                stretches.iter().for_each(|stretch| watched.follow(&depot, stretch));
+                let write = Write { depot: depot.clone(), origin: Some(hub), stretches };
+                self.copy.request(self.clock, Purpose::KeepWatched(conn, id, depot), Request::Write(write));
+            }
+        }
+        self.check_next(conn);
+    }
+
+    pub(super) fn hear_kept_for_watched(&mut self, conn: Conn, id: RequestId, depot: String, is_kept: bool) {
+        let Some(watched) = self.copy.watched.get_mut(&conn) else { return };
+        self.out.send(conn, frame(&Ack::Kept { id, is_kept }));
+        watched.is_failing = !is_kept;
+        if !is_kept && watched.tips.contains_key(&depot) {
+            watched.unchecked.insert(depot);
+        }
+        self.check_next(conn);
+    }
+
+    /// Call when the store has lost something.
+    pub(super) fn check_all_again(&mut self, conn: Conn) {
+        self.copy.watched.entry(conn).and_modify(|watched| watched.unchecked = watched.tips.keys().cloned().collect());
+        self.check_next(conn);
+    }
+
+    fn check_next(&mut self, conn: Conn) {
+        let is_free = |it: &&mut Watched| it.checking.is_none() && it.wants.is_empty() && !it.is_failing;
+        let Some(watched) = self.copy.watched.get_mut(&conn).filter(is_free) else { return };
+        let Some(depot) = watched.unchecked.pop_first() else { return };
+        let Tip { mark, time } = watched.tips[&depot];
+        let query = Query { most: 0, ..Query::new(&depot, mark, time.saturating_sub(SEED).max(-1), time) };
+        watched.checking = Some(depot);
+        self.copy.request(self.clock, Purpose::Check(conn), Request::Read(query));
+    }
+
+    pub(super) fn hear_check(&mut self, conn: Conn, trace: Option<Trace>) {
+        let Some(watched) = self.copy.watched.get_mut(&conn) else { return };
+        let Some(depot) = watched.checking.take() else { return };
+        match trace {
+            // What was dropped for room would only be dropped again.
+            Some(trace) if trace.is_over_share => {}
+            Some(Trace { lacks, .. }) => {
+                let want =
+                    |it: tiertrack_store::Lack| Want { depot: depot.clone(), end: it.end, after: it.after, to: it.to };
+                watched.wants = lacks.into_iter().rev().map(want).collect();
+                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, frame(&Ack::Want(want.clone()))));
+            }
+            None => {
+                watched.unchecked.insert(depot);
+                watched.is_failing = true;
+            }
+        }
+        self.check_next(conn);
+    }
+}
+
+impl Watched {
+    /// A stretch that neither carries on from the tip nor is older shows that something was missed.
+    fn follow(&mut self, depot: &str, stretch: &Stretch) {
+        let time = stretch.batches.last().map_or(stretch.after, |batch| batch.logged_at);
+        let (known, tip) = (self.tips.get(depot), Tip { mark: stretch.end(), time });
+        let is_next = known.is_some_and(|known| known.mark == stretch.parent);
+        if is_next || known.is_none_or(|known| known.time < time) {
+            self.note_tip(depot.to_owned(), tip, is_next);
+        }
+    }
+
+    fn note_tip(&mut self, depot: String, tip: Tip, is_next: bool) {
+        if is_fit_to_pass_on(&depot, &[]) && (self.tips.len() < MOST_DEPOTS || self.tips.contains_key(&depot)) {
+            self.unchecked.extend((!is_next).then(|| depot.clone()));
+            self.tips.insert(depot, tip);
+        }
+    }
+}
+
+/// Another hub's word gets the checks that a depot's does.
+fn checked(stretches: Vec<Stretch>) -> Option<Vec<Stretch>> {
+    let times = || stretches.iter().flat_map(|stretch| &stretch.batches).map(|batch| batch.logged_at);
+    let extract = Extract { after: -1, to: times().max()?, stretches };
+    check_extract(&extract).ok().map(|()| extract.stretches)
+}

@@ -1,0 +1,275 @@
+//! Judges hubs' copies of the depots' logs, and `copied_to`.
+//!
+//! What a log held is read from the depot's own disk whenever it reports. What a hub's disk should hold is what it was seen to
+//! take, less what the plan has destroyed since. So neither rests on the word of a hub or a root.
+//!
+//! - Every batch that is covered up to `copied_to` has been on a hub's disk, unless it had left its depot's.
+//! - A hub's disk gives back all that it took, after the worst power cut, and gives nothing but the covered log.
+//! - `copied_to` is `covered_to` when all is well. At rest, a depot's home and a hub that watches that have all of its log.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::ControlFlow;
+
+use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::answers::Answers;
+use tiertrack_query::{Batch, DepotId, Log, Mark, Millis, Reading, Record, Time};
+use tiertrack_series::Ranges;
+use tiertrack_store::{Query, Store, Write};
+
+use super::clock::Instant;
+use super::net::Host;
+use super::oracle::Demands;
+use super::roster::Node;
+use super::world::World;
+
+/// After a fault, what promise 6 allows and a few beats more.
+const CAUGHT_UP_WITHIN: Millis = 40_000;
+
+/// A step of coverage that is this long, or has more readings than the slowest link carries in a second, is a backlog.
+const BACKLOG: (Millis, u64) = (10_000, 125);
+
+/// A record, by its boot and count.
+type Line = ((u64, u64), Time, Result<Reading, Record>);
+
+/// All that one depot's disks have reported.
+#[derive(Default)]
+struct Reported {
+    /// By its own boot and count, each batch and the mark before it.
+    batches: HashMap<(u64, u64), (Mark, Batch)>,
+    /// After damage to a log's end, a boot may give a mark that was never covered to other records.
+    reused: BTreeSet<u64>,
+    /// By boot of the process, the log time up to which its disk has been read.
+    read_to: BTreeMap<u64, Time>,
+    /// The last `copied_to`, up to which it has been checked.
+    copied_to: Option<Time>,
+    /// Its last `covered_to` and `readings`, and when it last had a backlog.
+    covered: (Option<Time>, u64),
+    backlog_at: Instant,
+}
+
+/// One write that a hub's disk took: the depot, the boot, the counts, and whether the plan has spared it.
+type Taken = (usize, u64, (u64, u64), bool);
+
+#[derive(Default)]
+pub struct HubCopies {
+    depots: BTreeMap<usize, Reported>,
+    taken: BTreeMap<usize, Vec<Taken>>,
+    /// By depot and boot, the counts that any hub has ever taken.
+    ever_taken: HashMap<(usize, u64), Ranges>,
+    /// Records that were checked to have been copied, that were excused, and that were read back.
+    counts: [u64; 3],
+}
+
+fn lines(parent: Mark, batch: &Batch) -> impl Iterator<Item = Line> {
+    let records = batch.readings.iter().copied().map(Ok).chain(batch.others.iter().cloned().map(Err));
+    (parent.count + 1..).zip(records).map(|(count, record)| ((batch.boot, count), batch.logged_at, record))
+}
+
+fn counts(parent: Mark, batch: &Batch) -> Ranges {
+    Ranges::of(parent.count as i64, (parent.count + batch.len() as u64) as i64)
+}
+
+impl Reported {
+    /// The batches of the log that ends at a mark, newest first, as far as any disk has shown them.
+    fn back_from(&self, mark: Mark) -> impl Iterator<Item = &(Mark, Batch)> {
+        let get = |mark: Mark| self.batches.get(&(mark.boot, mark.count));
+        std::iter::successors(get(mark), move |(parent, _)| get(*parent)).filter(|it| !self.reused.contains(&it.1.boot))
+    }
+}
+
+impl HubCopies {
+    /// Call when a process with this `boot` reports up to a log time.
+    pub fn note_report(&mut self, depot: usize, boot: u64, disk: &dyn Log, to: Time) -> Result<()> {
+        let Reported { batches, reused, read_to, .. } = self.depots.entry(depot).or_default();
+        let after = read_to.insert(boot, to).filter(|&after| after < to).unwrap_or(-1);
+        disk.batches(after, to, &mut |parent, batch| {
+            let own = (parent, batch.clone());
+            let earlier = batches.insert((batch.boot, parent.after(batch).count), own.clone());
+            reused.extend(earlier.filter(|earlier| *earlier != own).map(|_| batch.boot));
+            ControlFlow::Continue(())
+        })?;
+        Ok(())
+    }
+
+    /// The disk owes it from now on, if it `was_confirmed`.
+    pub fn note_write(&mut self, hub: usize, write: Write, was_confirmed: bool) {
+        let Some(depot) = write.depot.get(1..).and_then(|number| number.parse().ok()) else { return };
+        for stretch in write.stretches {
+            let (boot, counts) = (stretch.boot(), (stretch.parent.count, stretch.end().count));
+            self.taken.entry(hub).or_default().push((depot, boot, counts, was_confirmed));
+            let ever = self.ever_taken.entry((depot, boot)).or_default();
+            *ever = ever.union(&Ranges::of(counts.0 as i64, counts.1 as i64));
+        }
+    }
+
+    /// How many writes a hub's disk has taken.
+    pub fn writes(&self, hub: usize) -> usize {
+        self.taken.get(&hub).map_or(0, Vec::len)
+    }
+
+    /// The plan may have destroyed all but so many of them.
+    pub fn destroy_after(&mut self, hub: usize, writes: usize) {
+        self.taken.entry(hub).or_default().iter_mut().skip(writes).for_each(|taken| taken.3 = false);
+    }
+
+    /// `copied_to` may now be less than it was.
+    pub fn roots_restored(&mut self) {
+        self.depots.values_mut().for_each(|depot| depot.copied_to = None);
+    }
+
+    pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        ["records_copied", "records_gone_uncopied", "records_read_back"].into_iter().zip(self.counts)
+    }
+
+    /// Checks that a store gives nothing but the log at `mark`, and all of it that `must_have`.
+    fn audit(
+        &mut self,
+        store: &mut Store,
+        depot: usize,
+        mark: Mark,
+        must_have: impl Fn(Mark, &Batch) -> bool,
+    ) -> Result<()> {
+        let Some(reported) = self.depots.get(&depot) else { return Ok(()) };
+        let log = Vec::from_iter(reported.back_from(mark));
+        // A store that lacks the start of a boot cannot trace past it, so each boot is read from its own last mark.
+        for boot in log.chunk_by(|a, b| a.1.boot == b.1.boot) {
+            let (end, first) = (boot[0].0.after(&boot[0].1), &boot[boot.len() - 1]);
+            let query = Query::new(&Node::Depot(depot).name(), end, first.1.logged_at - 1, Time::MAX);
+            let mut held = BTreeMap::new();
+            for stretch in store.read(&query).stretches.iter().filter(|it| it.boot() == end.boot) {
+                stretch.batches.iter().fold(stretch.parent, |parent, batch| {
+                    held.extend(lines(parent, batch).filter(|it| it.0.1 > first.0.count).map(|it| (it.0, it)));
+                    parent.after(batch)
+                });
+            }
+            for (parent, batch) in boot {
+                let is_owed = must_have(*parent, batch);
+                for line in lines(*parent, batch) {
+                    let copy = held.remove(&line.0);
+                    ensure!(copy.is_some() || !is_owed, "a hub's copy lacks a record: d{depot} {line:?}");
+                    ensure!(
+                        copy.as_ref().is_none_or(|it| *it == line),
+                        "a hub's copy differs: d{depot} {copy:?}, {line:?}"
+                    );
+                    self.counts[2] += u64::from(copy.is_some());
+                }
+            }
+            ensure!(held.is_empty(), "a hub's copy has a record of another log: d{depot} {:?}", held.first_key_value());
+        }
+        Ok(())
+    }
+}
+
+impl World {
+    fn judges_copies(&self) -> bool {
+        self.forger.is_none() && !self.has_own_checker
+    }
+
+    fn cursor_of(&self, depot: usize) -> Option<Cursor> {
+        let state = &self.control.state;
+        (depot < state.catalog().depots.len()).then(|| state.cursor(depot as DepotId))
+    }
+
+    /// The marks of the batches that a depot's disk has now, after a log time.
+    fn on_disk(&mut self, depot: usize, after: Time) -> Result<BTreeSet<(u64, u64)>> {
+        let mut marks = BTreeSet::new();
+        self.sites[depot].disk().batches(after, Time::MAX, &mut |parent, batch| {
+            marks.insert((batch.boot, parent.count));
+            ControlFlow::Continue(())
+        })?;
+        Ok(marks)
+    }
+
+    /// Call with each snapshot.
+    pub fn check_copied_to(&mut self, answers: &Answers, demands: Demands) -> Result<()> {
+        let disks_well_at = self.relays.iter().map(|relay| relay.disk.faulty_until).max();
+        let is_well =
+            self.now.saturating_sub(CAUGHT_UP_WITHIN) > disks_well_at.max(self.faulted_at).unwrap_or(0).max(0);
+        for source in answers.sources.iter().filter(|_| self.judges_copies()).collect::<Vec<_>>() {
+            let (depot, copied_to): (usize, _) = (source.depot[1..].parse()?, source.copied_to);
+            let reported = self.hub_copies.depots.entry(depot).or_default();
+            let (covered_to, readings) = std::mem::replace(&mut reported.covered, (source.covered_to, source.readings));
+            if source.stale
+                || source.covered_to > covered_to.map(|to| to + BACKLOG.0)
+                || source.readings > readings + BACKLOG.1
+            {
+                reported.backlog_at = self.now;
+            }
+            let is_current =
+                is_well && self.now > reported.backlog_at + CAUGHT_UP_WITHIN && demands.fresh >> depot & 1 == 1;
+            ensure!(copied_to <= source.covered_to, "copied_to has passed covered_to: {source:?}");
+            ensure!(!is_current || copied_to == source.covered_to, "copied_to is behind: {source:?}");
+            let checked_to =
+                std::mem::replace(&mut self.hub_copies.depots.entry(depot).or_default().copied_to, copied_to);
+            ensure!(copied_to >= checked_to, "copied_to moved backward: from {checked_to:?}, {source:?}");
+            if copied_to > checked_to {
+                self.check_copied(depot, checked_to.unwrap_or(-1), copied_to.unwrap_or(-1))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_copied(&mut self, depot: usize, after: Time, to: Time) -> Result<()> {
+        let Some(mark) = self.cursor_of(depot).and_then(|cursor| cursor.mark) else { return Ok(()) };
+        let HubCopies { depots, ever_taken, counts: totals, .. } = &mut self.hub_copies;
+        let mut uncopied = Vec::new();
+        for (parent, batch) in depots[&depot].back_from(mark).take_while(|it| it.1.logged_at > after) {
+            let taken = ever_taken.get(&(depot, batch.boot));
+            let is_copied = taken.is_some_and(|taken| counts(*parent, batch).without(taken).is_empty());
+            totals[usize::from(!is_copied)] += if batch.logged_at <= to { batch.len() as u64 } else { 0 };
+            uncopied.extend((!is_copied && batch.logged_at <= to).then_some((batch.boot, parent.count)));
+        }
+        if uncopied.is_empty() {
+            return Ok(());
+        }
+        // The disk that the hub asked may have been another than has the name now.
+        let (on_disk, has_had_others) = (self.on_disk(depot, after)?, self.has_had_other_disks(depot));
+        let kept = uncopied.iter().find(|batch| on_disk.contains(batch) && !has_had_others);
+        ensure!(kept.is_none(), "a record is on no hub's disk: d{depot} {kept:?}, though it is copied to {to}");
+        Ok(())
+    }
+
+    /// Whether the plan has put an image of its disk back, or started a copy of it.
+    fn has_had_other_disks(&self, depot: usize) -> bool {
+        use super::action::Action::{Displace, Restore};
+        self.plan.steps.iter().any(|step| step.1 == Restore { depot } || step.1 == Displace { depot })
+    }
+
+    /// Checks what a hub's disk would give after a power cut. Call when it has stopped, and at the end.
+    pub fn audit_hub_disk(&mut self, hub: usize) -> Result<()> {
+        let mut owed: HashMap<(usize, u64), Vec<(i64, i64)>> = HashMap::new();
+        for &(depot, boot, (after, to), _) in self.hub_copies.taken.get(&hub).into_iter().flatten().filter(|it| it.3) {
+            owed.entry((depot, boot)).or_default().push((after as i64, to as i64));
+        }
+        let owed: HashMap<_, _> = owed.into_iter().map(|(key, counts)| (key, Ranges::from(counts))).collect();
+        let mut store = self.relays[hub].disk.durable()?;
+        for depot in 0..if self.judges_copies() { self.sites.len() } else { 0 } {
+            let Some(mark) = self.cursor_of(depot).and_then(|cursor| cursor.mark) else { continue };
+            let was_taken = |parent, batch: &Batch| {
+                owed.get(&(depot, batch.boot)).is_some_and(|owed| counts(parent, batch).without(owed).is_empty())
+            };
+            self.hub_copies.audit(&mut store, depot, mark, was_taken).with_context(|| format!("at h{hub}"))?;
+        }
+        Ok(())
+    }
+
+    /// For a network at rest.
+    pub fn check_all_copied(&mut self) -> Result<()> {
+        let mut stores = self.relays.iter().map(|relay| relay.disk.durable()).collect::<Result<Vec<_>>>()?;
+        for depot in Vec::from_iter(self.oracle.roster.working_depots().filter(|_| self.judges_copies())) {
+            let Some((cursor, mark)) = self.cursor_of(depot).and_then(|it| Some((it, it.mark?))) else { continue };
+            ensure!(cursor.copied_to == Some(cursor.time), "copied_to has not caught up: d{depot} {cursor:?}");
+            let (home, on_disk) = (self.oracle.roster.depots[depot].home, self.on_disk(depot, -1)?);
+            let is_watcher =
+                |&hub: &usize| self.relays[hub].watched.contains(&home) && self.net.host(Node::Hub(hub)) == Host::Up;
+            for hub in Vec::from_iter((0..stores.len()).filter(is_watcher).chain([home])) {
+                let is_kept = |parent: Mark, batch: &Batch| on_disk.contains(&(batch.boot, parent.count));
+                self.hub_copies
+                    .audit(&mut stores[hub], depot, mark, is_kept)
+                    .with_context(|| format!("at h{hub}, at rest"))?;
+            }
+        }
+        Ok(())
+    }
+}
