@@ -72,6 +72,11 @@ impl Credit {
         cost > 0 && self.shortfall() > 0 && self.granted > granted && self.balance() > slack && has_payload
     }
 
+    /// Whether nothing has been granted since the hub asked for more, so that none of the held message has gone.
+    pub fn is_waiting_to_begin(&self) -> bool {
+        self.shortfall() > 0 && self.granted == self.asked_with.0
+    }
+
     /// Whether a hub that is well would be sending something.
     pub fn can_speak(&self) -> bool {
         !self.is_blocked() || self.owes_a_part()

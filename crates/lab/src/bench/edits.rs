@@ -19,6 +19,7 @@ use tokio::task::block_in_place;
 
 use super::clock::now;
 use super::corrections;
+use super::overload;
 use super::plan::{Dice, Plan, Scenario, Variant};
 use super::schedule::WARM_UP;
 use super::watcher::Watcher;
@@ -81,6 +82,7 @@ impl Editor {
         match self.fleet {
             Some(fleet) if plan.scenario == Scenario::Edits => in_turn(&admin, &plan, originals, fleet).await,
             Some(fleet) => _ = tokio::join!(at_random(&admin, &plan, originals), correct(&admin, &self.checked, fleet)),
+            None if plan.variant == Some(Variant::Overload) => overload(&admin, &plan, &self.checked).await,
             None if plan.scenario == Scenario::Nation => two_and_back(&admin, &plan).await,
             None if plan.scenario == Scenario::Chaos || plan.variant == Some(Variant::Barrage) => {
                 at_random(&admin, &plan, originals).await;
@@ -112,6 +114,17 @@ async fn two_and_back(admin: &Admin, plan: &Plan) {
             let definition = sql.map(|sql| Definition { name: name.clone(), sql, within, every: None, over: None });
             admin.edit_query(change, name, definition, serial).await;
         }
+    }
+}
+
+async fn overload(admin: &Admin, plan: &Plan, fleet: &check::fleet::Fleet) {
+    admin.watcher.clock.reach(WARM_UP).await;
+    for query in overload::queries(fleet) {
+        admin.edit_query(Change::AddQuery, query.name.clone(), Some(query), 0).await;
+    }
+    admin.watcher.clock.reach(plan.restore_at() - overload::RELIEF).await;
+    for query in overload::queries(fleet) {
+        admin.edit_query(Change::DeleteQuery, query.name, None, 0).await;
     }
 }
 

@@ -74,7 +74,9 @@ pub fn missed(report: &Report) -> Vec<String> {
                 at_most("share_worst_60s", Some(report.share_worst_60s), 0.008);
             }
         }
-        (Scenario::Flood, _) => {
+        // A run that never needed the limit shows nothing.
+        (Scenario::Flood, Some(_)) => at_most("1 - waived_fraction", Some(1.0 - report.waived_fraction), 0.9),
+        (Scenario::Flood, None) => {
             at_most("coverage_age_worst_ms", ms(Some(report.coverage_age_worst_ms)), by_size(15_000.0, 30_000.0));
         }
         (Scenario::Storm, Some(Variant::History)) => {

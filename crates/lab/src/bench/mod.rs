@@ -20,6 +20,7 @@ pub mod hosts;
 mod injector;
 pub(crate) mod load;
 pub(crate) mod network;
+mod overload;
 pub(crate) mod plan;
 mod report;
 mod rig;
@@ -155,7 +156,8 @@ fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     } else if matches!(args.plan.scenario, Scenario::Chaos | Scenario::Thrash) {
         std::fs::write(&rules, std::fs::read_to_string(&rules)? + RESTLESS_RULES)?;
     }
-    if let Some(scale) = args.bound_scale.or((args.plan.scenario == Scenario::Flood).then_some(0.0)) {
+    let is_exact = args.plan.scenario == Scenario::Flood && args.plan.variant.is_none();
+    if let Some(scale) = args.bound_scale.or(is_exact.then_some(0.0)) {
         let rescale =
             |query: Definition| (query.name.clone(), Definition { within: query.within.scaled(scale), ..query }.body());
         let tables: BTreeMap<_, _> = Definition::load_all(dir)?.into_iter().map(rescale).collect();

@@ -71,6 +71,8 @@ pub enum Variant {
     Chatter,
     /// chaos: the only faults are restarts, of every node in the order of an upgrade and then in the opposite order.
     Upgrade,
+    /// flood: the bounds stay, but exact queries by sensor need several times the limit until a minute before the end.
+    Overload,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +121,7 @@ impl Plan {
             (self.scenario, self.variant),
             (_, None)
                 | (Storm, Some(Country | History))
+                | (Flood, Some(Overload))
                 | (Reparent, Some(WithDepots))
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
@@ -135,6 +138,7 @@ impl Plan {
             Scenario::Chaos => 1800,
             Scenario::Nation => (ROUND / 1000) as u32,
             Scenario::Storm if self.variant != Some(Variant::History) => self.storm_seconds + 100,
+            Scenario::Flood if self.variant.is_some() => 420,
             _ => 300,
         };
         Ms::from(self.seconds.unwrap_or(default)) * 1000

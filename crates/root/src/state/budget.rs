@@ -84,6 +84,12 @@ impl Limit {
         self.usable() / self.hubs
     }
 
+    /// The share that a hub is told of. It saves up a quarter of that before it starts a large report, and that room lies unused
+    /// meanwhile. Only 12% of the limit lies between what can be granted and what excuses a stale depot, so a lone hub is told of half.
+    pub fn told_share(self) -> u64 {
+        self.usable() / self.hubs.max(2)
+    }
+
     /// What a hub that has no root may be spending on dials that never arrive.
     pub fn dial_bytes_per_s(self) -> u64 {
         DIAL_BYTES_PER_S.min(self.bytes_per_s / self.hubs / 8)
@@ -103,7 +109,10 @@ struct Account {
     credit: Option<Credit>,
     /// Credit that was taken as spent because its link ended, and when.
     written_off: Vec<(Mono, u64)>,
+    /// When it was last granted anything, and when last the credit to start a report.
     served_at: Mono,
+    #[serde(default)]
+    paced_at: Mono,
     /// When it last sent anything on credit, and when it last had to wait.
     spent_at: Mono,
     refused_at: Option<Mono>,
@@ -112,6 +121,11 @@ struct Account {
 }
 
 impl Account {
+    /// Its place in the queue, which other messages do not cost a report.
+    fn waits_since(&self) -> Mono {
+        if self.credit.is_some_and(|credit| credit.shortfall() > 0) { self.served_at } else { self.paced_at }
+    }
+
     fn is_borrowing(&self, now: Mono) -> bool {
         self.credit.is_some() && self.borrowed_at.is_some_and(|at| now - at <= WINDOW)
     }
@@ -197,7 +211,7 @@ impl Budget {
 
     pub fn open(&mut self, now: Mono, hub: HubId, limit: Limit) {
         self.close(now, hub, false);
-        self.accounts.entry(hub).or_default().credit.insert(Credit::default()).open(limit.share());
+        self.accounts.entry(hub).or_default().credit.insert(Credit::default()).open(limit.told_share());
     }
 
     pub fn is_open(&self, hub: HubId) -> bool {
@@ -255,9 +269,7 @@ impl Budget {
     }
 
     pub fn has_spare(&self, now: Mono, limit: Limit) -> bool {
-        let fits = |window: Duration| {
-            100_000 * self.spent_within(now, window) < SPARE_PERCENT * limit.bytes_per_s * window.as_millis() as u64
-        };
+        let fits = |window| !self.runs_at(now, limit, window, SPARE_PERCENT);
         // A burst is welcome while the minute is nearly empty.
         let is_nearly_empty = 200 * self.spent_within(now, MINUTE) < SPARE_PERCENT * 60 * limit.bytes_per_s;
         // A backlog may be left waiting only while half the limit is really in use.
@@ -273,9 +285,7 @@ impl Budget {
 
     /// What a change costs is known only a second or two later, so changes slow down well before the limit is in use.
     pub fn gap_between_changes(&self, now: Mono, limit: Limit) -> Duration {
-        let is_over = |window: Duration, percent: u64| {
-            100_000 * self.spent_within(now, window) >= percent * limit.bytes_per_s * window.as_millis() as u64
-        };
+        let is_over = |window, percent| self.runs_at(now, limit, window, percent);
         match (is_over(MINUTE, IN_USE_PERCENT), is_over(MINUTE, SPARE_PERCENT) || is_over(SHORT_WINDOW, 150)) {
             (true, _) => 4 * ANSWER,
             (_, true) => ANSWER,
@@ -369,13 +379,14 @@ impl Budget {
     /// `is_behind` grants one report at a time, so that its queue cannot grow.
     pub fn serve(&mut self, now: Mono, limit: Limit, reserved: u64, is_behind: bool) -> Vec<(HubId, u64)> {
         let low = self.accounts.iter().filter(|(_, account)| account.credit.as_ref().is_some_and(is_low));
-        let mut queue: Vec<_> = low.map(|(&hub, account)| (account.served_at, hub)).collect();
+        let mut queue: Vec<_> = low.map(|(&hub, account)| (account.waits_since(), hub, account.served_at)).collect();
         if queue.is_empty() {
             return Vec::new();
         }
         queue.sort_unstable();
         let must_go_on = !limit.is_older && !self.is_in_use(now, limit);
         let (mut room, spacing) = (self.room(now, limit).saturating_sub(reserved), self.spacing(now, limit));
+        let is_busy = self.is_in_use(now, limit) || self.runs_at(now, limit, SHORT_WINDOW, IN_USE_PERCENT);
         let fewest = 100_000 * self.demand() / limit.fresh_spacing().as_millis() as u64;
         let is_light = !limit.is_older && fewest < LIGHT_PERCENT * limit.bytes_per_s;
         // Each part costs a packet, but room that lies unused does not excuse the wait.
@@ -383,7 +394,7 @@ impl Budget {
         // A grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
         let overhead = ACK_BYTES + ip_bytes(1);
         let (mut grants, mut is_short) = (Vec::new(), false);
-        for (served_at, hub) in queue {
+        for (_, hub, served_at) in queue {
             let report = self.accounts[&hub].credit.map_or(0, |credit| credit.threshold());
             if must_go_on && (is_short || room < smallest_part.max(report) + overhead) && self.borrow(now, hub) {
                 // It hears of its loan with a grant, even if that is of nothing.
@@ -393,6 +404,9 @@ impl Budget {
                 grants.push((hub, granted));
             }
             let account = self.accounts.get_mut(&hub).expect("it was there a moment ago");
+            // Other messages, such as those of a move, put off a report. So does the spacing, which rests on what the last reports
+            // cost. Either could hold it back for ever, so they may make a depot stale only while bytes are really being sent.
+            let is_early = now - served_at < spacing && (is_busy || now - account.paced_at < limit.fresh_spacing());
             let credit = account.credit.as_mut().expect("only open accounts are low");
             let (balance, report, shortfall) = (credit.balance(), credit.threshold(), credit.shortfall());
             let float = (FLOAT_REPORTS * report)
@@ -403,7 +417,7 @@ impl Budget {
             let (least, wanted) = match (shortfall, spacing > limit.beat || is_behind) {
                 (1.., true) => (shortfall.min(smallest_part), shortfall),
                 (1.., false) => (shortfall.min(smallest_part), shortfall + float),
-                (0, true) if balance >= report || (spacing > limit.beat && now - served_at < spacing) => (0, 0),
+                (0, true) if balance >= report || (spacing > limit.beat && is_early) => (0, 0),
                 (0, true) => (report - balance, credit.usual().min(room).max(report) * 5 / 4 - balance),
                 (0, false) => (report.saturating_sub(balance).max(report / 2), float - balance),
             };
@@ -426,6 +440,12 @@ impl Budget {
                 let grant = if overtakes { one_report } else { wanted.min(room - overhead) };
                 (credit.granted, room) = (credit.granted + grant, room - overhead - grant);
                 account.served_at = now;
+                account.paced_at = if shortfall == 0 { now } else { account.paced_at };
+                grants.push((hub, credit.granted));
+            }
+            // A hub sends a part of a large message only upon a grant. What it has in hand must not lie unused while it waits.
+            if must_go_on && is_short && balance >= limit.share() / 8 && credit.is_waiting_to_begin() {
+                credit.granted += 1;
                 grants.push((hub, credit.granted));
             }
             // A hub that is given credit by its next beat has not been slowed.
@@ -466,6 +486,11 @@ impl Budget {
             Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
         };
         spacing.min(longest.max(if limit.is_older { STALE_AFTER / 2 } else { limit.fresh_spacing() }))
+    }
+
+    /// Whether the last `window` has used at least this much of the limit's rate.
+    fn runs_at(&self, now: Mono, limit: Limit, window: Duration, percent: u64) -> bool {
+        100_000 * self.spent_within(now, window) >= percent * limit.bytes_per_s * window.as_millis() as u64
     }
 
     fn spent_within(&self, now: Mono, window: Duration) -> u64 {

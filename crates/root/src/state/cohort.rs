@@ -164,7 +164,7 @@ impl State {
             grant: cohort.grants.latest(),
             grants: cohort.grants.amounts().collect(),
             staged: cohort.staged.as_ref().map(|staged| staged.progress()),
-            share: self.limit().share(),
+            share: self.limit().told_share(),
             revoked: self.revoked().collect(),
             archive: self.registry.archive,
             withheld: cohort.members.iter().map(|&it| (it, self.withheld(it))).filter(|it| !it.1.is_empty()).collect(),

@@ -15,6 +15,7 @@ mod judges;
 mod known_issues;
 mod moves;
 mod old_labels;
+mod overloads;
 mod recall;
 mod remnants;
 mod resets;
