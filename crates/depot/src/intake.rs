@@ -8,11 +8,11 @@ use std::io;
 
 use tiertrack_query::{Log, MAX_VALUE, Reading, Time, Version};
 
-use super::Depot;
 use super::spread::Spread;
+use super::{Depot, Settlement};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_protocol::{Now, YEAR_2000};
+use tiertrack_protocol::{LogId, Now, YEAR_2000};
 
 /// Why a reading from the future is rejected.
 pub const EARLY: &str = "more than a minute ahead of the depot's clock";
@@ -39,6 +39,9 @@ pub struct Malformed<'a> {
 pub struct Receipt {
     /// `None` if the batch added nothing.
     pub logged_at: Option<Time>,
+    /// What was accepted or a duplicate has counted, once the source has this `log` and is covered to `through`.
+    pub log: LogId,
+    pub through: Time,
     /// The version of the fleet that the batch was judged and logged under.
     pub fleet: Version,
     pub accepted: usize,
@@ -115,6 +118,16 @@ impl<L: Log> Depot<L> {
         let readings = self.numbering.all_of_name(sensor).iter().map(move |&sensor| Reading { sensor, time, value });
         let last = |reading: &Reading| self.log.tip().last.get(usize::from(reading.sensor)).copied().flatten();
         readings.filter(move |reading| last(reading).is_some_and(|last| reading.time <= last.time))
+    }
+
+    /// It changes at each start, and whenever something that was acknowledged may no longer count where it was logged: at a reset, at a
+    /// restore of the roots, and when damage makes a gap.
+    pub fn log_id(&self) -> LogId {
+        let damage = Vec::from_iter(self.log.gaps().into_iter().filter(|gap| gap.after >= 0));
+        let run =
+            (self.boot, self.restore_id(), self.note.as_ref().map(|note| note.floor), damage, &self.history.unplaced);
+        let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&run).expect("integers can be serialised"));
+        LogId((hash as u32).max(1))
     }
 
     /// What it has refused since it started.
@@ -238,6 +251,9 @@ impl<L: Log> Depot<L> {
             self.has_no_room = false;
             (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
         }
+        // A duplicate may be anywhere in the log, or be waiting to be logged again after a reset.
+        let settled_to = self.note.as_ref().and_then(|note| self.settlement(note.floor)).map(Settlement::end);
+        (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().max(settled_to).unwrap_or(0));
         Ok(receipt)
     }
 

@@ -764,7 +764,7 @@ impl<L: Log> Depot<L> {
             }
         }
         self.put_off_fleet();
-        let facts = self.facts();
+        let (facts, log_id) = (self.facts(), self.log_id());
         let must_settle_again = self.session.as_ref().is_some_and(|it| self.must_settle_again(it.cursor));
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from, is_first) = (session.conn, session.cursor, !session.has_reported);
@@ -796,7 +796,7 @@ impl<L: Log> Depot<L> {
             (&self.log, &self.history),
             (&self.archiver, &mut self.last_times, &mut self.tallying),
             (to, limit),
-            (self.boot, self.first_mark),
+            (self.boot, log_id, self.first_mark),
             (&facts, rejecting),
         );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);

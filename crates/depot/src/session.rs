@@ -30,7 +30,7 @@ use tiertrack_protocol::rejections::{Reasons, Rejections};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
 use tiertrack_protocol::trail::{MOST_SUMMED, hash};
-use tiertrack_protocol::{Conn, Cursor, Intervals, Lasts, Losses, Silent, Tuning};
+use tiertrack_protocol::{Conn, Cursor, Intervals, Lasts, LogId, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
 const FIRST_STEP_ENTRIES: usize = 50;
@@ -280,7 +280,7 @@ impl Session {
         (disk, history): (&dyn Log, &CountingHistory),
         (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
         (to, limit): (Time, Time),
-        (boot, first_mark): (u64, Option<Mark>),
+        (boot, log_id, first_mark): (u64, LogId, Option<Mark>),
         (facts, rejecting): (&Facts, Reasons),
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
@@ -331,6 +331,7 @@ impl Session {
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
+            log: log_id,
             floor: old.floor,
             losses: Losses {
                 start: if tip.mark.boot == boot { first_mark } else { None },

@@ -36,6 +36,9 @@ pub struct Source {
     #[schema(value_type = String)]
     pub home: CompactString,
     pub covered_to: Option<i64>,
+    /// As in the depot's receipts. Those with this `log` have counted once `covered_to` has reached their `through`.
+    #[schema(value_type = Option<String>)]
+    pub log: Option<CompactString>,
     /// The version of the fleet that was in force there at `covered_to`.
     #[serde(default)]
     pub fleet: u32,

@@ -4,7 +4,9 @@
 //! that the root holds settles every question of what did or did not arrive: a depot restarts from there.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
+use compact_str::{CompactString, ToCompactString};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Floor, Mark, RuleTerms, SensorNo, Time, Version};
 
@@ -32,6 +34,9 @@ pub struct Cursor {
     pub newest: Time,
     /// Which log this is a place in. `None` where nothing above the floor is covered yet, so that any log will do.
     pub mark: Option<Mark>,
+    /// Of the process that made it.
+    #[serde(default)]
+    pub log: LogId,
     pub floor: Floor,
     pub freshness: FreshnessLimit,
     pub losses: Losses,
@@ -57,6 +62,7 @@ impl Cursor {
         readings: 0,
         newest: -1,
         mark: None,
+        log: LogId::UNKNOWN,
         floor: Floor::NONE,
         freshness: FreshnessLimit(0),
         losses: Losses::NONE,
@@ -75,6 +81,8 @@ impl Cursor {
         Cursor {
             time: floor.logged_at,
             mark: None,
+            // It is a millisecond past what that log reported.
+            log: LogId::UNKNOWN,
             floor,
             copied_to: self.copied_to.map(|to| if to == self.time { floor.logged_at } else { to }),
             losses: Losses { latest: self.losses.latest, damaged_files: self.losses.damaged_files, ..Losses::NONE },
@@ -105,6 +113,25 @@ impl Cursor {
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)
             && self.mark.is_some()
+    }
+}
+
+/// Names one unbroken run of a depot's log, in receipts and in sources. A log time alone cannot tell a gateway that its batch has counted,
+/// since another disk may be covered past it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogId(pub u32);
+
+impl LogId {
+    pub const UNKNOWN: LogId = LogId(0);
+
+    pub fn shown(self) -> Option<CompactString> {
+        (self != LogId::UNKNOWN).then(|| self.to_compact_string())
+    }
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:08x}", self.0)
     }
 }
 

@@ -47,7 +47,7 @@ pub mod wire;
 pub use archival::Archival;
 pub use clock::YEAR_2000;
 pub use covered::Covered;
-pub use cursor::{Cursor, FreshnessLimit, Silence, Silent};
+pub use cursor::{Cursor, FreshnessLimit, LogId, Silence, Silent};
 pub use depot_config::{DepotConfig, Digest, Role, Token, TokenHash};
 pub use firsts::Firsts;
 pub use harm::Harm;

@@ -30,6 +30,7 @@ mod oracle;
 mod plan;
 mod progress;
 mod question;
+mod receipts;
 mod resets;
 mod rewinds;
 mod richer_queries;

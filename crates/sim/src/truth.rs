@@ -18,6 +18,7 @@ use tiertrack_query::{Gap, Mark, Millis, Reading, Time, Version};
 
 use super::clock::{EPOCH, Instant};
 use super::gap::{self, Gaps};
+use super::receipts::{Key, Receipts};
 use super::resets::Claim;
 
 /// The moment that a report reaches, and whether its depot confirms in with it.
@@ -109,6 +110,7 @@ pub struct DepotTruth {
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
     doubted: HashSet<Key>,
+    receipts: Receipts,
     /// Those that were destroyed, and are listed as lost at the time where they would have counted.
     listed: HashSet<Key>,
     /// By device, the newest time that is covered.
@@ -141,8 +143,6 @@ pub struct DepotTruth {
     pub gaps: Gaps,
 }
 
-type Key = (usize, Time, i64);
-
 impl Logged {
     fn key(&self) -> Key {
         (self.device, self.reading.time, self.reading.value)
@@ -160,6 +160,7 @@ impl DepotTruth {
             rivals: 0,
             counted_keys: HashSet::new(),
             doubted: HashSet::new(),
+            receipts: Receipts::default(),
             listed: HashSet::new(),
             newest_of: Vec::new(),
             logged_again: 0,
@@ -451,7 +452,7 @@ impl DepotTruth {
             let is_unaware = (self.disk().is_copy || self.rivals > 0) && self.is_estranged();
             ensure!(is_unaware || logged_at > self.covered_to, "logged into covered time: at {logged_at}");
         }
-        let (mut accepted, mut duplicate) = (0, 0);
+        let (mut accepted, mut duplicate, mut taken) = (0, 0, Vec::new());
         let mut by_time = Vec::from_iter(batch.iter().enumerate());
         by_time.sort_by_key(|it| it.1.time);
         for (index, &reading) in by_time {
@@ -479,6 +480,7 @@ impl DepotTruth {
             } else if is_old {
                 ensure!(is_logged, "an old reading was not rejected: {reading:?}");
                 duplicate += 1;
+                taken.push(((sensor, reading.time, reading.value), true));
             } else {
                 ensure!(reading.time >= YEAR_2000, "a reading from before 2000 was not rejected: {reading:?}");
                 let logged_at = receipt.logged_at.context("a new reading was not logged")?;
@@ -487,9 +489,11 @@ impl DepotTruth {
                 let reading = Reading { sensor: no as u16, ..reading };
                 self.log(Logged { reading, device: sensor, fleet: receipt.fleet, logged_at, boot, at });
                 accepted += 1;
+                taken.push(((sensor, reading.time, reading.value), false));
             }
         }
         ensure!((accepted, duplicate) == (receipt.accepted, receipt.duplicate), "a receipt miscounts: {receipt:?}");
+        self.receipts.note(receipt, taken.into_iter());
         Ok(())
     }
 
@@ -542,7 +546,11 @@ impl DepotTruth {
         self.covered_to = covered_to;
         let expected = self.facts.len() as u64;
         ensure!(source.readings == expected, "readings are miscounted: {expected} are covered, but {source:?}");
-        Ok(())
+        self.receipts.check(
+            source,
+            |key| self.counted_keys.contains(key),
+            |key| self.doubted.contains(key) || self.listed.contains(key),
+        )
     }
 
     /// Whether restored roots have yet to show that an earlier disk had readings, since their last reset, which are now gone.

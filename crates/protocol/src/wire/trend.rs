@@ -6,7 +6,7 @@ use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
 use crate::time::Duration;
 use crate::timing::ARCHIVE_EVERY;
-use crate::{Archival, Cursor};
+use crate::{Archival, Cursor, LogId};
 
 /// The size of a step, learned so that one odd step does not spoil the guess at the next.
 #[derive(Clone, Copy, Default)]
@@ -182,11 +182,13 @@ impl Cursors {
             *mark = guess;
         } else if coder.is(Field::Cursor, &on(5, 0), mark.is_some()) {
             let Mark { count, boot } = mark.get_or_insert_default();
-            coder.int(Field::Cursor, &on(6, 0), (*readings).into(), count);
-            *boot = coder.raw(64, (*boot).into()) as u64;
+            coder.int(Field::Cursor, &on(6, 0), guess.map_or(*readings, |it| it.count).into(), count);
+            coder.digest(context!(Field::Cursor, 6), guess.map_or(0, |it| it.boot), boot);
         } else {
             *mark = None;
         }
+        let is_same_log = coder.is(Field::Cursor, &[context!(20, seen, *mark == guess)], cursor.log == last.log);
+        cursor.log = if is_same_log { last.log } else { LogId(coder.raw(32, cursor.log.0.into()) as u32) };
         coder.int(Field::Cursor, &on(7, 0), last.version.into(), version);
         if coder.is(Field::Cursor, &on(8, 0)[..1], (*fleet, *rejecting) != (last.fleet, last.rejecting)) {
             coder.int(Field::Cursor, &on(9, 0), last.fleet.max(peer.last.fleet).into(), fleet);

@@ -75,6 +75,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let floor = (number!(i64), number!(i64)).prop_map(|(logged_at, time)| Floor { logged_at, time });
     let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark, floor);
     let wild = wild.prop_map(|(time, version, readings, newest, mark, floor): (_, u32, u64, _, _, _)| Cursor {
+        log: tiertrack_protocol::LogId(version / 2),
         fleet: version / 2,
         rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
         looking_back: (time % 3 == 0).then_some(version / 3),

@@ -192,6 +192,7 @@ impl ReadSnapshot {
             hub: hub(depot.via.unwrap_or(entry.home)),
             home: hub(entry.home),
             covered_to: depot.cursor.covered_to(),
+            log: depot.cursor.log.shown(),
             fleet: depot.cursor.fleet,
             looking_back: depot.cursor.looking_back.is_some(),
             readings: depot.cursor.readings,

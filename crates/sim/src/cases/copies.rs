@@ -186,12 +186,13 @@ fn a_dead_holder_that_was_being_moved_gives_way_while_the_budget_is_short() {
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_a_dead_processs_last_report_that_comes_very_late_delays_a_reset() {
-    for off in (3000..11_000).step_by(200) {
+    let offs = |mended| (3000..11_000).step_by(400).map(move |off| (off, mended));
+    for (off, mended) in (16_000..22_000).step_by(400).flat_map(offs) {
         let (mut world, node) = (network(6, 1), Node::Depot(0));
         (1..5).for_each(|hub| after(&mut world, Action::Unplug { node: Node::Hub(hub) }, 0));
         after(&mut world, Action::cut(HOME, None), 2300);
         after(&mut world, Action::Wipe { depot: 0 }, off);
-        after(&mut world, Action::Start { node }, 18_400 - off);
+        after(&mut world, Action::Start { node }, mended - off);
         after(&mut world, Action::Mend { node: HOME }, 30_000);
     }
 }

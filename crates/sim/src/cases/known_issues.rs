@@ -598,16 +598,31 @@ fn a_link_that_is_always_slow_errs_towards_stale() {
     assert!(is_early, "the limit in docs/api.md no longer holds");
 }
 
-#[test]
-fn throttled_does_not_name_a_dead_hub_whose_depot_is_off() {
+/// The other hub is throttled meanwhile.
+fn watch_a_dead_hub_whose_depot_is_off(limit_ppm: u64) {
     let mut plan = Plan::quiet(&[20, 1], 2, costly().zip(0..).map(|(it, no)| (format!("q{no}"), it)).collect());
-    plan.tuning.limit_ppm = 2000;
+    plan.tuning.limit_ppm = limit_ppm;
     let mut world = running(plan);
     [Node::Depot(20), Node::Hub(1)].into_iter().for_each(|node| after(&mut world, Action::Kill { node }, 30_000));
-    for _ in 0..60 {
+    let mut is_other_named = false;
+    for _ in 0..300 {
         world.run_for(1000).unwrap();
         assert!(world.shown.0.throttled.iter().all(|hub| hub != "h1"), "a hub that is not being slowed is named");
+        is_other_named |= !world.shown.0.throttled.is_empty();
     }
+    assert!(is_other_named);
+}
+
+#[test]
+fn throttled_does_not_name_a_dead_hub_while_no_other_is_starved() {
+    watch_a_dead_hub_whose_depot_is_off(2500);
+}
+
+/// The other hub has held a message for so long that a request of that depot's could be waiting behind it.
+#[test]
+#[should_panic(expected = "a hub that is not being slowed is named")]
+fn known_issue_throttled_names_a_dead_hub_while_another_is_starved() {
+    watch_a_dead_hub_whose_depot_is_off(2000);
 }
 
 #[test]

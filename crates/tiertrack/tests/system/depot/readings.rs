@@ -36,8 +36,10 @@ fn a_batch_is_judged_item_by_item_and_comes_back_as_csv() {
 
     let again = api.post(READINGS, &batch).unwrap();
     assert_eq!((&again["logged_at"], &again["accepted"], &again["duplicate"]), (&Value::Null, &json!(0), &json!(4)));
-    let nothing = json!({ "logged_at": null, "fleet": 0, "accepted": 0, "duplicate": 0, "rejected": [] });
-    assert_eq!(api.post(READINGS, &json!([])).unwrap(), nothing);
+    let empty = api.post(READINGS, &json!([])).unwrap();
+    let (log, through) = (&receipt["log"], &empty["through"]);
+    let nothing = json!({ "logged_at": null, "log": log, "through": through, "fleet": 0, "accepted": 0, "duplicate": 0, "rejected": [] });
+    assert_eq!(empty, nothing);
 
     network.await_source("d1", "has three readings covered", |source| source["readings"] == 3);
     let second = api.post(READINGS, &json!([reading("door1", t + 2, 0)])).unwrap()["logged_at"].clone();
@@ -173,4 +175,28 @@ fn a_batch_that_was_logged_is_not_answered_429_when_its_receipt_does_not_fit() {
             true
         }
     });
+}
+
+#[test]
+fn a_receipt_says_when_its_batch_has_counted_and_a_restart_changes_its_log() {
+    let mut network = Network::start();
+    let t = now() - 1000;
+    let newest_first = json!([reading("t1", t, 3), reading("t1", t - 1, 2), reading("t1", t - 2, 1)]);
+    let await_count = |network: &Network, batch: &Value| {
+        let receipt = network.api("d1").post(READINGS, batch).unwrap();
+        let is_covered = |source: &Value| source["covered_to"].as_i64() >= receipt["through"].as_i64();
+        network
+            .await_source("d1", "covers the receipt", |source| source["log"] == receipt["log"] && is_covered(source));
+        receipt
+    };
+    let first = await_count(&network, &newest_first);
+    assert_eq!((&first["accepted"], &first["through"]), (&json!(3), &first["logged_at"]));
+    let again = await_count(&network, &newest_first);
+    assert_eq!((&again["duplicate"], &again["log"]), (&json!(3), &first["log"]));
+    network.await_source("d1", "has counted them once", |source| source["readings"] == 3);
+
+    network.kill("d1");
+    network.restart("d1");
+    network.await_ready("d1");
+    assert_ne!(await_count(&network, &newest_first)["log"], first["log"]);
 }

@@ -40,10 +40,15 @@ struct Reading {
     value: f64,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 pub struct Receipt {
     /// The log time of what was added, or null if nothing was.
     logged_at: Option<i64>,
+    /// Once the depot's source has this `log`, and its `covered_to` has reached `through`, all that was accepted or a duplicate has
+    /// counted. It changes at each start. If the source has another, send the batch again.
+    #[schema(example = "5eed0c1a")]
+    log: String,
+    through: i64,
     /// The version of the fleet that the batch was logged under.
     fleet: u32,
     accepted: usize,
@@ -95,6 +100,8 @@ pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<
     let (receipt, account) = api.task.ingest(batch, account).await?;
     let receipt = Receipt {
         logged_at: receipt.logged_at,
+        log: receipt.log.to_string(),
+        through: receipt.through,
         fleet: receipt.fleet,
         accepted: receipt.accepted,
         duplicate: receipt.duplicate,
@@ -173,8 +180,7 @@ mod tests {
         assert_eq!(refusal.status, StatusCode::TOO_MANY_REQUESTS);
 
         let rejected = (1..5000).map(|index| Rejection { index, reason: "unknown sensor".into() }).collect();
-        let receipt =
-            Receipt { logged_at: Some(7), fleet: 0, accepted: 1, duplicate: 0, rejected, unused: BTreeSet::new() };
+        let receipt = Receipt { logged_at: Some(7), accepted: 1, rejected, ..Receipt::default() };
         let sent: serde_json::Value =
             serde_json::from_slice(&reply(receipt, budget.open_account(), false).unwrap()).unwrap();
         assert_eq!(sent["rejected"].as_array().unwrap().len(), 4999);
