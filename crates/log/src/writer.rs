@@ -50,6 +50,8 @@ pub struct DiskLog {
     /// For reading times that `before` was asked about, the log time of the first batch to reach each.
     firsts: RefCell<BTreeMap<Time, Time>>,
     note: Option<Vec<u8>>,
+    /// See [`DiskLog::stand_in`].
+    unsaved_totals: Option<Vec<u8>>,
     gaps: Vec<Gap>,
     /// A replay passes over gaps in silence, so there is none unless `gaps` is up to date.
     knows_its_gaps: bool,
@@ -138,6 +140,11 @@ impl DiskLog {
         self.reserve = Some(Reserve::find(&*self.synced.disk));
         self.start_guards();
         self
+    }
+
+    /// Gives these in place of the note and totals on disk, which must mean the same, until there is room to save any.
+    pub fn stand_in(&mut self, note: Option<Vec<u8>>, totals: Option<Vec<u8>>) {
+        (self.note, self.unsaved_totals) = (note.or(self.note.take()), totals);
     }
 
     pub(crate) fn is_guarded(&self) -> bool {
@@ -253,6 +260,7 @@ impl DiskLog {
             primed: None,
             firsts: RefCell::default(),
             note,
+            unsaved_totals: None,
             gaps: Vec::new(),
             knows_its_gaps: false,
             damaged_files: 0,
@@ -668,11 +676,12 @@ impl Log for DiskLog {
         let tip = self.tip_at(time)?;
         let newest = tip.last.iter().flatten().map(|last| last.time).max();
         folder::write_totals(&*self.synced.disk, &Checkpoint { last_time: Some(time), newest, tip }, totals)?;
+        self.unsaved_totals = None;
         let needed = self.synced.last_segment_where(|checkpoint| checkpoint.last_time <= Some(time))?;
         needed.map_or(Ok(()), |head| mirror::forget_before(&*self.synced.disk, head.number).map(drop))
     }
 
     fn totals(&self) -> Option<Vec<u8>> {
-        folder::read_totals(&*self.synced.disk).map(|(_, totals)| totals)
+        self.unsaved_totals.clone().or_else(|| Some(folder::read_totals(&*self.synced.disk)?.1))
     }
 }

@@ -1,13 +1,38 @@
 //! Reads postcard by a [`Shape`], into a [`Value`].
 
+use std::cell::OnceCell;
+
 use serde::Deserialize;
 
-use crate::Error;
 use crate::shape::{Shape, Shapes};
 use crate::value::{Record, Value, Variant};
+use crate::{Error, SHAPES};
 
 /// Far deeper than any release has nested a condition, and far shallower than the stack.
 const DEEPEST: usize = 250;
+
+/// A value is twenty times the size of its bytes, and a state may have a million excursions. So these are kept as bytes.
+const BULKY: [&str; 2] = ["excursions_Page", "Notice"];
+
+/// Bytes that have been decoded once, and so will be again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Packed {
+    name: &'static str,
+    bytes: Vec<u8>,
+    has_new_fields: bool,
+    value: OnceCell<Value>,
+}
+
+impl Packed {
+    pub(crate) fn value(&self) -> &Value {
+        self.value.get_or_init(|| self.decode())
+    }
+
+    pub(crate) fn decode(&self) -> Value {
+        let mut decoder = Decoder::new(&SHAPES, &self.bytes, self.has_new_fields);
+        decoder.read(&SHAPES.0[self.name], self.name).expect("it has been decoded before")
+    }
+}
 
 pub struct Decoder<'a> {
     shapes: &'static Shapes,
@@ -67,10 +92,15 @@ impl<'a> Decoder<'a> {
             }
             Shape::Named(_) if self.depth == DEEPEST => return Err(Error::new("it is nested too deeply")),
             Shape::Named(name) => {
+                let start = self.rest;
                 self.depth += 1;
                 let value = self.read(&self.shapes.0[name], name)?;
                 self.depth -= 1;
-                value
+                if !BULKY.contains(name) {
+                    return Ok(value);
+                }
+                let (bytes, has_new_fields) = (start[..start.len() - self.rest.len()].to_vec(), self.has_new_fields);
+                Value::Packed(Packed { name, bytes, has_new_fields, value: OnceCell::new() }.into())
             }
             Shape::New(inner) if self.has_new_fields => self.read(inner, name)?,
             Shape::New(inner) => zero(self.shapes, inner),

@@ -1,9 +1,12 @@
 //! A depot's folder. Its segments are read as they are, so only its note and its totals are converted.
 
 use std::io;
+use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+use std::path::Path;
+use std::sync::Arc;
 
 use tiertrack_depot::SavedConfig;
-use tiertrack_log::DiskLog;
+use tiertrack_log::{Directory, DiskLog};
 use tiertrack_protocol::Cursor;
 use tiertrack_query::{Log, SavedEvaluator, Time, is_gone};
 
@@ -11,7 +14,7 @@ use crate::shape::Shape;
 use crate::{Error, Release, SHAPES, Value, decode};
 
 /// Converts what is of an earlier release, and says whether anything was. Each file is replaced by a rename, and says itself
-/// which release it is of, so this may be interrupted anywhere.
+/// which release it is of, so this may be interrupted anywhere. On a full disk, the depot runs on what is in memory.
 pub fn convert(log: &mut DiskLog) -> io::Result<bool> {
     let note = log.note().map(note).transpose()?.flatten();
     let totals = log.totals().as_deref().map(totals).transpose()?.flatten();
@@ -27,8 +30,19 @@ pub fn convert(log: &mut DiskLog) -> io::Result<bool> {
         }
         note.as_ref().map_or(Ok(()), |note| log.save_note(note))
     };
-    save(log).or_else(|error| if log.release_reserve() { save(log) } else { Err(error) })?;
+    match save(log) {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => {
+            log.stand_in(note, totals.map(|(_, totals)| totals))
+        }
+        outcome => outcome?,
+    }
     Ok(true)
+}
+
+/// Whether a folder has a note that no earlier release can read. It changes nothing.
+pub fn is_converted(folder: &Path) -> bool {
+    let draft = Directory::inspect(folder).and_then(|folder| DiskLog::draft(Arc::new(folder)));
+    draft.is_ok_and(|log| log.note().is_some_and(|bytes| note(bytes) == Ok(None)))
 }
 
 /// A note in this release's format, if it is in an earlier one's.

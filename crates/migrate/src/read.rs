@@ -13,6 +13,7 @@ use crate::{Error, steps};
 impl Value {
     /// Its stored type's name, and what that type's steps make of it.
     fn rewritten(mut self) -> Result<(&'static str, Value), Error> {
+        self.unpack();
         let name = match &mut self {
             Value::Record(record) => std::mem::take(&mut record.name),
             Value::Variant(variant) => std::mem::take(&mut variant.name),
@@ -48,6 +49,7 @@ impl<'de> Deserializer<'de> for Value {
             Value::Map(pairs) => MapDeserializer::new(pairs.into_iter()).deserialize_any(visitor),
             Value::Record(record) => visitor.visit_map(Fields { rest: record.fields.into_iter(), next: None }),
             Value::Variant(variant) => visitor.visit_enum(*variant),
+            Value::Packed(_) => unreachable!("it has just been unpacked"),
         }
     }
 

@@ -98,6 +98,19 @@ fn random_bytes_are_read_or_refused_without_a_panic() {
     assert!(Release::V0_3.decode("Command", &nested).unwrap_err().to_string().contains("nested too deeply"));
 }
 
+#[test]
+fn a_note_of_an_older_format_is_read() {
+    let (floor, none) = ((5_i64, 6_i64), Vec::<u8>::new());
+    let config = (9_u64, (2_u32, vec![("t1", 1_u32, Some(2_u32))], &none, &none), &none, vec![3_u64]);
+    let four = postcard::to_stdvec(&(4_u8, &config, floor, 7_u64)).unwrap();
+    let five = postcard::to_stdvec(&(5_u8, &config, floor, 7_u64, &none)).unwrap();
+    let [four, five] = [four, five].map(|old| crate::depot::note(&old).unwrap().unwrap());
+    let layout = tiertrack_depot::layout_in_note(&four).unwrap();
+    assert_eq!(Vec::from_iter(layout.sensors.iter().map(|it| (&*it.name, it.added, it.retired))), [("t1", 1, Some(2))]);
+    assert_eq!((layout.version, &four), (2, &five));
+    assert_eq!(crate::depot::note(&four), Ok(None));
+}
+
 #[derive(Serialize, Deserialize)]
 struct Old {
     id: u32,

@@ -3,6 +3,7 @@
 use serde::de::DeserializeOwned;
 
 use crate::Error;
+use crate::decode::Packed;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
@@ -19,6 +20,8 @@ pub enum Value {
     Map(Vec<(Value, Value)>),
     Record(Box<Record>),
     Variant(Box<Variant>),
+    /// A record that is decoded when it is first looked into.
+    Packed(Box<Packed>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -57,7 +60,7 @@ impl Value {
     /// The field at a path such as `reported.cursor.time`.
     pub fn get(&self, path: &str) -> Result<&Value, Error> {
         path.split('.').try_fold(self, |value, field| {
-            let Value::Record(record) = value else { return Err(no_field(field)) };
+            let Value::Record(record) = value.unpacked() else { return Err(no_field(field)) };
             record.fields.iter().find(|it| it.0 == field).map(|it| &it.1).ok_or_else(|| no_field(field))
         })
     }
@@ -113,7 +116,18 @@ impl Value {
         (it.variant == variant).then_some(&it.value)
     }
 
+    fn unpacked(&self) -> &Value {
+        if let Value::Packed(packed) = self { packed.value() } else { self }
+    }
+
+    pub(crate) fn unpack(&mut self) {
+        if let Value::Packed(packed) = self {
+            *self = packed.decode();
+        }
+    }
+
     fn fields(&mut self, wanted: &str) -> Result<&mut Fields, Error> {
+        self.unpack();
         if let Value::Record(record) = self { Ok(&mut record.fields) } else { Err(no_field(wanted)) }
     }
 

@@ -27,10 +27,6 @@ pub struct Disk {
     pub trimmed: bool,
     /// The log time of its saved totals.
     pub saved_to: Option<Time>,
-    /// It gives each batch twice, as release 0.2.0 could after damage.
-    pub replays_twice: bool,
-    /// It gives no batch, as release 0.2.0 passed over readings that were under a depot's one floor.
-    pub replays_nothing: bool,
     /// Damage has taken the end of its log. The stretch for that ends with the next write, whose log time is then noted.
     pub has_open_cut: bool,
     pub cut_ended_at: Option<Time>,
@@ -169,12 +165,6 @@ impl Log for Disk {
     }
 
     fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        if self.replays_nothing {
-            return Ok(());
-        }
-        if self.replays_twice {
-            self.log.replay(after, to, visit)?;
-        }
         self.log.replay(after, to, visit)
     }
 

@@ -1,5 +1,13 @@
 //! Fleets, queries, mappings and layouts.
 
-use super::Steps;
+use super::{Step, Steps};
+use crate::{Error, Value};
 
-pub const STEPS: Steps = &[];
+pub const STEPS: Steps = &[("Fleet", Step::Rewrite(keep_labels))];
+
+/// Every other column of `sensors.csv` was a label, whatever its name has since come to mean.
+fn keep_labels(fleet: &mut Value) -> Result<(), Error> {
+    let is_label = |name: &String| !["period", "valid_min", "valid_max"].iter().any(|it| it.eq_ignore_ascii_case(name));
+    let columns: Vec<String> = fleet.copy("sensor_labels")?;
+    fleet.set("always_labels", Value::from_iter(columns.into_iter().filter(is_label)))
+}

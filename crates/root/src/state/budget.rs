@@ -25,9 +25,7 @@ use tiertrack_protocol::packets::{
     ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, DIAL_LOAN_BYTES, IN_USE_PERCENT, ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{
-    ANSWER, LEAST_FRESHNESS, MINUTE, ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TICK, WIRED_LOSS,
-};
+use tiertrack_protocol::timing::{ANSWER, LEAST_FRESHNESS, MINUTE, ROOT_TO_HUB_HEARTBEAT, TICK, WIRED_LOSS};
 
 /// A byte counts for a minute, and for as long as it can have been on its way before it was entered.
 const WINDOW: Duration = MINUTE.plus(ANSWER);
@@ -55,8 +53,6 @@ pub(super) struct Limit {
     pub bytes_per_s: u64,
     pub hubs: u64,
     pub beat: Duration,
-    /// Credit must be granted as release 0.2.0 did.
-    pub is_older: bool,
 }
 
 impl Limit {
@@ -116,7 +112,6 @@ struct Account {
     /// When it last sent anything on credit, and when it last had to wait.
     spent_at: Mono,
     refused_at: Option<Mono>,
-    #[serde(with = "tiertrack_query::format::added")]
     borrowed_at: Option<Mono>,
 }
 
@@ -139,12 +134,9 @@ pub(super) struct Budget {
     /// The part of a minute that has been entered on hubs' word, in the units of a [`Usage`].
     inherited: u64,
     /// The part of `spent` that may never have been sent, or not so lately.
-    #[serde(with = "tiertrack_query::format::added")]
     in_doubt: VecDeque<(Mono, u64)>,
-    #[serde(with = "tiertrack_query::format::added")]
     standstills: Standstills,
     /// The part of `in_doubt` that is on hubs' word. Most of that was sent, so it leaves nothing to spare.
-    #[serde(with = "tiertrack_query::format::added")]
     on_hubs_word: VecDeque<(Mono, u64)>,
 }
 
@@ -259,8 +251,7 @@ impl Budget {
 
     /// Whether so much has certainly been sent in the last minute that depots may be left stale.
     fn is_in_use(&self, now: Mono, limit: Limit) -> bool {
-        let spent = if limit.is_older { self.spent_within(now, MINUTE) } else { self.certainly_spent(now) };
-        100 * spent >= IN_USE_PERCENT * 60 * limit.bytes_per_s
+        100 * self.certainly_spent(now) >= IN_USE_PERCENT * 60 * limit.bytes_per_s
     }
 
     fn certainly_spent(&self, now: Mono) -> u64 {
@@ -275,12 +266,11 @@ impl Budget {
         // A backlog may be left waiting only while half the limit is really in use.
         let percent = |bytes: u64| 100 * bytes / (60 * limit.bytes_per_s).max(1);
         let on_hubs_word: u64 = self.on_hubs_word.iter().filter(|it| now - it.0 <= MINUTE).map(|it| it.1).sum();
-        let is_mostly_doubt = !limit.is_older
-            && percent(self.certainly_spent(now) + on_hubs_word) < BURST_PERCENT
+        let is_mostly_doubt = percent(self.certainly_spent(now) + on_hubs_word) < BURST_PERCENT
             && (BURST_PERCENT..IN_USE_PERCENT).contains(&percent(self.spent_within(now, MINUTE)));
         is_nearly_empty
             || (is_mostly_doubt && fits(SHORT_WINDOW))
-            || (fits(MINUTE) && fits(SHORT_WINDOW) && (limit.is_older || !self.is_promised(now, limit)))
+            || (fits(MINUTE) && fits(SHORT_WINDOW) && !self.is_promised(now, limit))
     }
 
     /// What a change costs is known only a second or two later, so changes slow down well before the limit is in use.
@@ -384,11 +374,11 @@ impl Budget {
             return Vec::new();
         }
         queue.sort_unstable();
-        let must_go_on = !limit.is_older && !self.is_in_use(now, limit);
+        let must_go_on = !self.is_in_use(now, limit);
         let (mut room, spacing) = (self.room(now, limit).saturating_sub(reserved), self.spacing(now, limit));
         let is_busy = self.is_in_use(now, limit) || self.runs_at(now, limit, SHORT_WINDOW, IN_USE_PERCENT);
         let fewest = 100_000 * self.demand() / limit.fresh_spacing().as_millis() as u64;
-        let is_light = !limit.is_older && fewest < LIGHT_PERCENT * limit.bytes_per_s;
+        let is_light = fewest < LIGHT_PERCENT * limit.bytes_per_s;
         // Each part costs a packet, but room that lies unused does not excuse the wait.
         let smallest_part = limit.share() / if must_go_on { 64 } else { 8 };
         // A grant's own acknowledgement, and the header of one more packet if the message has to go in parts.
@@ -423,7 +413,7 @@ impl Budget {
             };
             // A hub that has stopped must not be left holding the whole network's budget.
             let wanted = match shortfall {
-                _ if limit.is_older || limit.hubs == 1 => wanted,
+                _ if limit.hubs == 1 => wanted,
                 1.. if credit.owes_a_part() => 0,
                 1.. => wanted.min(limit.usable() / LARGEST_PART),
                 0 => wanted,
@@ -485,7 +475,7 @@ impl Budget {
         } else {
             Duration::from_millis((100_000 * demand / (IN_USE_PERCENT * limit.bytes_per_s)) as i64)
         };
-        spacing.min(longest.max(if limit.is_older { STALE_AFTER / 2 } else { limit.fresh_spacing() }))
+        spacing.min(longest.max(limit.fresh_spacing()))
     }
 
     /// Whether the last `window` has used at least this much of the limit's rate.
@@ -508,7 +498,7 @@ mod tests {
     use super::*;
     use tiertrack_protocol::message::HubToRoot;
 
-    pub const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2), is_older: false };
+    pub const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2) };
 
     /// Each hub reports at every beat that it has credit for. Returns every report's time, hub and cost.
     fn run(costs: [u64; 4]) -> Vec<(Mono, HubId, u64)> {
@@ -627,7 +617,7 @@ mod tests {
     fn reports_are_not_spaced_far_apart_for_bytes_that_may_never_have_been_sent() {
         let (mut budget, now) = (after_a_burst(72), Mono::from_millis(10_000));
         budget.assume(now, 60 * LIMIT.bytes_per_s * 14 / 100);
-        assert!(budget.spacing(now, LIMIT) < STALE_AFTER / 2);
+        assert!(budget.spacing(now, LIMIT) < tiertrack_protocol::timing::STALE_AFTER / 2);
     }
 
     #[test]

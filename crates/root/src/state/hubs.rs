@@ -326,7 +326,7 @@ impl State {
         let (limit, record) = (self.limit(), &mut self.hubs[hub as usize]);
         record.standbys.retain(|&other| other != link);
         self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
-        (record.linked_in, record.activated_at) = (self.serial + 1, Some(self.now).filter(|_| !limit.is_older));
+        (record.linked_in, record.activated_at) = (self.serial + 1, Some(self.now));
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
@@ -468,7 +468,6 @@ impl State {
             bytes_per_s: self.index.limit(self.tuning),
             hubs: self.index.working_hubs.max(1),
             beat: self.tuning.beat,
-            is_older: false,
         }
     }
 

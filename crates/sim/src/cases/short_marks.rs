@@ -301,33 +301,6 @@ fn a_cut_runs_to_the_present_though_the_depot_boots_with_a_slow_clock() {
     assert!(world.control.state.cursor(1).time > booted_at + 50_000);
 }
 
-/// Release 0.2.0 could leave batches in two segments, and read them from both.
-#[test]
-#[should_panic(expected = "readings still count twice")]
-fn known_issue_totals_that_the_last_release_doubled_stay_so_after_an_upgrade() {
-    let (mut world, start) = unjudged();
-    world.sites[1].disk().replays_twice = true;
-    send(&mut world, start + 1);
-    assert_eq!(world.control.state.cursor(1).readings, 2);
-    world.sites[1].disk().replays_twice = false;
-    play(&mut world, &[(REBOOT, 40_000)]);
-    assert!(world.control.state.cursor(1).readings == 1, "readings still count twice");
-}
-
-/// After a reset, that release covered the time of readings that its floor had kept out, and listed nothing.
-#[test]
-#[should_panic(expected = "it neither counts nor is listed")]
-fn known_issue_readings_that_the_last_release_dropped_stay_unlisted_after_an_upgrade() {
-    let (mut world, start) = unjudged();
-    world.sites[1].disk().replays_nothing = true;
-    let logged_at = send(&mut world, start + 1).unwrap();
-    assert!(world.control.state.cursor(1).time >= logged_at && world.control.state.cursor(1).readings == 0);
-    world.sites[1].disk().replays_nothing = false;
-    play(&mut world, &[(REBOOT, 40_000)]);
-    let source = world.control.answers(world.now, None).unwrap().sources.remove(1);
-    assert!(source.readings == 1 || !source.lost.is_empty(), "it neither counts nor is listed");
-}
-
 /// Damage takes the last three of four readings before they are covered, and the newest is sent again. The roots are backed up.
 /// Returns how many count once the depot's backup has brought the others back, and the roots' has then been restored.
 fn counted_after_both_backups() -> u64 {

@@ -88,7 +88,7 @@ impl Kind {
         let entries = entries(folder)?;
         Ok(if entries.iter().any(|it| it.file_stem().is_some_and(|stem| stem == "group")) {
             Kind::Root
-        } else if entries.iter().any(|it| it.extension().is_some_and(|extension| extension == "log")) {
+        } else if entries.iter().any(|it| it.ends_with("note") || it.ends_with("note.copy")) {
             Kind::Depot
         } else {
             Kind::Nothing

@@ -12,6 +12,7 @@
 mod api;
 mod background;
 mod csv;
+mod earlier;
 pub mod gateways;
 mod metrics;
 mod mqtt;
@@ -65,6 +66,9 @@ pub struct Args {
 
 pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
+    if earlier::run_until_upgraded(&node, &hubs)? == earlier::Outcome::Stopped {
+        return Ok(());
+    }
     let dialer = node.dialer(Role::Depot)?;
     let broker = Broker::new(mqtt, &node.name)?;
     let config = Config {

@@ -4,6 +4,7 @@
 //! Those files must never be changed. If a test here fails, teach the program to read them. `packaging/freeze` adds the
 //! sample of a new release.
 
+mod early_package;
 mod killed;
 mod network;
 mod network_recording;

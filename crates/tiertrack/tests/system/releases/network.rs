@@ -54,6 +54,19 @@ impl Upgrade {
         nodes.iter().for_each(|node| self.network.restart_with_clock(node, self.error));
     }
 
+    /// For a node that may not serve its API at once.
+    pub fn start_unchecked(&mut self, node: &str) {
+        let command = self.network.node(node).command.clone();
+        let settings = self.environment().into_iter().map(|(name, value)| format!("{name}={value}"));
+        self.network.node_mut(node).command.splice(..0, ["env".to_owned()].into_iter().chain(settings));
+        self.network.restart(node);
+        self.network.node_mut(node).command = command;
+    }
+
+    fn environment(&self) -> Vec<(&'static str, String)> {
+        [wrong_clock::shim(), vec![("FAKETIME", format!("{:+}", self.error / 1000))]].concat()
+    }
+
     pub fn assert_whole(&self, root: &str) {
         self.expected.assert_kept(&self.network, root);
         DEPOTS.into_iter().for_each(|depot| self.expected.assert_log_kept(&self.network, depot));
@@ -80,8 +93,7 @@ impl Upgrade {
 fn up_migrates_an_earlier_releases_network_by_itself() {
     for sample in network_samples() {
         let mut upgrade = Upgrade::of(&sample);
-        upgrade.network.environment =
-            [wrong_clock::shim(), vec![("FAKETIME", format!("{:+}", upgrade.error / 1000))]].concat();
+        upgrade.network.environment = upgrade.environment();
         upgrade.network.up(&OPTIONS);
         upgrade.assert_whole("r3");
         upgrade.network.down(Signal::TERM);
@@ -174,15 +186,20 @@ fn a_backup_of_three_roots_is_answered_from_at_once_with_every_depot_away() {
 }
 
 #[test]
-fn a_depot_whose_disk_fills_as_it_is_upgraded_becomes_current() {
+fn a_depot_that_is_upgraded_on_a_full_disk_becomes_current() {
     for sample in network_samples() {
         let mut upgrade = Upgrade::of(&sample);
-        upgrade.start(&[&ROOTS[..], &DEPOTS].concat());
-        upgrade.network.await_ready("d1");
-        upgrade.network.limit_file_size("d1", Some(0));
+        upgrade.start(&[&ROOTS[..], &["d2", "d3"]].concat());
+        let (command, note) =
+            (upgrade.network.node("d1").command.clone(), upgrade.network.node("d1").data.join("note"));
+        let no_room = ["sh", "-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh"].map(String::from);
+        upgrade.network.node_mut("d1").command.splice(..0, no_room);
+        upgrade.start(&["d1"]);
         upgrade.start(&HUBS);
         let time = Some(now() + upgrade.error + 5000);
         upgrade.network.await_source("d1", "is current", |source| source["covered_to"].as_i64() > time);
+        assert_eq!(fs::read(note).unwrap(), fs::read(sample.join("d1/note")).unwrap());
+        upgrade.network.node_mut("d1").command = command;
         upgrade.start(&["d1"]);
         upgrade.assert_whole("r1");
     }

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tiertrack::client::Client;
 use tiertrack::pki::Role;
 
-use super::{ROOTS, sources};
+use super::{ROOTS, early_package, sources};
 use crate::common::{Network, PROGRAM, eventually, now, succeeded, tiertrack};
 
 const WINDOW: i64 = 10_000;
@@ -133,7 +133,7 @@ fn check_archive(network: &Network, sent: &BTreeSet<Reading>) {
     assert!(values.eq(sent.iter().filter(|it| it.0 == *sensor).map(|it| it.2)), "the record of {sensor}");
 }
 
-fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bool) {
+fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bool, is_installed_early: bool) {
     let earlier = env::var("EARLIER_PROGRAM").unwrap();
     let mut network = Network::start_program(&earlier, generate, &["--no-sensors", "--roots", "3"]);
     let (depots, sensors) =
@@ -154,12 +154,19 @@ fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bo
     let feeders = Vec::from_iter(feeders.map(|(api, sensors)| thread::spawn(|| feed(api, sensors, stop_feeding))));
     let roots = ROOTS.map(|root| network.api(root)).to_vec();
     let watcher = thread::spawn(|| watch(roots, stop_watching));
-    thread::sleep(Duration::from_secs(80));
+    thread::sleep(Duration::from_secs(40));
+    for depot in others.iter().filter(|_| is_installed_early) {
+        early_package::install(&mut network, depot, earlier.as_ref());
+        network.restart(depot);
+    }
+    thread::sleep(Duration::from_secs(40));
+    let time = now();
+    eventually("every depot is current", || are_covered(&network, depots.len(), "covered_to", time));
 
     let began = Instant::now();
     upgrade_roots(&mut network);
     named(&network, Role::Hub).iter().for_each(|hub| upgrade(&mut network, hub));
-    others.iter().for_each(|depot| upgrade(&mut network, depot));
+    others.iter().filter(|_| !is_installed_early).for_each(|depot| upgrade(&mut network, depot));
     let upgraded = now();
     if waits_for_every_depot {
         let names_it = |why: String| why.contains(&format!("before the migration: {away}.")).then_some(());
@@ -197,11 +204,17 @@ fn upgrade_under_load(upgrade_roots: fn(&mut Network), waits_for_every_depot: bo
 #[test]
 #[ignore = "it needs the program of an earlier release"]
 fn a_loaded_network_is_upgraded_by_way_of_a_backup() {
-    upgrade_under_load(upgrade_roots_by_a_backup, false);
+    upgrade_under_load(upgrade_roots_by_a_backup, false, false);
 }
 
 #[test]
 #[ignore = "it needs the program of an earlier release"]
 fn a_loaded_network_is_upgraded_in_place() {
-    upgrade_under_load(upgrade_roots_in_place, true);
+    upgrade_under_load(upgrade_roots_in_place, true, false);
+}
+
+#[test]
+#[ignore = "it needs the program of an earlier release"]
+fn depots_whose_packages_were_installed_early_switch_by_themselves() {
+    upgrade_under_load(upgrade_roots_by_a_backup, false, true);
 }

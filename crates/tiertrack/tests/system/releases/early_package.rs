@@ -1,0 +1,52 @@
+//! A depot whose package is installed before its hub has been upgraded.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use super::network::{Upgrade, network_samples};
+use super::{HUBS, ROOTS};
+use crate::common::{Network, PROGRAM, until};
+
+/// Lays out this program as its package does, beside an earlier one, and has the depot's command run it.
+pub fn install(network: &mut Network, depot: &str, earlier: &Path) {
+    let [program, kept] = ["usr/bin/tiertrack", "usr/lib/tiertrack/earlier"].map(|it| network.path(it));
+    for (from, to) in [(Path::new(PROGRAM), &program), (earlier, &kept)].into_iter().filter(|it| !it.1.exists()) {
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        // A file that this process has just written cannot be run while another test's child may still have it open.
+        assert!(std::process::Command::new("cp").arg(from).arg(to).status().unwrap().success());
+    }
+    network.node_mut(depot).command[0] = program.to_str().unwrap().into();
+}
+
+/// `under_load` has the real programs. This one only notes its arguments and its end, and complains as they do.
+#[test]
+fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_release_and_never_after() {
+    let mut upgrade = Upgrade::of(network_samples().last().unwrap());
+    let network = &mut upgrade.network;
+    let (script, diary) = (network.path("script"), network.path("diary"));
+    let (hub, note) = (network.node("h1").listen.clone().unwrap(), network.node("d1").data.join("note"));
+    let text = format!(
+        "#!/bin/sh\necho \"$1\" >>{0}\ntrap 'echo ended >>{0}; exit' TERM\n\
+         while :; do echo 'WARN cannot reach h1={hub}: Connection refused' >&2; sleep 1; done\n",
+        diary.display()
+    );
+    fs::write(&script, text).unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    install(network, "d1", &script);
+    let (before, said) = (fs::read(&note).unwrap(), || fs::read_to_string(&diary).unwrap_or_default());
+
+    let log = network.node("d1").log.clone();
+    upgrade.start(&[&ROOTS[..], &["d2", "d3"]].concat());
+    upgrade.start_unchecked("d1");
+    until("the earlier program has complained for a while", || {
+        fs::read_to_string(&log).unwrap().matches("WARN cannot reach h1").count() > 6
+    });
+    assert!(said() == "depot\n" && fs::read(&note).unwrap() == before);
+
+    upgrade.start(&HUBS);
+    upgrade.assert_whole("r1");
+    HUBS.into_iter().for_each(|hub| upgrade.network.kill(hub));
+    upgrade.start(&["d1"]);
+    assert_eq!(said(), "depot\nended\n");
+}

@@ -1,0 +1,28 @@
+# Installing a depot's package early
+
+**Problem.** No older wire version is spoken. A depot that is upgraded before its hub is stale until the hub is, and so is one that is upgraded after. That
+would need 1,500 packages to go out over cellular links in the same few minutes.
+
+**Choice.** The package keeps the program that it replaces. `tiertrack depot` runs that as its child, on the untouched folder, until a hub takes the new handshake.
+
+| Option | Why not |
+|---|---|
+| Hubs speak both versions | That is the code that was to go, and the two differ in what a report means |
+| A second systemd unit that probes, and then swaps a link | Depots also run from units that `deploy` wrote, and under `up`. It would need their names, hubs and keys a second time |
+| The package leaves the old process running | The next power cut starts the new one |
+| **The new program runs the old** | It has the same arguments and keys, and needs no state: the folder's own format says whether the switch has happened |
+
+## When to try
+
+A refused handshake costs about 700 bytes, by estimate. Every 10 s that would be 70 bytes a second for weeks, on an uplink of about 108. Every half hour it is
+nothing, but a depot would be stale for that long.
+
+So the parent reads the child's log, which it passes on anyway. 0.2.0 and 0.3.0 both say `cannot reach NAME=HOST:PORT` when a dial fails, at most every 30 s. That text can no
+longer change. The parent then tries that hub every 3 s. It is only a hint: the handshake decides, and the first three hubs are tried every half hour whatever the log says.
+
+My first plan was to watch for the words "speaks no wire version". But the guide stops the hubs first, so the first complaint is of a refused connection, and the next comes 30 s later.
+
+## Not done
+
+The maintainer scripts have been checked only by reading. `packaging/check` boots a clean Debian, and does not yet install an older package first.
+A parent that is killed outright leaves its child running, unless a service manager ends the whole group, as systemd does.
