@@ -21,7 +21,7 @@ pub struct Table {
     pub no: FileNo,
     #[serde(skip)]
     pub bytes: u64,
-    /// A block of it has been forgotten, though its index lists it.
+    /// Its index is damaged, or lists a block that has been forgotten.
     #[serde(skip)]
     pub is_damaged: bool,
     /// How many merges it has been through.
@@ -34,13 +34,17 @@ pub type Contents = Vec<(Shelf, Vec<Block>)>;
 
 impl Table {
     pub fn open(disk: &mut dyn Disk, no: FileNo, bytes: u64) -> io::Result<(Table, Contents)> {
-        let footer = bytes.checked_sub(FOOTER).ok_or(damage("it is cut short"))?;
-        let offset = read_frame(disk, Place { file: no, len: FOOTER as u32, offset: footer })?;
-        let offset = u64::from_le_bytes(offset.try_into().map_err(|_| damage("its footer is malformed"))?);
-        let index = read_frame(disk, Place { file: no, len: footer.saturating_sub(offset) as u32, offset })?;
+        let index = read_index(disk, no, bytes)?;
         let (table, contents) = postcard::from_bytes(&index).map_err(|_| damage("its index is malformed"))?;
         Ok((Table { no, bytes, ..table }, contents))
     }
+}
+
+pub fn read_index(disk: &mut dyn Disk, file: FileNo, bytes: u64) -> io::Result<Vec<u8>> {
+    let footer = bytes.checked_sub(FOOTER).ok_or(damage("it is cut short"))?;
+    let offset = read_frame(disk, Place { file, len: FOOTER as u32, offset: footer })?;
+    let offset = u64::from_le_bytes(offset.try_into().map_err(|_| damage("its footer is malformed"))?);
+    read_frame(disk, Place { file, len: footer.saturating_sub(offset) as u32, offset })
 }
 
 pub fn read_frame(disk: &mut dyn Disk, Place { file, len, offset }: Place) -> io::Result<Vec<u8>> {

@@ -9,12 +9,12 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use crate::Store;
-use crate::disk::{DRAFT, JOURNAL, TABLE, damage, file_name};
+use crate::disk::{DRAFT, JOURNAL, TABLE, damage, file_name, is_damage};
 use crate::index::Shelf;
 use crate::journal::Journal;
 use crate::rewrite::Rewrite;
 use crate::shares::excesses;
-use crate::table::{Draft, Table};
+use crate::table::{Draft, Table, read_index};
 
 /// A start reads a journal or two, in a few tenths of a second each.
 const LARGEST_JOURNAL: u64 = 16 << 20;
@@ -42,6 +42,7 @@ pub struct Upkeep {
     /// When it last checked blocks, and the last that it checked.
     scrubbed_at: Duration,
     scrubbed: Option<(Shelf, usize)>,
+    indexes_scrubbed: usize,
 }
 
 impl Store {
@@ -192,6 +193,19 @@ impl Store {
         peers.flat_map(|tables| (2..=MERGE).rev().map(|count| &tables[..count])).find(fits)
     }
 
+    /// Memory has the index too, so rewriting the table saves all of it.
+    fn scrub_an_index(&mut self) {
+        self.upkeep.indexes_scrubbed += 1;
+        let Some(place) = self.upkeep.indexes_scrubbed.checked_rem(self.tables.len()) else { return };
+        let Table { no, bytes, is_damaged, .. } = self.tables[place];
+        if let Some(error) =
+            read_index(&mut *self.disk, no, bytes).err().filter(|error| is_damage(error) && !is_damaged)
+        {
+            self.tables[place].is_damaged = true;
+            self.note_damage(&file_name(no, TABLE), &error);
+        }
+    }
+
     fn scrub(&mut self) {
         if self.age < self.upkeep.scrubbed_at + Duration::from_secs(1) {
             return;
@@ -200,6 +214,7 @@ impl Store {
         if let Some(name) = self.journal.scrub(&mut *self.disk) {
             self.note_damage(&name, &damage("it is not as it was written"));
         }
+        self.scrub_an_index();
         let (from, done) = self.upkeep.scrubbed.take().unzip();
         let shelves =
             self.index.shelves().range((from.as_ref().map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded));

@@ -13,7 +13,7 @@ mod session;
 mod watched;
 mod watchers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Conn, Effects, Event, Now};
@@ -29,8 +29,7 @@ use self::watchers::{Tip, Watcher};
 use crate::Hub;
 use crate::watch::Heard;
 
-/// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms, and with a
-/// cellular one this still ends within the time that a hub gathers reports for.
+/// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms.
 const COPY_WAIT: Duration = Duration::from_millis(250);
 /// How much of a depot's log its home hub and that hub's watchers ask for, if they lack it. For 40 sensors it is 1.2 MB.
 const SEED: Millis = 2 * 86_400_000;
@@ -56,8 +55,8 @@ pub(crate) struct Copying {
     turns: BTreeMap<Conn, Turn>,
     /// This hub's own depots' records, until every disk has answered.
     pending: BTreeMap<RequestId, Pending>,
-    /// When each is waited for no longer, in order.
-    deadlines: VecDeque<(Mono, RequestId)>,
+    /// When each is waited for no longer.
+    deadlines: BTreeSet<(Mono, RequestId)>,
 
     /// How far each depot has reported here.
     tips: BTreeMap<String, Tip>,
@@ -168,13 +167,16 @@ impl Hub {
                 Heard::Ack(conn, ack) => self.hear_ack(conn, ack),
             }
         }
-        while let Some((_, id)) = self.copy.deadlines.pop_front_if(|deadline| deadline.0 <= self.clock) {
+        while let Some((_, id)) = self.copy.deadlines.first().copied().filter(|deadline| deadline.0 <= self.clock) {
+            self.copy.deadlines.pop_first();
             self.stop_waiting(id);
         }
         for purpose in std::mem::take(&mut self.copy.turned_away) {
             self.hear_store(purpose, Reply::Failed);
         }
-        while self.copy.deadlines.pop_front_if(|deadline| !self.copy.pending.contains_key(&deadline.1)).is_some() {}
-        self.copy.deadlines.front().map_or(Mono::NEVER, |deadline| deadline.0)
+        while self.copy.deadlines.first().is_some_and(|deadline| !self.copy.pending.contains_key(&deadline.1)) {
+            self.copy.deadlines.pop_first();
+        }
+        self.copy.deadlines.first().map_or(Mono::NEVER, |deadline| deadline.0)
     }
 }

@@ -2,11 +2,14 @@
 //!
 //! The link's later messages wait behind it, and only then does the rest of the hub hear any of them. So to the protocol the wait
 //! is just a slower link, and it needs no new case. A disk that is late already is not waited for, so waits do not add up.
+//!
+//! A depot whose reports keep missing the gathering of the beat is overdue, and is moved. So the wait also ends with that.
 
 use std::collections::VecDeque;
 
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot};
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::validate::{Fault, check_extract};
 use tiertrack_query::{Extract, Stretch};
 use tiertrack_store::{Request, RequestId, Trace, Write};
@@ -17,6 +20,9 @@ use crate::Hub;
 
 /// As many messages as a depot may send in a beat.
 const MOST_BEHIND: usize = 500;
+
+/// Even at the end of a gathering, a report waits this long for some disk, or `copied_to` would trail for want of one sync.
+const LEAST_WAIT: Duration = Duration::from_millis(50);
 
 /// One depot's link.
 #[derive(Default)]
@@ -31,6 +37,7 @@ pub(super) struct Turn {
 pub(super) struct Pending {
     conn: Conn,
     session: u32,
+    came_at: Mono,
     /// Until a disk has them, or all have failed.
     part: Option<Part>,
     /// Who has yet to answer, with `None` for this hub's own disk, and whether each is worth waiting for.
@@ -98,7 +105,8 @@ impl Hub {
         let write = part.zip(records).and_then(|(part, records)| self.keep(conn, part, records.stretches));
         match write.filter(|id| self.copy.pending[id].holds_up_report()) {
             Some(id) => {
-                self.copy.deadlines.push_back((self.clock + COPY_WAIT, id));
+                let gathered_at = Some(self.gathered_at()).filter(|&at| at > self.clock).unwrap_or(Mono::NEVER);
+                self.copy.deadlines.insert((gathered_at.min(self.clock + COPY_WAIT), id));
                 self.copy.turns.entry(conn).or_default().held = Some((id, report.into()));
                 Ok(())
             }
@@ -125,7 +133,9 @@ impl Hub {
         let (session, id) = (session.number, self.copy.next_id());
         let mut awaited = self.push_to_watchers(id, &depot, &stretches);
         awaited.push((None, self.copy.is_prompt(clock)));
-        self.copy.pending.insert(id, Pending { conn, session, part: Some(part), awaited, is_at_a_watcher: false });
+        self.copy
+            .pending
+            .insert(id, Pending { conn, session, came_at: clock, part: Some(part), awaited, is_at_a_watcher: false });
         self.copy.request(clock, Purpose::Keep(id), Request::Write(Write { depot, origin: None, stretches }));
         Some(id)
     }
@@ -155,8 +165,13 @@ impl Hub {
     }
 
     pub(super) fn stop_waiting(&mut self, id: RequestId) {
-        if let Some(pending) = self.copy.pending.get(&id) {
-            self.release(pending.conn, id);
+        let Some(pending) = self.copy.pending.get_mut(&id) else { return };
+        let (conn, least) = (pending.conn, pending.came_at + LEAST_WAIT);
+        if pending.part.is_some() && self.clock < least {
+            pending.awaited.iter_mut().for_each(|(who, is_prompt)| *is_prompt &= who.is_none());
+            self.copy.deadlines.insert((least, id));
+        } else {
+            self.release(conn, id);
         }
     }
 

@@ -80,6 +80,11 @@ impl Hub {
         (self.clock - Mono::ZERO) / self.tuning.beat
     }
 
+    /// When it stops waiting for this beat's reports.
+    pub(crate) fn gathered_at(&self) -> Mono {
+        self.clock.round_down(self.tuning.beat) + GATHER.min(self.tuning.beat / 2)
+    }
+
     /// Whether there is room for what can wait: parking, drill-down, and the steps of a long catch-up.
     pub(crate) fn has_spare_budget(&self) -> bool {
         !self.uplink.is_blocked() && self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.has_spare)
@@ -121,7 +126,7 @@ impl Hub {
     /// Returns when to call again. Credit and syncs come as events, so nothing is polled for.
     pub(crate) fn report_if_due(&mut self) -> Mono {
         let (beat, period) = (self.beat(), self.tuning.beat);
-        let gathered_at = self.clock.round_down(period) + GATHER.min(period / 2);
+        let gathered_at = self.gathered_at();
         let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
         let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {

@@ -11,6 +11,7 @@ mod coincidences;
 mod copies;
 mod corrections;
 mod depot_clocks;
+mod hub_disks;
 mod judges;
 mod known_issues;
 mod moves;

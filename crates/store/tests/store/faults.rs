@@ -195,15 +195,19 @@ fn damage_that_nobody_reads_is_found_within_seconds_and_is_not_found_again() {
 }
 
 #[test]
-fn damage_to_the_journal_of_a_running_store_loses_nothing() {
-    let (disk, mut work) = (MemoryDisk::default(), Workload::new(4));
-    let mut store = open(&disk, LIMITS);
-    assert!(work.round(&mut store));
-    disk.files().keys().for_each(|name| disk.damage(name, |bytes| bytes[20] ^= 4));
-    for second in 1..3 {
-        store.set_uptime(work.uptime + Duration::from_secs(second));
+fn damage_to_the_journal_or_an_index_of_a_running_store_loses_nothing() {
+    for kind in [".journal", ".table"] {
+        let (disk, mut work) = (MemoryDisk::default(), Workload::new(4));
+        let mut store = open(&disk, LIMITS);
+        assert!((0..3).all(|_| work.round(&mut store)));
         tidy(&mut store);
+        let name = disk.files().into_keys().find(|name| name.ends_with(kind)).unwrap();
+        disk.damage(&name, |bytes| bytes[bytes.len() - 25] ^= 4);
+        for second in 1..4 {
+            store.set_uptime(work.uptime + Duration::from_secs(second));
+            tidy(&mut store);
+        }
+        assert_eq!(store.health().damaged, 1);
+        work.check(&mut open(&disk.with_only_what_is_synced(), LIMITS));
     }
-    assert_eq!(store.health().damaged, 1);
-    work.check(&mut open(&disk.with_only_what_is_synced(), LIMITS));
 }

@@ -1,0 +1,78 @@
+//! Hubs' disks, and the copies on them.
+
+use super::{HOME, after, assert_all_fresh_through, calm, network};
+use crate::action::Action;
+use crate::hub_disks::DiskFault;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::world::World;
+
+fn hit_all(world: &mut World, fault: DiskFault) {
+    (0..world.relays.len()).for_each(|hub| after(world, Action::HubDisk { hub, fault }, 0));
+}
+
+/// How far the first depot's copy is behind its coverage.
+fn lag(world: &World) -> i64 {
+    let source = &world.shown.0.sources[0];
+    source.covered_to.unwrap() - source.copied_to.unwrap()
+}
+
+/// Its reports come 200 to 400 ms into a gathering of 500, and a watcher takes as long again to answer.
+#[test]
+fn waiting_for_disks_makes_no_far_depot_miss_its_beat() {
+    for fault in [DiskFault::Well, DiskFault::Slow] {
+        let mut plan = Plan { commit_delay: 300, ..calm(2, 6) };
+        (plan.tuning.beat, plan.weather.latency) = (tiertrack_protocol::time::Duration::from_secs(1), 200);
+        let mut world = World::new(plan, false).unwrap();
+        world.run_for(40_000).unwrap();
+        hit_all(&mut world, fault);
+        for _ in 0..120 {
+            world.run_for(1000).unwrap();
+            assert_all_fresh_through(&world, HOME);
+            assert!(lag(&world) == 0 || fault == DiskFault::Slow);
+        }
+    }
+}
+
+#[test]
+fn copied_to_goes_on_while_either_disk_works_and_answers_go_on_with_neither() {
+    for fault in [DiskFault::Full, DiskFault::Hung] {
+        let mut world = network(2, 2);
+        after(&mut world, Action::HubDisk { hub: 0, fault }, 20_000);
+        assert_eq!(lag(&world), 0);
+        after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Full }, 0);
+        let mut longest = 0;
+        for _ in 0..60 {
+            world.run_for(1000).unwrap();
+            assert_all_fresh_through(&world, HOME);
+            longest = longest.max(lag(&world));
+        }
+        assert!(longest > 10_000);
+        hit_all(&mut world, DiskFault::Well);
+        world.run_for(8000).unwrap();
+        assert_eq!(lag(&world), 0);
+        crate::trial::come_to_rest(&mut world).unwrap();
+    }
+}
+
+#[test]
+fn a_watcher_that_was_away_gets_the_log_of_a_depot_that_is_gone_from_a_hub_that_has_restarted() {
+    let mut world = network(2, 1);
+    after(&mut world, Action::Unplug { node: Node::Hub(1) }, 0);
+    after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Lost }, 30_000);
+    after(&mut world, Action::Unplug { node: Node::Depot(0) }, 5000);
+    after(&mut world, Action::Unplug { node: HOME }, 0);
+    after(&mut world, Action::Start { node: HOME }, 5000);
+    after(&mut world, Action::Start { node: Node::Hub(1) }, 10_000);
+    world.check_all_copied().unwrap();
+}
+
+#[test]
+fn a_backlog_that_a_report_overtakes_is_copied_after_it() {
+    let mut world = network(2, 1);
+    after(&mut world, Action::cut(Node::Depot(0), None), 3 * 3_600_000);
+    after(&mut world, Action::Mend { node: Node::Depot(0) }, 0);
+    let lags = Vec::from_iter((0..400).map(|_| world.run_for(100).map(|()| lag(&world)).unwrap()));
+    assert!(lags.iter().any(|&lag| lag > 3_600_000) && lags.ends_with(&[0]), "{lags:?}");
+    crate::trial::come_to_rest(&mut world).unwrap();
+}
