@@ -12,4 +12,4 @@ A hub does not know the limits, and need not. Of each measure's forgotten window
 **Cost.** A backlog has one more window for each measure. The alarm names only one such window for each row and report, and no answer shows it. A hub of 0.2.0 still leaves them all out of a backlog.
 
 **No fix is possible for the rest,** short of keeping every window. What other depots and earlier reports gave to the window is gone. So a mean, a sum, a percentile or a sliding row cannot be judged, nor a count that is past
-its limit only together with them. The test is `known_issue_a_mean_in_a_window_that_is_too_old_to_be_kept_raises_no_alarm`.
+its limit only together with them. [They now raise an alarm that says so](../alarms-that-were-missed.md).

@@ -13,5 +13,5 @@
 **Found by a tester of the fix.** A wide interval that touched each limit in turn paged `possibly_breached` at every swing. Only a certain breach is now news in this way (`an_interval_that_touches_each_limit_in_turn_is_one_warning`).
 After two late windows on the other side, the reason was also left on that side. The two causes now take turns, so that each crossing differs from the last (`so_it_is_if_late_windows_were_past_that_other_limit_before`).
 
-**Still open.** An overdue window that adjoins a breach is taken for the same trouble, whichever side it is on. Comparing sides there would not do alone: the last complete window is still shown, and would page the old limit
-again. That has not been built. The test is `known_issue_an_overdue_window_past_the_other_limit_pages_nobody_if_it_adjoins_a_breach`.
+**Left open then.** An overdue window that adjoins a breach is taken for the same trouble, whichever side it is on. Comparing sides there would not do alone: the last complete window is still shown, and would page the old limit
+again. [Each limit is now a trouble of its own](../alarms-that-were-missed.md).

@@ -27,4 +27,4 @@ A warning that comes again, such as `possibly_breached` or `stale`, keeps its la
 
 An alert from after the backup stays for its week if the backup has none with its labels, and its trouble does not come again. The roots could end each such alert whose trouble is absent now. That was weighed and not built:
 it may be for a breach that has yet to page, and the alert is then all that is left of it. It may also be another network's. An alert that stays does less harm than one that is lost.
-`known_issue_an_alert_from_after_the_backup_stays_for_its_week_though_its_trouble_is_over` shows it.
+[Restored roots now take such an alert back](../alarms-that-were-missed.md), which meets both objections.

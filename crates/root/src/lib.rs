@@ -39,9 +39,9 @@ pub use self::read::snapshot::{ReadSnapshot, Selection, SelectionError};
 pub use self::solo::Solo;
 pub use self::state::access::{Revocations, TokenEntry};
 pub use self::state::alarms::{
-    ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Subject, Trouble, Verdicts,
+    ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Side, Subject, Trouble, Verdicts,
 };
-pub use self::state::alerts::{Account, AlertId, Cause};
+pub use self::state::alerts::{Account, Alert, AlertId, Cause};
 pub use self::state::assembly::{CohortParts, DepotParts, Parts};
 pub use self::state::backlog::WindowRun;
 pub use self::state::catch_up::Reached;

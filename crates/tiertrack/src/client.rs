@@ -29,6 +29,13 @@ pub(crate) fn public_authorities() -> RootCertStore {
     RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }
 }
 
+/// The public authorities, and those of this system's store, or of `SSL_CERT_FILE` and `SSL_CERT_DIR`. It takes some milliseconds.
+pub(crate) fn system_authorities() -> RootCertStore {
+    let mut authorities = public_authorities();
+    authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    authorities
+}
+
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,12 +1,14 @@
 //! Which alarms stand. They are part of the replicated state because the answers alone cannot say: a row that was
 //! breached and then lost its data looks like one that never was. So no restart or change of leader forgets one.
 
+pub(super) mod expired;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Cell, Fold, Key, Millis, Span, Time};
+use tiertrack_query::{Catalog, Millis, Time};
 
 use super::alerts::{Account, Alert, AlertId, Cause, Replaced};
 use crate::{State, WindowRun};
@@ -27,6 +29,8 @@ pub enum Trouble {
     Breached(RowName),
     /// Some of it is. This stands whenever `Breached` does.
     PossiblyBreached(RowName),
+    /// Readings for a query that has an alarm came too late for any of its rows to show them. It names no group.
+    TooLate(RowName),
     /// The named depot is stale.
     Stale(String),
     /// The named depot has silent sensors.
@@ -71,6 +75,32 @@ pub enum Trouble {
 pub struct RowName {
     pub query: String,
     pub group: BTreeMap<String, String>,
+    /// Where a query has two limits, a certain breach of each is a trouble of its own, so that neither hides the other. A
+    /// possible one is not, since a wide interval may touch each in turn.
+    pub limit: Option<Side>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Side {
+    Above,
+    Below,
+}
+
+impl Side {
+    /// Its key in a query's `alarm`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Side::Above => "above",
+            Side::Below => "below",
+        }
+    }
+}
+
+impl RowName {
+    /// A query as a whole, or the only row of one that has no `GROUP BY`.
+    pub fn whole(query: &str) -> RowName {
+        RowName { query: query.into(), group: BTreeMap::new(), limit: None }
+    }
 }
 
 /// How a trouble is shown in the API and sent to Alertmanager.
@@ -103,6 +133,9 @@ impl Trouble {
             Self::Breached(row) => ("breached", "TiertrackBreached", "critical", "is past its limit", Row(row)),
             Self::PossiblyBreached(row) => {
                 ("possibly_breached", "TiertrackPossiblyBreached", "warning", "may be past its limit", Row(row))
+            }
+            Self::TooLate(query) => {
+                ("too_late", "TiertrackTooLateToJudge", "warning", "had readings too late to judge", Row(query))
             }
             Self::Stale(depot) => ("stale", "TiertrackDepotStale", "warning", "is stale", Depot(depot)),
             Self::Silent(depot) => ("silent", "TiertrackSensorsSilent", "warning", "has silent sensors", Depot(depot)),
@@ -204,6 +237,9 @@ pub struct Verdicts {
     /// Alerts whose end an Alertmanager has accepted.
     #[serde(with = "tiertrack_query::format::added")]
     pub ended: Vec<AlertId>,
+    /// Alerts of this network's that an Alertmanager has, and that a restore has made the roots forget.
+    #[serde(default)]
+    pub recalled: Vec<(Trouble, Episode)>,
     /// False only in the log of release 0.2.0, where no alert was owed or replaced.
     #[serde(with = "tiertrack_query::format::added")]
     pub has_alerts: bool,
@@ -242,7 +278,9 @@ impl AlarmRecord {
     }
 
     pub fn apply(&mut self, verdicts: Verdicts) {
-        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, ended, has_alerts, .. } = verdicts;
+        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, ended, recalled, has_alerts, .. } =
+            verdicts;
+        recalled.into_iter().for_each(|(trouble, episode)| self.recall(trouble, episode, time));
         // The troubles that need a new alert, each with the episode as it was.
         let mut news = BTreeMap::new();
         for (trouble, reason) in raise {
@@ -341,45 +379,6 @@ impl State {
         self.alarms.apply(verdicts);
     }
 
-    /// The breach that an entry shows by itself, if its window is too old for the judge to read. What others gave to that window is
-    /// gone, so it must be one that no further reading could undo.
-    pub(super) fn expired_breach(&self, key: Key<Cell>, span: Span) -> Option<Breach> {
-        let query = self.catalog.queries.get(&key.id.query).filter(|_| !self.is_replaying_older)?;
-        let (alarm, every, window) = (query.alarm?, query.tumbles_every()?, key.window?);
-        let is_expired = window < self.ledger.horizon(every).max(self.ticked_at? - kept_for(every));
-        if !is_expired || Some(window) < query.since || query.cells_per_group() > 1 {
-            return None;
-        }
-        let seen = query.estimate(&[Some(span)])?;
-        let reason = match query.row_fold() {
-            Fold::Count | Fold::Max => {
-                format!("at least {}, with an alarm above {}", seen.low, alarm.above.filter(|&it| seen.low > it)?)
-            }
-            Fold::Min => {
-                format!("at most {}, with an alarm below {}", seen.high, alarm.below.filter(|&it| seen.high < it)?)
-            }
-            Fold::Sum | Fold::Mean => return None,
-        };
-        let group = query.columns.iter().cloned().zip(query.groups.get(key.id.group as usize)?.iter().cloned());
-        let trouble = Trouble::Breached(RowName { query: query.name.clone(), group: group.collect() });
-        let reason = format!("in a window that is too old to be kept, it was {reason}");
-        // A depot that comes back ends the window that it had open, for which an alarm may have stood already.
-        let known = self.alarms.latest.get(&trouble).and_then(|episode| episode.windows.as_ref());
-        let windows = std::iter::once(window..window + every).collect();
-        known.is_none_or(|known| known.end != window + every).then_some(Breach { trouble, reason, windows })
-    }
-
-    pub(super) fn raise_expired(&mut self, certain: impl Iterator<Item = Breach>) {
-        let with_possible = |breach: Breach| {
-            let Trouble::Breached(row) = &breach.trouble else { unreachable!("only certain breaches are found") };
-            [Breach { trouble: Trouble::PossiblyBreached(row.clone()), ..breach.clone() }, breach]
-        };
-        let breaches = Vec::from_iter(certain.flat_map(with_possible));
-        if let Some(time) = self.ticked_at.filter(|_| !breaches.is_empty()) {
-            self.alarms.apply(Verdicts { time, breaches, has_alerts: true, ..Verdicts::default() });
-        }
-    }
-
     /// That a window was reported says nothing of another query's windows, nor of what is yet to come under another limit.
     pub(super) fn forget_reports_of_edited(&mut self, before: &Catalog, time: Time) {
         for (id, old) in before.queries.iter().filter(|(_, query)| query.alarm.is_some()) {
@@ -434,7 +433,7 @@ mod tests {
             let text = QueryText { sql, within, every, over: None, held_for: None, alarm };
             Command::Admin { who: "admin".into(), time: NOON, change: Change::PutQuery { name: "q".into(), text } }
         };
-        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let trouble = Trouble::Breached(RowName::whole("q"));
         for (edit, kept) in
             [(put("24h", 8.0), [true, true]), (put("1d", 20.0), [true, false]), (put("10s", 8.0), [false, false])]
         {

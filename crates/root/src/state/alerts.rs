@@ -81,6 +81,26 @@ impl AlarmRecord {
         }
     }
 
+    /// Takes back an alert that was raised after the backup. Its alarm stands again, so that only current data clears it, and
+    /// it is owed, since it may not have paged. If another stands for its trouble already, it only has to page.
+    pub(super) fn recall(&mut self, trouble: Trouble, mut episode: Episode, time: Time) {
+        let id = (trouble.clone(), episode.alert.noticed_at);
+        if self.episode_of(&id).is_some_and(|known| known.is_firing()) {
+            return;
+        }
+        episode.alert.is_owed = true;
+        if self.latest.get(&trouble).is_some_and(Episode::stands) {
+            self.replaced.insert(id, Episode { cleared_at: Some(time), ..episode });
+            return;
+        }
+        self.replaced.remove(&id);
+        if let Some(mut before) = self.latest.insert(trouble.clone(), episode).filter(|it| it.alert.noticed_at != id.1)
+        {
+            before.alert.is_held = false;
+            self.replaced.insert((trouble, before.alert.noticed_at), before);
+        }
+    }
+
     /// Gives a trouble's latest episode an alert of its own. `before` is the episode as its last alert had it.
     pub(super) fn renew_alert(&mut self, trouble: &Trouble, before: Option<Episode>, time: Time) {
         let Some(episode) = self.latest.get_mut(trouble) else { return };
@@ -137,7 +157,7 @@ mod tests {
     use crate::{Breach, RowName, Verdicts};
 
     fn row() -> Trouble {
-        Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() })
+        Trouble::Breached(RowName::whole("q"))
     }
 
     fn at(time: Time) -> Verdicts {

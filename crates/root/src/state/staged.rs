@@ -3,12 +3,11 @@
 //! A cohort has the one backlog that its hub is sending. Any other is set aside with its depot, and outlasts any number of moves. It is
 //! taken up again only if a hub names it, and its name is a digest of the cursor that it starts from and of all that it holds.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Shared, Spans, Time};
 
 use crate::State;
+use crate::state::alarms::expired::Expired;
 use tiertrack_protocol::message::{BacklogId, CohortId, HubReport, Staging};
 use tiertrack_protocol::validate::{MOST_STAGED, are_sane_events, most_staged};
 
@@ -81,13 +80,12 @@ impl State {
         }
         let published = staged.take_if(|_| staging != Staging::None);
         let pieces = published.iter().flat_map(|staged| &staged.pieces);
-        let mut expired = BTreeMap::new();
+        let mut expired = Expired::default();
         for (&key, &span) in pieces.flat_map(|piece| piece.iter()).chain(&entries) {
             self.enter(key, span);
-            // One for each row is enough to page.
-            expired.extend(self.expired_breach(key, span).map(|breach| (key.id, breach)));
+            self.judge_if_expired(key, span, &mut expired);
         }
-        self.raise_expired(expired.into_values());
+        self.raise_expired(expired);
         if let Some(staged) = published
             && let Some(member) = report.members.iter_mut().find(|member| member.depot == staged.id.depot)
         {

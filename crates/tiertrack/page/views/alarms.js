@@ -8,7 +8,7 @@ import { html } from "../vendor/htm-preact.js";
 import { Badge, Card, More, Table } from "./parts.js";
 
 const MOST_LISTED = 200;
-const WARNINGS = ["possibly_breached", "silent", "rejecting", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind", "hub_disk", "copy_behind", "clock"];
+const WARNINGS = ["possibly_breached", "too_late", "silent", "rejecting", "hub_throttled", "hub_bypassed", "root_fault", "expiring", "archive_behind", "hub_disk", "copy_behind", "clock"];
 
 const tone = ({ kind }) => (WARNINGS.includes(kind) ? "warn" : "bad");
 const title = ({ kind }) => (kind === "possibly_breached" ? "possibly" : kind.replaceAll("_", " "));
@@ -17,11 +17,12 @@ const Kind = ({ alarm }) => html`<${Badge} tone=${tone(alarm)}>${title(alarm)}</
 function subject({ depot, hub, root, query, group }) {
   if (depot !== undefined) return [`depot ${depot}`, href({ view: "network", depot })];
   if (query === undefined) return [hub !== undefined ? `hub ${hub}` : `root ${root}`, href({ view: "network" })];
-  const name = Object.keys(group).length ? `${query} · ${groupName(group)}` : query;
-  return [name, href({ view: "answers", query, group: groupKey(group) })];
+  if (Object.keys(group).length === 0) return [query, href({ view: "answers", query })];
+  return [`${query} · ${groupName(group)}`, href({ view: "answers", query, group: groupKey(group) })];
 }
 
-function lacksData({ query, group }) {
+function lacksData({ kind, query, group }) {
+  if (kind === "too_late") return false;
   const answer = store.answers.get(query);
   const row = answer?.windows.get(answer.starts()[0])?.get(groupKey(group));
   return row !== undefined && !isUpToDate(row);
@@ -34,7 +35,7 @@ export function AlarmList() {
   const line = (alarm) => {
     const [name, address] = subject(alarm);
     return html`
-      <a class="alarm ${tone(alarm)}" key=${alarm.kind + name} href=${address}>
+      <a class="alarm ${tone(alarm)}" key=${alarm.kind + name + alarm.limit} href=${address}>
         <b>${name}</b>
         <span><${Kind} alarm=${alarm} /></span>
         <span class="dim">${alarm.reason}${lacksData(alarm) && "; cannot clear until its data is current"}</span>
@@ -56,7 +57,7 @@ export function Alarms() {
   const line = (alarm) => {
     const [name, address] = subject(alarm);
     return html`
-      <tr key=${alarm.kind + name + alarm.raised_at}>
+      <tr key=${alarm.kind + name + alarm.limit + alarm.raised_at}>
         <td><a href=${address}>${name}</a></td>
         <td><${Kind} alarm=${alarm} /></td>
         <td class="dim wide">${alarm.reason}</td>

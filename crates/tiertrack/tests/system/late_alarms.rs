@@ -78,18 +78,38 @@ fn a_breach_in_a_window_that_is_too_old_to_be_kept_raises_an_alarm() {
     }
 }
 
-/// What the other depots gave to it is gone.
+/// What the other depots gave to it is gone, so it cannot be judged.
 #[test]
-#[should_panic(expected = "the older window is not judged")]
-fn known_issue_a_mean_in_a_window_that_is_too_old_to_be_kept_raises_no_alarm() {
-    let fleet = fleet_watching("SELECT avg(value) FROM readings", "above = 8");
+fn readings_that_are_too_late_to_judge_raise_an_alarm_that_says_so() {
+    let fleet = |folder: &Path| {
+        write_fleet(folder);
+        let query = |(name, aggregate, over): (&str, &str, &str)| {
+            let sql = format!("SELECT {aggregate} FROM readings WHERE value BETWEEN 0 AND 50");
+            format!("[{name}]\nsql = '{sql}'\nevery = '10s'\nwithin = 1\nalarm = {{ above = 8 }}\n{over}\n")
+        };
+        let queries = [
+            ("mean", "avg(value)", ""),
+            ("median", "percentile_disc(value, 0.5)", ""),
+            ("peak", "max(value)", ""),
+            ("sliding", "max(value)", "over = '1h'"),
+        ];
+        fs::write(folder.join("queries.toml"), queries.map(query).concat()).unwrap();
+    };
     let network = Network::start_with(fleet, &["--no-sensors"]);
-    let [older, newer] = [30, 20].map(|hours| now() / WINDOW * WINDOW - hours * 3_600_000);
+    let (root, [older, newer]) = (network.api("r1"), [30, 20].map(|hours| now() / WINDOW * WINDOW - hours * 3_600_000));
     log_at(&network, "d1", "t1", &[(older, 25.0), (newer, 25.0)]);
-    let alarm = || await_alarm(&network.api("r1"), json!({"kind": "breached"}));
-    alarm();
-    std::thread::sleep(Duration::from_secs(5));
-    assert_eq!(alarm()["windows"][0], older, "the older window is not judged");
+    let too_late = |query| await_alarm(&root, json!({"kind": "too_late", "query": query}));
+    for query in ["mean", "median"] {
+        assert_eq!(too_late(query)["windows"], json!([older, older + WINDOW]));
+    }
+    assert_eq!(too_late("sliding")["windows"], json!([older, newer + WINDOW]));
+    // The newer window is kept and judged, which takes a round of the judge. A maximum is judged however late.
+    await_alarm(&root, json!({"kind": "breached", "query": "mean"}));
+    await_alarm(&root, json!({"kind": "breached", "query": "peak"}));
+    assert_eq!(listed(&root, "active", &json!({"kind": "too_late"})).len(), 3);
+    assert!(too_late("mean")["reason"].as_str().unwrap().contains("up to 31 h late"));
+    root.delete("/api/v1/queries/mean").unwrap();
+    until("it has gone with its query", || listed(&root, "active", &json!({"kind": "too_late"})).len() == 2);
 }
 
 #[test]

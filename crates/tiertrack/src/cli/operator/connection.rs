@@ -7,7 +7,7 @@ use anyhow::Context;
 
 use crate::cli::launch::demo::FOLDER as DEMO;
 use crate::cli::launch::{Folder, Network};
-use crate::client::{Client, public_authorities};
+use crate::client::{Client, public_authorities, system_authorities};
 use crate::pki::{Role, read_authorities};
 
 const TOKEN_VARIABLE: &str = "TIERTRACK_TOKEN";
@@ -62,10 +62,12 @@ impl ClientArgs {
                 .ok()
                 .with_context(|| format!("no token: give --token-file or set {TOKEN_VARIABLE}"))?,
         };
-        let mut authorities = public_authorities();
-        if let Some(path) = &self.http_ca {
-            authorities = read_authorities(path)?;
-        }
-        Ok(Client::trusting(self.url.as_deref().unwrap_or(DEFAULT_URL), token.trim(), authorities))
+        let url = self.url.as_deref().unwrap_or(DEFAULT_URL);
+        let authorities = match &self.http_ca {
+            Some(path) => read_authorities(path)?,
+            None if url.starts_with("http:") => public_authorities(),
+            None => system_authorities(),
+        };
+        Ok(Client::trusting(url, token.trim(), authorities))
     }
 }

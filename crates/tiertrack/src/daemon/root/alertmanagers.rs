@@ -6,7 +6,7 @@ use anyhow::Context;
 use reqwest::{Proxy, Url};
 
 use super::alarms::Alertmanager;
-use crate::client::{builder_trusting, public_authorities};
+use crate::client::{builder_trusting, system_authorities};
 use crate::pki::read_authorities;
 
 #[derive(clap::Args, Clone, Debug)]
@@ -14,7 +14,7 @@ pub(super) struct AlertmanagerArgs {
     /// An Alertmanager to deliver alarms to. Repeat it for each of a cluster, and give the same to every root.
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     alertmanager: Vec<Url>,
-    /// The PEM authority behind an https Alertmanager, if it is not a public one.
+    /// The PEM authority behind an https Alertmanager, if it is neither a public one nor one that this system trusts.
     #[arg(long, value_name = "FILE")]
     alertmanager_ca: Option<PathBuf>,
     /// An HTTP proxy to reach the Alertmanagers through. No proxy is taken from the environment.
@@ -29,7 +29,7 @@ fn parse_url(text: &str) -> Result<Url, &'static str> {
 
 impl AlertmanagerArgs {
     pub fn open(&self) -> anyhow::Result<Vec<Alertmanager>> {
-        let mut authorities = public_authorities();
+        let mut authorities = system_authorities();
         if let Some(path) = &self.alertmanager_ca {
             authorities.roots.extend(read_authorities(path).context("cannot use --alertmanager-ca")?.roots);
         }

@@ -234,7 +234,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let page = args.page_url.unwrap_or_else(|| format!("{scheme}://{}", args.node.http.address));
     for alertmanager in args.alertmanagers.open()? {
         duties.spawn(alarms::Pager::new(alertmanager.clone(), &page).run(root.clone()));
-        duties.spawn(alertmanager.deliver(root.clone()));
+        duties.spawn(alertmanager.deliver(root.clone(), page.clone()));
     }
 
     let hubs = Hubs { root, links, shared_status, outputs, inquirers, receipts };

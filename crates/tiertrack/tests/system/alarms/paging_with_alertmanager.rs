@@ -185,7 +185,14 @@ fn one_behind_a_private_authority_is_reached_if_that_is_given_or_is_the_systems(
     });
     let (url, authority) = (alertmanager.url.replace("http", "https"), alertmanager.folder.path().join("cert.pem"));
     let (options, authority) = (["--no-sensors", "--alertmanager", &url], authority.to_str().unwrap());
-    let mut network = Network::start_with(crate::excursions::fleet_with_rule, &options);
+    let environment = vec![("SSL_CERT_FILE", authority.into())];
+    let mut network =
+        Network::start_in(environment, crate::common::PROGRAM, crate::excursions::fleet_with_rule, &options);
+    thaw(&network, 1);
+    until("the system's authority is trusted", || alertmanager.has_paged(EXCURSION.0, ("sensor", "t1")));
+
+    // A node that the test starts does not have that variable.
+    network.restart("r1");
     let undelivered =
         |alarm: &Value| alarm["kind"] == "undelivered" && alarm["reason"].to_string().contains("--alertmanager-ca");
     until("it says what is wrong", || {
@@ -208,4 +215,50 @@ fn one_that_only_a_proxy_can_reach_is_reached_through_it() {
     network.restart("r1");
     thaw(&network, 1);
     until("it has paged", || alertmanager.has_paged(EXCURSION.0, EXCURSION.1));
+}
+
+#[test]
+fn an_alert_from_after_a_backup_is_resolved_by_the_restored_roots_once_its_trouble_is_over() {
+    let alertmanager = Alertmanager::start(&format!("{ROUTE}}}"));
+    let mut network = alertmanager.network();
+    let sensors = Sensors::start(&network);
+    watch_warmest(&network);
+    succeeded(network.cli("r1", &["backup", "roots.backup"]));
+    sensors.set("door2", 25.0);
+    until("it has paged", || alertmanager.has_paged(BREACH.0, BREACH.1));
+    let strangers = json!({"alertname": "TiertrackDepotStale", "severity": "warning", "depot": "far"});
+    let link = r#"http://elsewhere/?network=1&about={"Stale":"far"}"#;
+    let stranger = json!([{"labels": strangers, "endsAt": rfc3339(now() + 3_600_000), "generatorURL": link, "annotations": {"description": "theirs"}}]);
+    alertmanager.api.post("/api/v2/alerts", &stranger).unwrap();
+
+    // The restored roots cannot tell that it is over until its depot is back.
+    network.kill("d2");
+    network.wipe("r1");
+    sensors.set("door2", 0.0);
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "roots.backup", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    until("the restored roots have the alarm", || has_breach(&network) == Some(true));
+    assert!(alertmanager.has(BREACH.0, BREACH.1));
+    network.restart("d2");
+    until("the alarm has cleared", || has_breach(&network) == Some(false));
+    until("its alert is resolved", || !alertmanager.has(BREACH.0, BREACH.1));
+    assert!(alertmanager.has("TiertrackDepotStale", ("depot", "far")), "another network's alert was ended");
+}
+
+#[test]
+fn a_row_that_goes_from_one_limit_to_the_other_while_a_depot_is_away_pages_for_each() {
+    let alertmanager = Alertmanager::start(&format!("{ROUTE}}}"));
+    let fleet = |folder: &Path| {
+        crate::common::write_fleet(folder);
+        let query = "[mean]\nsql = 'SELECT avg(value) FROM readings'\nevery = '10s'\nwithin = 0\nalarm = { above = 8, below = 2 }\n";
+        fs::write(folder.join("queries.toml"), query).unwrap();
+    };
+    let mut network = Network::start_with(fleet, &["--no-sensors", "--alertmanager", &alertmanager.url]);
+    network.kill("d2");
+    let window = now() / 10_000 * 10_000 - 600_000;
+    for (time, value, limit) in [(window, 9, "above"), (window + 10_000, -3, "below")] {
+        network.api("d1").post("/api/v1/readings", &json!([{"sensor": "t1", "time": time, "value": value}])).unwrap();
+        until(&format!("{limit} has paged"), || alertmanager.has_paged(BREACH.0, ("past_limit", limit)));
+    }
 }

@@ -46,7 +46,7 @@ const ALERTS_A_REQUEST: usize = 500;
 /// In one entry of the group's log.
 const MOST_RECORDED: usize = 2000;
 /// Labels that a query's columns must not replace.
-const OUR_LABELS: [&str; 3] = ["alertname", "severity", "noticed_at"];
+const OUR_LABELS: [&str; 4] = ["alertname", "severity", "noticed_at", "past_limit"];
 
 #[derive(Clone, Debug)]
 pub struct Alertmanager {
@@ -86,11 +86,11 @@ impl Alertmanager {
     }
 
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
-    pub async fn deliver(self, root: Root) {
-        tokio::join!(self.send_alarms(&root), self.watch_muting(&root));
+    pub async fn deliver(self, root: Root, page: String) {
+        tokio::join!(self.send_alarms(&root, &page), self.watch_muting(&root));
     }
 
-    async fn send_alarms(&self, root: &Root) {
+    async fn send_alarms(&self, root: &Root, page: &str) {
         let host = self.host();
         let (mut sent, mut sure_at, mut repeated_at) = (Ledger::new(), Instant::now(), None::<Instant>);
         let mut swept_at = None;
@@ -111,11 +111,12 @@ impl Alertmanager {
                 continue;
             }
             let repeat = leads && repeated_at.is_none_or(|at| at.elapsed() >= REPEAT);
-            let record = root.glance(|state| state.alarm_record()).await;
+            let (record, network) = root.glance(|state| (state.alarm_record(), state.founded_at())).await;
             let outcome = async {
                 let contact = self.contact(root.time()).await?;
                 let due = if leads { due(&record, &sent, repeat, root.time()) } else { Vec::new() };
-                let mut alerts = alerts(&record, &due, contact.now());
+                let mut alerts =
+                    alerts(&record, &due, contact.now(), |trouble| leftovers::link(page, network, trouble));
                 alerts.extend(doubt.map(|why| unsure(&root.name, &why, contact.now())));
                 // With nothing to say it sends an empty list now and then, so that a wrong address shows before it matters.
                 if !alerts.is_empty() || repeat {
@@ -181,26 +182,27 @@ impl Alertmanager {
         Ok(self.client.get(url).timeout(LIST_TIMEOUT).send().await?.error_for_status()?.bytes().await?)
     }
 
-    /// Resolves the alerts that it still has, whose ends it missed under another leader.
+    /// Resolves the alerts that it still has, whose ends it missed under another leader, and recalls those from after a backup.
     async fn end_leftovers(&self, root: &Root, contact: &Contact) -> anyhow::Result<()> {
         let firing = self.list("alerts").await?;
-        let look = |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions());
-        let ((alarms, catalog, excursions), now) = (root.glance(look).await, contact.now());
-        let ends = blocking(move || {
+        let look =
+            |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions(), state.founded_at());
+        let ((alarms, catalog, excursions, network), now) = (root.glance(look).await, contact.now());
+        let sort = blocking(move || {
             let ours = remembered(&alarms, now).map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
-            let firing = serde_json::from_slice(&firing).unwrap_or_default();
-            leftovers::ends(
-                firing,
-                ours.collect(),
-                alarms.is_restored,
-                |ids| leftovers::forgotten(&catalog, &excursions, ids),
-                now,
-            )
+            let (ours, firing) =
+                (HashSet::from_iter(ours), serde_json::from_slice::<Vec<Value>>(&firing).unwrap_or_default());
+            let forgotten = |ids| leftovers::forgotten(&catalog, &excursions, ids);
+            let ends = leftovers::ends(&firing, &ours, alarms.is_restored, forgotten, now);
+            let known = ours.into_iter().chain(ends.iter().map(|it| it["labels"].clone())).collect();
+            (leftovers::recalled(&firing, &known, network), ends)
         });
-        match &ends.await[..] {
-            [] => Ok(()),
-            ends => self.post(ends).await,
+        let (recalled, ends) = sort.await;
+        for recalled in recalled.chunks(MOST_RECORDED).map(Vec::from) {
+            let verdicts = Verdicts { time: root.time(), recalled, has_alerts: true, ..Verdicts::default() };
+            root.commit(Command::Alarms(verdicts)).await.map_err(|error| anyhow::anyhow!(error.message))?;
         }
+        if ends.is_empty() { Ok(()) } else { self.post(&ends).await }
     }
 
     pub(super) fn host(&self) -> String {
@@ -270,12 +272,21 @@ fn due(record: &AlarmRecord, sent: &Ledger, repeat: bool, now: Time) -> Vec<(Tro
 }
 
 /// Two rows are one alert if they differ only by a column that is empty, as after a change of `GROUP BY`. It ends when both have.
-fn alerts(record: &AlarmRecord, due: &[(Trouble, Episode)], now: Time) -> Vec<Value> {
+fn alerts(
+    record: &AlarmRecord,
+    due: &[(Trouble, Episode)],
+    now: Time,
+    link: impl Fn(&Trouble) -> String,
+) -> Vec<Value> {
     let is_row = |trouble: &Trouble| matches!(trouble.describe().subject, Subject::Row(_));
     let has_ends = due.iter().any(|(trouble, it)| is_row(trouble) && !it.is_firing());
     let firing = record.alerts().filter(|(trouble, it)| has_ends && is_row(trouble) && it.is_firing());
     let firing = HashSet::<Value>::from_iter(firing.map(|(trouble, it)| alert(trouble, it, now)["labels"].take()));
-    let alerts = due.iter().map(|(trouble, it)| (it.is_firing(), alert(trouble, it, now)));
+    let alerts = due.iter().map(|(trouble, it)| {
+        let mut alert = alert(trouble, it, now);
+        alert["generatorURL"] = link(trouble).into();
+        (it.is_firing(), alert)
+    });
     alerts.filter(|(is_firing, alert)| *is_firing || !firing.contains(&alert["labels"])).map(|it| it.1).collect()
 }
 
@@ -324,6 +335,7 @@ fn alert(trouble: &Trouble, episode: &Episode, now: Time) -> Value {
     labels.insert(label.into(), name);
     let mut name = name.to_owned();
     if let Subject::Row(row) = subject {
+        labels.extend(row.limit.map(|side| ("past_limit".into(), side.name())));
         labels.extend(row.group.iter().map(|(column, value)| (label_name(column, &OUR_LABELS), value.as_str())));
         name = row.group.values().fold(name, |name, value| format!("{name} {value}"));
     }
@@ -369,7 +381,7 @@ mod tests {
 
     /// Whether roots that are restored after `gap` send an end with the labels of an alert that was raised just before.
     fn ends_a_later_alert(trouble: fn(RowName) -> Trouble, gap: Millis) -> bool {
-        let trouble = trouble(RowName { query: "q".into(), group: BTreeMap::new() });
+        let trouble = trouble(RowName::whole("q"));
         let mut backup = AlarmRecord::default();
         raise_and_end(&mut backup, &trouble, 0);
         let (mut lost, at) = (backup.clone(), Verdicts { time: gap, has_alerts: true, ..Verdicts::default() });
@@ -395,27 +407,46 @@ mod tests {
     #[test]
     fn the_end_of_a_row_does_not_resolve_one_that_has_only_an_empty_column_more() {
         for (kind, sent) in [("", 1), ("door", 2)] {
-            let row = |group| Trouble::Breached(RowName { query: "q".into(), group });
+            let row = |group| Trouble::Breached(RowName { group, ..RowName::whole("q") });
             let mut record = AlarmRecord::default();
             raise_and_end(&mut record, &row(BTreeMap::new()), 0);
             let raise = vec![(row([("kind".into(), kind.into())].into()), String::new())];
             record.apply(Verdicts { time: 5, raise, has_alerts: true, ..Verdicts::default() });
-            let alerts = alerts(&record, &due(&record, &Ledger::new(), true, 10), 10);
+            let alerts = alerts(&record, &due(&record, &Ledger::new(), true, 10), 10, |_| String::new());
             assert!(alerts.len() == sent && alerts[sent - 1]["endsAt"] == rfc3339(10 + ALARM_MEMORY), "{alerts:?}");
         }
     }
 
-    /// The backup knows nothing of the trouble, which is over by the time that it is restored.
+    /// The backup knows nothing of the trouble, or only of an earlier time of it.
     #[test]
-    #[should_panic(expected = "the alert stays")]
-    fn known_issue_an_alert_from_after_the_backup_stays_for_its_week_though_its_trouble_is_over() {
-        let (trouble, mut record) = (Trouble::Stale("d1".into()), AlarmRecord::default());
-        let firing = alert(&trouble, &Episode::default(), 0);
-        record.note_restore();
-        record.apply(Verdicts { time: 60_000, clear: vec![trouble], has_alerts: true, ..Verdicts::default() });
-        let ours = remembered(&record, 60_000).map(|(trouble, it)| alert(trouble, it, 60_000)["labels"].take());
-        let ends = leftovers::ends(vec![firing], ours.collect(), record.is_restored, |_| [].into(), 60_000);
-        assert!(!ends.is_empty() || !due(&record, &Ledger::new(), true, 60_000).is_empty(), "the alert stays");
+    fn an_alert_from_after_the_backup_fires_until_its_trouble_is_shown_to_be_over_and_it_has_paged() {
+        const NOW: Time = 1_800_000_000_000;
+        for has_earlier in [false, true] {
+            let (trouble, mut backup) = (Trouble::Breached(RowName::whole("q")), AlarmRecord::default());
+            has_earlier.then(|| raise_and_end(&mut backup, &trouble, NOW - 9000));
+            let (mut lost, at) = (backup.clone(), |time| Verdicts { time, has_alerts: true, ..Verdicts::default() });
+            lost.apply(Verdicts { raise: vec![(trouble.clone(), "it was 9".into())], ..at(NOW) });
+            let standing = [(trouble.clone(), lost.latest[&trouble].clone())];
+            let sent = alerts(&lost, &standing, NOW, |trouble| leftovers::link("http://page/", Some(7), trouble));
+            assert_eq!(leftovers::recalled(&sent, &HashSet::new(), Some(8)), [], "it is another network's");
+
+            backup.note_restore();
+            let recall = Verdicts { recalled: leftovers::recalled(&sent, &HashSet::new(), Some(7)), ..at(NOW + 1) };
+            let (id, clear) = ((trouble.clone(), standing[0].1.alert.noticed_at), vec![trouble.clone()]);
+            let steps = [
+                recall.clone(),
+                recall,
+                Verdicts { clear, ..at(NOW + 2) },
+                Verdicts { paged: vec![id], ..at(NOW + 3) },
+            ];
+            let firing = steps.map(|verdicts| {
+                backup.apply(verdicts);
+                let again =
+                    backup.alerts().filter(|(_, it)| it.is_firing()).map(|(trouble, it)| alert(trouble, it, NOW));
+                again.map(|it| it["labels"].clone()).eq([sent[0]["labels"].clone()])
+            });
+            assert_eq!(firing, [true, true, true, false]);
+        }
     }
 
     #[tokio::test]

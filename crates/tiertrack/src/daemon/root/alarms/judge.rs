@@ -26,7 +26,7 @@ const MOST_CAUSES: usize = 50_000;
 /// What a row's alarm stands for once the row has been inside its limit but could not clear, and once it is past it again.
 const EASED: Cause = 0;
 const RETURNED: Cause = 1;
-/// And once it has gone from one limit to the other, without being seen between them. These take turns, so each is news.
+/// And once its only limit has been changed for one on the other side, and it is past that. These take turns, so each is news.
 const CROSSED: Cause = 2;
 const CROSSED_AGAIN: Cause = 3;
 
@@ -59,7 +59,8 @@ impl Judge {
                     let is_heard = !episode.is_late || (time - episode.raised_at).abs() >= LATE_STANDS_FOR;
                     verdicts.clear.extend((is_heard && covered_to - since >= PROOF).then(|| trouble.clone()));
                 }
-                (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row)) if waiting.contains(&row.query) => {}
+                (None, Trouble::Breached(row) | Trouble::PossiblyBreached(row) | Trouble::TooLate(row))
+                    if waiting.contains(&row.query) => {}
                 // An administrator has removed the query, its limit, the group's sensors or the depot.
                 (None, _) => verdicts.clear.push(trouble.clone()),
             }
@@ -204,7 +205,7 @@ mod tests {
     #[test]
     fn a_breach_that_returns_under_an_alarm_that_could_not_clear_is_a_new_alert() {
         let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
-        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let trouble = Trouble::Breached(RowName::whole("q"));
         let rounds = [(0, "9"), (1, ""), (2, "10"), (3, ""), (8, ""), (9, ""), (10, "25"), (11, "26")];
         let alerts = rounds.map(|(second, value)| {
             let sign = if value.is_empty() { Sign::Eased } else { Sign::Present { reason: value.into(), patience: 0 } };
@@ -220,7 +221,7 @@ mod tests {
     #[test]
     fn so_it_is_if_its_row_goes_from_one_limit_to_the_other() {
         let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
-        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let trouble = Trouble::Breached(RowName::whole("q"));
         let alerts = [(0, "above"), (1, "above"), (2, "below"), (3, "below"), (4, "above")].map(|(second, side)| {
             let sign = Sign::Present { reason: format!("it was {second}, with an alarm {side} 5"), patience: 0 };
             let of = [(trouble.clone(), sign)].into();
@@ -235,7 +236,7 @@ mod tests {
     fn so_it_is_if_late_windows_were_past_that_other_limit_before() {
         for late_windows in 1..=3 {
             let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
-            let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+            let trouble = Trouble::Breached(RowName::whole("q"));
             let reason = |side| format!("it was 9, with an alarm {side} 5");
             let mut show = |record: &mut AlarmRecord, time, side| {
                 let of = [(trouble.clone(), Sign::Present { reason: reason(side), patience: 0 })].into();
@@ -257,7 +258,7 @@ mod tests {
     #[test]
     fn an_interval_that_touches_each_limit_in_turn_is_one_warning() {
         let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
-        let trouble = Trouble::PossiblyBreached(RowName { query: "q".into(), group: BTreeMap::new() });
+        let trouble = Trouble::PossiblyBreached(RowName::whole("q"));
         for (second, side) in [(0, "above"), (1, "below"), (2, "above")] {
             let sign = Sign::Present { reason: format!("it was 4 to 6, with an alarm {side} 5"), patience: 0 };
             let of = [(trouble.clone(), sign)].into();
@@ -266,32 +267,12 @@ mod tests {
         }
     }
 
-    /// Windows are judged so while one of their depots is away.
-    #[test]
-    #[should_panic(expected = "nobody is paged")]
-    fn known_issue_an_overdue_window_past_the_other_limit_pages_nobody_if_it_adjoins_a_breach() {
-        let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
-        let mut record = AlarmRecord::default();
-        for (window, side) in [(0, "above"), (10, "below")] {
-            let reason = format!("it was 9, with an alarm {side} 5");
-            let breach =
-                Breach { trouble: trouble.clone(), reason, windows: std::iter::once(window..window + 10).collect() };
-            record.apply(Verdicts {
-                time: window + 25,
-                breaches: vec![breach],
-                has_alerts: true,
-                ..Verdicts::default()
-            });
-        }
-        assert!(record.latest[&trouble].alert.noticed_at.is_some(), "nobody is paged");
-    }
-
     #[test]
     fn so_it_is_if_its_row_kept_going_stale_and_coming_back() {
         // It is stale and current for so many seconds in turn, and then past its limit at this second.
         for (stale, current, end) in [(2, 2, 60), (1, 4, 60), (4, 1, 60), (4, 4, 9), (1, 1, 4)] {
             let (mut judge, mut record) = (Judge::default(), AlarmRecord::default());
-            let trouble = Trouble::Breached(RowName { query: "q".into(), group: BTreeMap::new() });
+            let trouble = Trouble::Breached(RowName::whole("q"));
             for second in -2..=end {
                 let sign = match second {
                     _ if second < 0 || second == end => present(0).unwrap(),

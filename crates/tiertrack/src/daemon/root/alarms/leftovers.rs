@@ -5,23 +5,25 @@
 //! excursion or its trouble is one of ours.
 //!
 //! After a restore, an alert that the state does not know may be newer than the backup, and its trouble may still be there. So restored
-//! roots end one only if a later alert has taken its place.
+//! roots end one only if a later alert has taken its place. Otherwise they take it back, and judge it as any other. Its link says which
+//! network sent it and what about, which labels could not do without making every standing alert a new one.
 
 use std::collections::{HashMap, HashSet};
 
+use reqwest::Url;
 use serde_json::{Value, json};
 use tiertrack_query::{Catalog, Time};
-use tiertrack_root::ExcursionRecord;
+use tiertrack_root::{Alert, Episode, ExcursionRecord, Trouble};
 
 use super::contact::period;
 
 /// What to send for those of the `firing` alerts that are over. `ours` has the labels of each alarm's alert that the state knows.
 /// `forgotten` chooses among the ids of excursions.
-pub fn ends(
-    firing: Vec<Value>,
-    ours: HashSet<Value>,
+pub fn ends<'a>(
+    firing: &'a [Value],
+    ours: &HashSet<Value>,
     is_restored: bool,
-    forgotten: impl FnOnce(Vec<&str>) -> HashSet<&str>,
+    forgotten: impl FnOnce(Vec<&'a str>) -> HashSet<&'a str>,
     now: Time,
 ) -> Vec<Value> {
     let trouble = |labels: &Value| {
@@ -31,7 +33,7 @@ pub fn ends(
     };
     // These texts sort as their times do.
     let mut newest = HashMap::<_, Option<&str>>::new();
-    for labels in &ours {
+    for labels in ours {
         let at = newest.entry(trouble(labels)).or_default();
         *at = labels["noticed_at"].as_str().max(*at);
     }
@@ -51,6 +53,31 @@ pub fn ends(
     firing.iter().filter(|it| is_over(&it["labels"])).map(end).collect()
 }
 
+/// An alarm's link to the page. A network is known by when it was founded, which no restore changes.
+pub fn link(page: &str, network: Option<Time>, trouble: &Trouble) -> String {
+    let about = serde_json::to_string(trouble).expect("a trouble can be serialised");
+    let about = percent_encoding::utf8_percent_encode(&about, percent_encoding::NON_ALPHANUMERIC);
+    format!("{}/?network={}&about={about}#/alarms", page.trim_end_matches('/'), network.unwrap_or(0))
+}
+
+/// Those of the `firing` alerts that this network sent, and whose labels are not `known`.
+pub fn recalled(firing: &[Value], known: &HashSet<Value>, network: Option<Time>) -> Vec<(Trouble, Episode)> {
+    let time = |text: &Value| crate::utc::parse(text.as_str()?).ok();
+    let recall = |alert: &Value| {
+        let link: Url = alert["generatorURL"].as_str()?.parse().ok()?;
+        let parts: HashMap<_, _> = link.query_pairs().collect();
+        let about = parts.get("about").filter(|_| parts.get("network").and_then(|it| it.parse().ok()) == network)?;
+        let episode = Episode {
+            raised_at: time(&alert["startsAt"])?,
+            reason: alert["annotations"]["description"].as_str()?.into(),
+            alert: Alert { noticed_at: time(&alert["labels"]["noticed_at"]), ..Alert::default() },
+            ..Episode::default()
+        };
+        Some((serde_json::from_str(about).ok()?, episode))
+    };
+    firing.iter().filter(|it| !known.contains(&it["labels"])).filter_map(recall).collect()
+}
+
 /// Those of these excursions that are listed, and of which nothing more is to be sent.
 pub fn forgotten<'a>(catalog: &Catalog, record: &ExcursionRecord, texts: Vec<&'a str>) -> HashSet<&'a str> {
     let awaited: HashSet<_> = record.notices().map(|(id, _)| record.text_of(catalog, id)).collect();
@@ -68,8 +95,8 @@ mod tests {
             |query: &str, at: &str| json!({"alertname": "TiertrackBreached", "query": query, "noticed_at": at});
         let excursion = |id: &str| json!({"alertname": "TiertrackExcursion", "excursion": id});
         let all = [breach("q", "1"), excursion("over"), breach("q", "2"), breach("another's", "1"), excursion("open")];
-        let firing = all.iter().map(|labels| json!({"labels": labels})).collect();
-        let ends = ends(firing, [breach("q", "2")].into(), false, |_| ["over"].into(), 1_800_000_000_000);
+        let firing = Vec::from_iter(all.iter().map(|labels| json!({"labels": labels})));
+        let ends = ends(&firing, &[breach("q", "2")].into(), false, |_| ["over"].into(), 1_800_000_000_000);
         assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..2]);
     }
 
@@ -81,8 +108,8 @@ mod tests {
         };
         let all = [None, Some("1"), Some("3")].map(breach);
         for (known, ended) in [(None, 0), (Some("2"), 2), (Some("4"), 3)] {
-            let firing = all.iter().map(|labels| json!({"labels": labels})).collect();
-            let ends = ends(firing, [breach(known)].into(), true, |_| [].into(), 1_800_000_000_000);
+            let firing = Vec::from_iter(all.iter().map(|labels| json!({"labels": labels})));
+            let ends = ends(&firing, &[breach(known)].into(), true, |_| [].into(), 1_800_000_000_000);
             assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..ended], "{known:?}");
         }
     }

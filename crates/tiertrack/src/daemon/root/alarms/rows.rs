@@ -10,7 +10,7 @@
 use rangemap::RangeSet;
 use tiertrack_protocol::answers::{Answer, Row};
 use tiertrack_query::{Alarm, Fold, Millis, Rule, Time};
-use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Trouble};
+use tiertrack_root::{AlarmRecord, Breach, Lifetime, RowName, Side, Trouble};
 
 use super::signs::{STARTING_FOR, Sign, Signs};
 use crate::utc::rfc3339;
@@ -19,6 +19,8 @@ use crate::utc::rfc3339;
 const PARTIAL_FOR: Millis = 10_000;
 /// A depot is covered a moment before its sensors first read.
 const WARM_UP: Millis = 5000;
+/// No data can show that readings which came too late were harmless, so only time clears their alarm.
+const TOO_LATE_STANDS_FOR: Millis = 3_600_000;
 
 /// One query's rows, and what they are judged by.
 pub struct Table<'a> {
@@ -66,6 +68,10 @@ impl Table<'_> {
                 signed.extend(self.tests(life).map(|test| (self.trouble(&test, rows[0]), Sign::Unknown)));
             }
             signs.of.extend(regrouped(record, &signed));
+            let too_late = Trouble::TooLate(RowName::whole(&self.answer.query));
+            let is_recent =
+                record.latest.get(&too_late).is_some_and(|it| (signs.time - it.raised_at).abs() < TOO_LATE_STANDS_FOR);
+            signs.of.extend(is_recent.then_some((too_late, Sign::Unknown)));
         }
         signs.of.extend(signed);
         breaches
@@ -89,18 +95,20 @@ impl Table<'_> {
         groups.filter(|(_, rows)| !rows.is_empty())
     }
 
-    fn tests<'a>(&self, life: &'a Lifetime) -> [Test<'a>; 2] {
-        [true, false].map(|certainly| Test {
-            alarm: self.alarm,
-            rule: self.rule,
-            may_match_none: self.may_match_none,
-            certainly,
-            life,
-        })
+    /// Those for a certain breach, of which there is one for each limit, and the one for a possible breach.
+    fn tests<'a>(&self, life: &'a Lifetime) -> impl Iterator<Item = Test<'a>> + use<'a> {
+        let Table { alarm: alarm @ Alarm { above, below }, rule, may_match_none, .. } = *self;
+        let certain = match above.and(below) {
+            Some(_) => [Some(Alarm { above, below: None }), Some(Alarm { above: None, below })],
+            None => [Some(alarm), None],
+        };
+        let all = certain.into_iter().flatten().map(|alarm| (alarm, true)).chain([(alarm, false)]);
+        all.map(move |(alarm, certainly)| Test { alarm, rule, may_match_none, certainly, life })
     }
 
     fn trouble(&self, test: &Test, row: &Row) -> Trouble {
-        let name = RowName { query: self.answer.query.clone(), group: (*row.group).clone() };
+        let limit = (test.alarm != self.alarm).then(|| test.alarm.above.map_or(Side::Below, |_| Side::Above));
+        let name = RowName { query: self.answer.query.clone(), group: (*row.group).clone(), limit };
         if test.certainly { Trouble::Breached(name) } else { Trouble::PossiblyBreached(name) }
     }
 
@@ -140,13 +148,16 @@ fn row_of(trouble: &Trouble) -> Option<(&RowName, bool)> {
     }
 }
 
-/// Signs for the alarms that a query raised under another `GROUP BY`, from those of its present groups. Such an alarm stands until
+/// Signs for the alarms that a query raised under another `GROUP BY` or number of limits, from those of its present groups. Such an alarm stands until
 /// each group that may have its sensors is well, or has an alarm of its own.
 fn regrouped(record: &AlarmRecord, present: &[(Trouble, Sign)]) -> Vec<(Trouble, Sign)> {
     let Some((any, _)) = present.first().and_then(|it| row_of(&it.0)) else { return Vec::new() };
+    let has_two_limits = present.iter().filter_map(|it| row_of(&it.0)).any(|(row, _)| row.limit.is_some());
     let sign = |trouble: &Trouble| {
-        let (old, certainly) =
-            row_of(trouble).filter(|(old, _)| old.query == any.query && !old.group.keys().eq(any.group.keys()))?;
+        let (old, certainly) = row_of(trouble).filter(|(old, _)| old.query == any.query)?;
+        if old.group.keys().eq(any.group.keys()) && (!certainly || old.limit.is_some() == has_two_limits) {
+            return None;
+        }
         let overlaps = |(new, is_certain): (&RowName, bool)| {
             is_certain == certainly
                 && old.group.iter().all(|(column, text)| new.group.get(column).is_none_or(|it| it == text))
@@ -269,6 +280,7 @@ fn plain(number: f64) -> String {
 mod tests {
     use serde_json::{Value, json};
     use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Scale};
+    use tiertrack_root::Verdicts;
 
     use super::*;
 
@@ -349,7 +361,7 @@ mod tests {
     #[test]
     fn a_new_group_by_clears_an_alarm_only_on_current_data() {
         let group = [("region".to_owned(), "north".to_owned())].into();
-        let (old, mut record) = (Trouble::Breached(RowName { query: "q".into(), group }), AlarmRecord::default());
+        let (old, mut record) = (Trouble::Breached(RowName { group, ..RowName::whole("q") }), AlarmRecord::default());
         record.latest.insert(old.clone(), Default::default());
         let sign = |stale: [u32; 2]| {
             let rows = ["north", "south"].into_iter().zip(stale).map(|(region, stale)| {
@@ -365,6 +377,55 @@ mod tests {
             signs.of.remove(&old)
         };
         assert_eq!([sign([1, 0]), sign([0, 1])], [Some(Sign::Unknown), Some(Sign::Absent(25_000))]);
+    }
+
+    const BOTH: Alarm = Alarm { above: Some(8.0), below: Some(2.0) };
+
+    /// Windows are judged so while one of their depots is away.
+    #[test]
+    fn an_overdue_window_past_the_other_limit_pages_though_it_adjoins_a_breach() {
+        let (rule, mut record) =
+            (Rule { fold: Fold::Mean, scale: Scale::Flat, every: Some(10_000) }, AlarmRecord::default());
+        let life = Lifetime { furthest: 90_000, ..ALWAYS };
+        let rows = [9, 0, 0]
+            .into_iter()
+            .zip(0..)
+            .map(|(value, no)| row(value, value, json!({"window": no * 10_000, "covered_to": 5})));
+        let alerts = (1..=3).map(|count| {
+            let answer =
+                json!({"query": "q", "id": 1, "since": null, "rows": Vec::from_iter(rows.clone().take(count))});
+            let (answer, lifetimes) = (&serde_json::from_value(answer).unwrap(), vec![life.clone()]);
+            let table = Table { answer, alarm: BOTH, rule, may_match_none: false, lifetimes, first_end: None };
+            let breaches = table.read_overdue(&record);
+            record.apply(Verdicts { time: count as Time, breaches, has_alerts: true, ..Verdicts::default() });
+            let certain =
+                record.alerts().filter(|(trouble, it)| matches!(trouble, Trouble::Breached(_)) && it.alert.is_owed);
+            Vec::from_iter(certain.map(|(_, it)| is_above(&it.reason).unwrap()))
+        });
+        assert_eq!(Vec::from_iter(alerts), [vec![true], vec![true, false], vec![true, false]]);
+    }
+
+    #[test]
+    fn a_limit_more_or_less_clears_an_alarm_only_on_current_data() {
+        for (limit, alarm) in [(None, BOTH), (Some(Side::Above), ABOVE)] {
+            let (old, mut record) =
+                (Trouble::Breached(RowName { limit, ..RowName::whole("q") }), AlarmRecord::default());
+            record.latest.insert(old.clone(), Default::default());
+            let signs = [1, 0].map(|stale| {
+                let answer =
+                    json!({"query": "q", "id": 1, "since": null, "rows": [row(4, 4, json!({"stale_sources": stale}))]});
+                let (answer, rule) = (
+                    &serde_json::from_value(answer).unwrap(),
+                    Rule { fold: Fold::Max, scale: Scale::Flat, every: None },
+                );
+                let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
+                let table =
+                    Table { answer, alarm, rule, may_match_none: false, lifetimes: vec![ALWAYS], first_end: None };
+                table.read_current(&record, true, &mut signs);
+                signs.of.remove(&old)
+            });
+            assert_eq!(signs, [Some(Sign::Unknown), Some(Sign::Absent(25_000))]);
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::mem::discriminant;
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
-use tiertrack_root::{AlarmRecord, Description, Episode, Subject, Trouble};
+use tiertrack_root::{AlarmRecord, Description, Episode, RowName, Side, Subject, Trouble};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Refusal, Viewer};
@@ -40,6 +40,9 @@ pub(crate) struct Alarm {
     pub query: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group: Option<BTreeMap<String, String>>,
+    /// `above` or `below`, for a breach of a query that has both limits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub depot: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -61,7 +64,12 @@ fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
     let windows = windows.map(|times| [times.start, times.end]);
     let alarm = Alarm { kind: kind.into(), raised_at, cleared_at, reason, windows, ..Alarm::default() };
     match subject {
-        Subject::Row(row) => Alarm { query: Some(row.query.clone()), group: Some(row.group.clone()), ..alarm },
+        Subject::Row(row) => Alarm {
+            query: Some(row.query.clone()),
+            group: Some(row.group.clone()),
+            limit: row.limit.map(|it| it.name().into()),
+            ..alarm
+        },
         Subject::Depot(name) => Alarm { depot: Some(name.into()), ..alarm },
         Subject::Hub(name) => Alarm { hub: Some(name.into()), ..alarm },
         Subject::Root(name) => Alarm { root: Some(name.into()), ..alarm },
@@ -71,7 +79,9 @@ fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
 fn select(record: &AlarmRecord, after: Option<u64>) -> AlarmList {
     let alarms = &record.latest;
     let is_implied = |trouble: &Trouble| match trouble {
-        Trouble::PossiblyBreached(row) => alarms.get(&Trouble::Breached(row.clone())).is_some_and(Episode::stands),
+        Trouble::PossiblyBreached(row) => [None, Some(Side::Above), Some(Side::Below)]
+            .into_iter()
+            .any(|limit| alarms.get(&Trouble::Breached(RowName { limit, ..row.clone() })).is_some_and(Episode::stands)),
         _ => false,
     };
     let mut active: Vec<_> = alarms.iter().filter(|(_, episode)| episode.stands()).collect();
