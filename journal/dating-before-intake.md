@@ -35,3 +35,27 @@ A lone field of another name is the same fault, so a series is a measurement and
 
 For "a mapping says which is meant", we first thought to need no memory: a mapping from `temperature` to `{tags.sensor}` claims every tag. But that takes `door,sensor=back` out of service too, in silence. So another
 measurement is unused only for a sensor that has come under a listed one. A door that was working goes on, and a new one is rejected with the remedy.
+
+## What it costs
+
+A depot's processor time for each request, in ms, as the least, middle and most of three alternating runs of release builds. The machine had 32 cores and a load of about 60, so only large gaps mean anything.
+
+| Request | 0.3.0 | Now |
+|---|---|---|
+| A ChirpStack uplink | 0.30, 0.40, 0.56 | 0.36, 0.43, 0.55 |
+| 1,200 items under `each` | 3.9, 4.9, 5.0 | 4.2, 5.3, 5.5 |
+| 40 readings as JSON | 0.39, 0.52, 0.61 | 0.38, 0.51, 0.56 |
+| 100,000 as JSON | 108, 110, 161 | 121, 126, 134 |
+| 100,000 plain lines | 195, 196, 266 | 189, 227, 291 |
+| 40 lines with a `sensor` tag | 0.37, 0.55, 0.57 | 0.54, 0.56, 0.63 |
+| 100,000 with a `sensor` tag | 229, 282, 321 | 281, 338, 417 |
+| 100,000 that a mapping reads | | 347, 436, 501 |
+| 40 lines without times | 0.43, 0.53, 0.77 | 0.79, 0.94, 1.09 |
+| The same with a key, which 0.3.0 ignores | 0.39, 0.40, 0.58 | 0.56, 0.58, 1.04 |
+
+The lines without times and without a key came straight after the large batches, and cost more than with a key, so something else was running then. We did not trace it.
+
+Tagged lines first took 1.44 times as long as in 0.3.0, and now 1.2. We blamed hashing, but a fifth of the profile was `memcmp`. The field `value` was kept as an empty string, and comparing two of those
+reads from a dangling pointer under a mask, which seems to be what was slow.
+
+An idle depot has 20.6 MB, against 20.4 before, and a zone adds about 0.1. A full store of 200,000 keys adds 4.3 MB, 25 MB of disk and 0.2 s to a start.

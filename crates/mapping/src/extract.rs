@@ -69,8 +69,8 @@ pub enum BadReading {
 pub enum Unusable {
     #[error("the message is over {} KiB, or has over {MOST_VALUES} values", MAX_MESSAGE >> 10)]
     TooLarge,
-    #[error("the message is not JSON")]
-    NotJson,
+    #[error("the message is not JSON: {0}")]
+    NotJson(String),
     #[error("the message is a bare value, and the mapping looks for fields")]
     NoFields,
     #[error("the message has neither a list nor an object at `{0}`")]
@@ -90,10 +90,10 @@ impl Mapping {
         }
         let takes_bare_values = self.values.iter().any(|rule| rule.path.as_str().is_empty());
         let unusable = match (parse(message), str::from_utf8(message)) {
-            (Some(json), _) if takes_bare_values || is_container(&json) => return self.read(captures, &json, site),
-            (None, Ok(word)) if takes_bare_values => return self.read(captures, &word.into(), site),
-            (Some(_), _) => Unusable::NoFields,
-            (None, _) => Unusable::NotJson,
+            (Ok(json), _) if takes_bare_values || is_container(&json) => return self.read(captures, &json, site),
+            (Err(_), Ok(word)) if takes_bare_values => return self.read(captures, &word.into(), site),
+            (Ok(_), _) => Unusable::NoFields,
+            (Err(error), _) => Unusable::NotJson(error.to_string()),
         };
         if captures.topic.is_empty() || self.could_be_for(site, captures, Scope::of(&Value::Null)) {
             return Err(unusable);
@@ -142,9 +142,9 @@ impl Mapping {
     }
 }
 
-fn parse(message: &[u8]) -> Option<Value> {
+fn parse(message: &[u8]) -> serde_json::Result<Value> {
     let mended = || serde_json::from_str(&quote_non_numbers(str::from_utf8(message).ok()?)?).ok();
-    serde_json::from_slice(message).ok().or_else(mended)
+    serde_json::from_slice(message).or_else(|error| mended().ok_or(error))
 }
 
 struct Reader<'a> {
@@ -241,6 +241,7 @@ impl Reader<'_> {
         match name {
             // Zigbee2MQTT clears an action so.
             _ if value == "" => {}
+            Err(_) if may_leave_out && has_other_use => return,
             Ok(name) if may_leave_out && !(self.site.is_sensor)(&name, time.unwrap_or(None)) => {
                 if has_other_use {
                     return;

@@ -113,7 +113,8 @@ fn zigbee2mqtts_housekeeping_is_passed_over_but_a_devices_own_garbage_is_not() {
         assert_eq!(outcome(zigbee, topic, message), format!("[topic {topic}]"));
     }
     assert_eq!(["", "{}", r#"{"door": ""}"#].map(|message| outcome(zigbee, "zigbee2mqtt/van", message)), [""; 3]);
-    assert_eq!(read_at(T, zigbee, "zigbee2mqtt/van", "{"), Err(Unusable::NotJson));
+    let garbled = read_at(T, zigbee, "zigbee2mqtt/van", r#"{"door": 1,}"#).unwrap_err();
+    assert_eq!(garbled.to_string(), "the message is not JSON: trailing comma at line 1 column 12");
     assert_eq!(read_at(T, zigbee, "zigbee2mqtt/van", "4.5"), Err(Unusable::NoFields));
     assert_eq!(outcome(zigbee, "zigbee2mqtt/van", r#"{"door": 1, "temperature": NaN}"#), "van/door=1@arrival Value");
 }

@@ -121,7 +121,7 @@ fn values_are_converted_and_a_flaw_costs_only_its_own() {
     ]});
     let flaws = [BadReading::Sensor, BadReading::Value, BadReading::NoZone, BadReading::Time];
     assert_eq!(publish(&mappings, "telegraf/a/modbus", flawed).unwrap().readings, flaws.map(Err));
-    assert_eq!(publish(&mappings, "telegraf/a/modbus", "ON"), Err(Unusable::NotJson));
+    assert!(matches!(publish(&mappings, "telegraf/a/modbus", "ON"), Err(Unusable::NotJson(_))));
 
     assert_eq!(readings(&publish(&mappings, "plain/t1", "21.5").unwrap()), [("t1", None, 21.5)]);
     assert_eq!(readings(&publish(&mappings, "plain/t1", "OFF").unwrap()), [("t1", None, 0.0)]);
@@ -220,7 +220,7 @@ proptest! {
 fn a_message_that_is_very_deep_or_wide_is_refused() {
     let (mappings, topic) = (load(EVERY_FEATURE), format!("a{}", "/".repeat(65_000)));
     for deep in ["[".repeat(120_000), "{\"a\":".repeat(25_000), "[".repeat(60_000) + &"]".repeat(60_000)] {
-        assert_eq!(publish(&mappings, &topic, deep), Err(Unusable::NotJson));
+        assert!(matches!(publish(&mappings, &topic, deep), Err(Unusable::NotJson(_))));
     }
     assert_eq!(publish(&mappings, "b/c", json!({"list": vec![0; 60_000]})), Err(Unusable::TooLarge));
 }

@@ -17,7 +17,7 @@ use super::side_file::SideFile;
 use crate::daemon::depot::parse::{Batch, RequestKey};
 
 /// The newer of two files takes the older's place at this many keys, which is over a day at one request a second. Each key takes
-/// 22 bytes of memory, and as a rule 110 on disk.
+/// 22 bytes of memory, and as a rule 125 on disk.
 const KEYS_IN_A_FILE: usize = 100_000;
 /// Or at this size, which only requests with thousands of readings of one sensor reach first.
 const MOST_BYTES: u64 = 256 << 20;

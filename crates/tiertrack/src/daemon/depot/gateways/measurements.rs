@@ -121,7 +121,7 @@ fn sort(
             Verdict::Read => {}
             Verdict::Refused(why) => _ = refused.insert(index - unused.len(), why),
             Verdict::Unused => {
-                let part = if series.field.is_empty() { &series.measurement } else { &series.field };
+                let part = series.named_field().unwrap_or(&series.measurement);
                 names.note_extra(&[sensor, "/", part].concat());
                 unused.push(index);
             }
@@ -148,7 +148,7 @@ fn judge(sensor: &str, Origin { series, meant }: &Origin, known: &[Series], voca
     match (known.iter().find(|it| is_own(it) || !is_given_up(it)), meant.first()) {
         (None, None) => Verdict::Read,
         (Some(first), _) if is_own(first) => Verdict::Read,
-        (Some(first), _) if first.measurement == series.measurement && first.field.is_empty() => Verdict::Unused,
+        (Some(first), _) if first.measurement == series.measurement && first.named_field().is_none() => Verdict::Unused,
         (Some(first), _) => Verdict::Refused(format!(
             "{sensor:.40} has come as {first}, so {series} is left out; say in mappings.toml which is meant"
         )),

@@ -20,15 +20,25 @@ use super::{BadBody, Flaw, decimal};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Series {
     pub measurement: String,
-    /// Empty for the field `value`, and where a mapping chose the field.
+    /// `value` where a mapping chose the field.
     pub field: String,
     /// A mapping that lists this measurement named the sensor.
     pub is_mapped: bool,
 }
 
+impl Series {
+    /// Its field, unless that is `value`, which says nothing of what is measured.
+    pub fn named_field(&self) -> Option<&String> {
+        (self.field != VALUE).then_some(&self.field)
+    }
+}
+
 impl fmt::Display for Series {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "`{:.30}{}{:.20}`", self.measurement, if self.field.is_empty() { "" } else { "." }, self.field)
+        match self.named_field() {
+            Some(field) => write!(f, "`{:.30}.{field:.20}`", self.measurement),
+            None => write!(f, "`{:.30}`", self.measurement),
+        }
     }
 }
 
@@ -103,7 +113,7 @@ impl Writer<'_> {
             match reading {
                 Ok(Extracted { sensor, value, .. }) => {
                     let meant = if is_mapped { Vec::new() } else { self.meant(Some(line), &sensor) };
-                    let origin = self.origins.number(measurement, "", is_mapped, meant);
+                    let origin = self.origins.number(measurement, VALUE, is_mapped, meant);
                     self.push(&sensor, decimal::value(&value), Some(origin))?;
                 }
                 Err(bad) => self.batch.push(Err(bad.into()))?,
@@ -118,8 +128,8 @@ impl Writer<'_> {
         let tag = &tag[..tag.ceil_char_boundary(MAX_NAME + 1)];
         let (under_tag, items_before) = (|part: &str| [tag, "/", part].concat(), self.batch.items.len());
         for (key, field) in &line.field_set {
-            let key = if key.as_str() == VALUE { "" } else { key.as_str() };
-            let sensor = match (!key.is_empty()).then(|| under_tag(key)) {
+            let key = key.as_str();
+            let sensor = match (key != VALUE).then(|| under_tag(key)) {
                 Some(own) if vocabulary.is_sensor(&own) => own,
                 Some(own) if line.field_set.len() > 1 => {
                     self.batch.note_extra(&own);
@@ -127,7 +137,7 @@ impl Writer<'_> {
                 }
                 _ => match under_tag(&measurement[..measurement.ceil_char_boundary(MAX_NAME)]) {
                     own if vocabulary.is_sensor(&own) => own,
-                    own if vocabulary.is_or_was_sensor(&own) && !vocabulary.is_sensor(tag) => own,
+                    own if vocabulary.retired.contains_key(&own) && !vocabulary.is_sensor(tag) => own,
                     mut own => {
                         own.truncate(tag.len());
                         own
