@@ -25,6 +25,7 @@ mod restores;
 mod richer_queries;
 mod root_clocks;
 mod short_marks;
+mod slow_copies;
 mod storage;
 mod tallies;
 mod traces;
