@@ -1,4 +1,4 @@
-//! A depot's durable log of readings.
+//! A depot's durable log of readings and other records.
 //!
 //! The log is a folder of numbered segments. Only the last is appended to, with one checksummed frame and one sync
 //! for each batch. Every segment opens with a checkpoint of all that came before it, so nothing ever needs more than
