@@ -7,6 +7,7 @@ use tiertrack_query::Millis;
 use tiertrack_root::{Change, Command};
 
 use super::clock::EPOCH;
+use super::delivery::{Delivery, Disorder};
 use super::disk::Disk;
 use super::excursions::Rule;
 use super::hub_disks::DiskFault;
@@ -136,6 +137,11 @@ pub enum Action {
     Resend {
         depot: usize,
     },
+    /// Have its gateways keep no order from now on.
+    Disorder {
+        depot: usize,
+        disorder: Disorder,
+    },
     /// Restart a depot without some batches, which start this far through its log.
     Damage {
         depot: usize,
@@ -260,7 +266,9 @@ impl Action {
         use Action::{Ambush, Backup, BackupRoots, FreeDisk, Heal, Mend, SetTemper, Silence, Start, StartCopy};
         let is_repair = matches!(self, Start { .. } | Mend { .. } | FreeDisk { .. } | Heal);
         let is_preparation = matches!(self, Ambush { .. } | Backup { .. } | StartCopy { .. } | BackupRoots);
-        !is_repair && !is_preparation && !matches!(self, Silence { .. } | SetTemper { .. } | Action::HubDisk { .. })
+        !is_repair
+            && !is_preparation
+            && !matches!(self, Silence { .. } | Action::Disorder { .. } | SetTemper { .. } | Action::HubDisk { .. })
     }
 
     fn is_failure_above_depots(self) -> bool {
@@ -359,6 +367,9 @@ impl World {
             Action::BackupRoots => self.back_up_roots(),
             Action::RestoreRoots => self.restore_roots()?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
+            Action::Disorder { depot, disorder } => {
+                self.sites[depot].delivery = Some(Delivery::new(self.plan.seed + depot as u64, disorder));
+            }
             Action::SetTemper { depot, temper } => self.sites[depot].sensors.set_temper(temper),
             Action::Outage { millis } => self.outage(millis)?,
             Action::UploadHistory { depot, minutes } => self.sites[depot].sensors.history = minutes,

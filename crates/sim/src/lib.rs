@@ -15,7 +15,9 @@ mod control;
 mod conversations;
 mod copies;
 mod corrections;
+mod delivery;
 mod disk;
+mod distinct;
 mod excursions;
 mod expected;
 mod gap;
@@ -27,6 +29,7 @@ mod look_backs;
 mod mixtures;
 mod net;
 mod oracle;
+mod overloads;
 mod plan;
 mod progress;
 mod question;
@@ -49,13 +52,14 @@ mod without_note;
 mod world;
 mod wrong_boots;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 
 use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
 
-use self::gap::{Gap, Gaps};
+use self::gap::Gap;
 use self::plan::Plan;
 use self::trial::{Counts, Summary, Violation};
 
@@ -83,6 +87,11 @@ pub struct Args {
     /// Count this known gap as a violation, to find and shrink the seeds that meet it.
     #[arg(long, value_name = "GAP")]
     pub forbid: Vec<Gap>,
+    // Shows what is left to build for readings in any order, lost disks and moves. Off because most seeds fail with it. Turn it on
+    // to work on those. See journal/distinct-readings.md.
+    /// Hold the product to every term about distinct readings, under every fault.
+    #[arg(long)]
+    pub all_terms: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -116,11 +125,11 @@ pub fn run(args: Args) -> Result<bool> {
     let never_met = storage::never_met(args.seeds, &outcome.exercised);
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
-    let Outcome { exercised, excused, expected_failures, .. } = outcome;
+    let Outcome { exercised, excused, unmet, expected_failures, .. } = outcome;
     println!(
         "{}",
         json!({"seeds": args.seeds, "violations": violations, "violating_seed": first, "excused": excused,
-            "expected_failures": expected_failures, "exercised": exercised})
+            "unmet": unmet, "expected_failures": expected_failures, "exercised": exercised})
     );
     Ok(violations == 0)
 }
@@ -130,6 +139,8 @@ struct Outcome {
     exercised: Counts,
     /// By known gap, how many seeds met it.
     excused: Counts,
+    /// By term about distinct readings, how many seeds breached it where the product is not yet held to it.
+    unmet: Counts,
     /// By known issue, how many seeds failed as `expected` lists.
     expected_failures: Counts,
     /// In order of seed.
@@ -138,8 +149,10 @@ struct Outcome {
 
 impl Outcome {
     fn and(mut self, later: Outcome) -> Outcome {
-        let totals = [&mut self.exercised, &mut self.excused, &mut self.expected_failures];
-        for (totals, counts) in totals.into_iter().zip([later.exercised, later.excused, later.expected_failures]) {
+        let totals = [&mut self.exercised, &mut self.excused, &mut self.unmet, &mut self.expected_failures];
+        for (totals, counts) in
+            totals.into_iter().zip([later.exercised, later.excused, later.unmet, later.expected_failures])
+        {
             counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
         }
         self.violations.extend(later.violations);
@@ -150,6 +163,7 @@ impl Outcome {
 fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan {
         forbidden: args.forbid.clone(),
+        demands_all_terms: args.all_terms,
         ..Plan::random(seed).with_copy().with_rules().with_archive().with_hub_disks()
     };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
@@ -157,13 +171,14 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
     let others = others.chain(plan.with_everything()).chain(plan.with_root_clock_steps());
+    let others = others.chain(plan.with_overload()).chain(plan.with_disorder());
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
     let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
     outcome = outcome.and(rewind_with_lost_disks(args, seed));
-    outcome.excused.values_mut().for_each(|plans| *plans = 1);
+    outcome.excused.values_mut().chain(outcome.unmet.values_mut()).for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
-    if args.tune.is_empty() && args.forbid.is_empty() {
+    if args.tune.is_empty() && args.forbid.is_empty() && !args.all_terms {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
@@ -187,8 +202,8 @@ fn rewind_with_lost_disks(args: &Args, seed: u64) -> Outcome {
     }
 }
 
-fn count(gaps: &Gaps) -> Counts {
-    gaps.iter().map(|gap| (format!("{gap:?}"), 1)).collect()
+fn count(met: &BTreeSet<impl Debug>) -> Counts {
+    met.iter().map(|it| (format!("{it:?}"), 1)).collect()
 }
 
 fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
@@ -202,7 +217,9 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
         println!("{plan}");
     }
     match trial::run(&plan, args.trace) {
-        Ok(Summary { exercised, gaps }) => Outcome { exercised, excused: count(&gaps), ..Outcome::default() },
+        Ok(Summary { exercised, gaps, unmet }) => {
+            Outcome { exercised, excused: count(&gaps), unmet: count(&unmet), ..Outcome::default() }
+        }
         Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
     }
 }
@@ -217,8 +234,8 @@ mod tests {
     use super::*;
 
     fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, tune, cores) = Default::default();
-        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, tune, cores }, first);
+        let (trace, shrink, forbid, all_terms, tune, cores) = Default::default();
+        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, all_terms, tune, cores }, first);
         assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0], "seed {first}");
     }
 

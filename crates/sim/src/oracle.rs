@@ -124,6 +124,11 @@ impl Oracle {
         }
     }
 
+    /// In the order of their answers.
+    pub fn questions(&self) -> impl Iterator<Item = &Question> {
+        self.watches.values().map(Watch::question)
+    }
+
     fn note_heard(&mut self, depot: usize, state: &State) {
         let (cursor, heard) = (state.cursor(depot as DepotId), self.heard.entry(depot).or_default());
         let known = heard.last().map_or(0, |it| it.0);

@@ -52,6 +52,7 @@ pub struct Plan {
     pub steps: Vec<(Millis, Action)>,
     pub ending: Ending,
     pub forbidden: Vec<Gap>,
+    pub demands_all_terms: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,6 +92,7 @@ impl Plan {
             steps: Vec::new(),
             ending: Ending::Healed,
             forbidden: Vec::new(),
+            demands_all_terms: false,
             rules: BTreeMap::new(),
         }
     }
@@ -140,6 +142,7 @@ impl Plan {
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),
+            demands_all_terms: false,
             rules: BTreeMap::new(),
         };
         if rng.u32(0..80) == 0 {

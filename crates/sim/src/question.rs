@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use fastrand::Rng;
-use tiertrack_query::{Millis, QueryText, Within};
+use tiertrack_query::{Millis, QueryText, Reading, Within};
 
 use super::pick;
 use super::roster::{KINDS, Labels, REGIONS};
@@ -134,6 +134,17 @@ impl Condition {
         }
     }
 
+    /// Whether every label that it reads is the same in both.
+    pub fn reads_alike(&self, a: &Labels, b: &Labels) -> bool {
+        match self {
+            Condition::Is(column, _) => column.of(a) == column.of(b),
+            Condition::Limit(_) => a.limit == b.limit,
+            Condition::Not(part) => part.reads_alike(a, b),
+            Condition::And(parts) | Condition::Or(parts) => parts.iter().all(|part| part.reads_alike(a, b)),
+            Condition::Value(..) | Condition::Previous(..) | Condition::Between(..) => true,
+        }
+    }
+
     /// SQL's three-valued logic, over thousandths. `None` is NULL.
     pub fn holds(&self, labels: &Labels, value: i64, previous: Option<i64>) -> Option<bool> {
         let both = |parts: &[Condition; 2], decisive| {
@@ -250,7 +261,16 @@ impl Question {
 
     /// What a reading that it accepts gives to the aggregate, in thousandths. `None` is NULL.
     pub fn term(&self, labels: &Labels, fact: &Fact) -> Option<i64> {
-        let (reading, previous) = (fact.logged.reading, fact.previous);
+        self.term_of(labels, fact.logged.reading, fact.previous)
+    }
+
+    /// The same for any reading. It is also `None` for one that is not accepted.
+    pub fn gives(&self, labels: &Labels, reading: Reading, previous: Option<Reading>) -> Option<i64> {
+        self.term_of(labels, reading, previous)
+            .filter(|_| self.passes(labels, reading.value, previous.map(|it| it.value)))
+    }
+
+    fn term_of(&self, labels: &Labels, reading: Reading, previous: Option<Reading>) -> Option<i64> {
         match &self.aggregate {
             Aggregate::Share(condition) => {
                 Some(1000 * i64::from(condition.holds(labels, reading.value, previous.map(|it| it.value))?))
@@ -277,7 +297,7 @@ impl Question {
         Some(thousandths / 1000.0)
     }
 
-    fn passes(&self, labels: &Labels, value: i64, previous: Option<i64>) -> bool {
+    pub fn passes(&self, labels: &Labels, value: i64, previous: Option<i64>) -> bool {
         self.condition.as_ref().is_none_or(|condition| condition.holds(labels, value, previous) == Some(true))
     }
 

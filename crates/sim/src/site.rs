@@ -6,12 +6,14 @@ use tiertrack_depot::{Config, Depot, Incoming, Pace};
 use tiertrack_query::{Log, Millis, Reading, Time, Version};
 
 use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
+use super::delivery::Delivery;
 use super::disk::Disk;
+use super::distinct::Offers;
 use super::plan::Plan;
 use super::question::LONGEST_FOR;
 use super::roster::{self, Node, Roster};
 use super::sensors::Sensors;
-use super::truth::{DepotTruth, Excuses, History, Logged};
+use super::truth::{DepotTruth, Excuses, History, Logged, YEAR_2000};
 use super::wrong_boots::is_years_out;
 
 pub struct Site {
@@ -22,6 +24,9 @@ pub struct Site {
     pub was_full: bool,
     pub clock: Clock,
     pub sensors: Sensors,
+    /// How its gateways reorder what the sensors read, if they do.
+    pub delivery: Option<Delivery>,
+    pub offers: Offers,
     /// The hubs on its command line, which fleet changes leave as it is.
     pub hubs: Vec<usize>,
     retention: Millis,
@@ -54,6 +59,8 @@ impl Site {
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
+            delivery: None,
+            offers: Offers::default(),
             hubs,
             retention: plan.retention,
             look_back: plan.look_back,
@@ -113,6 +120,9 @@ impl Site {
             let seconds = newest.profile_in(Version::MAX).period.map_or(1, |period| period / 1000);
             entry.device(name) == Some(device) && (time / 1000 + device as i64) % seconds == 0
         });
+        if let Some(delivery) = &mut self.delivery {
+            batch = delivery.reorder(batch);
+        }
         self.send(at, &batch, entry, truth, true_clocks)
     }
 
@@ -129,6 +139,7 @@ impl Site {
         let named = |&Reading { sensor, time, value }| {
             Ok(Incoming { sensor: &entry.sensors[usize::from(sensor)].name, time, value })
         };
+        self.offers.sent(batch);
         let Ok(receipt) = depot.ingest(now, batch.iter().map(named)) else {
             if let Some((logged_at, readings)) = depot.log_mut().unacknowledged.take() {
                 let layout = depot.layout().context("a depot with no layout has logged")?;
@@ -160,6 +171,10 @@ impl Site {
         };
         let is_outdated = |&reading: &Reading| sensor_for(reading).is_some_and(|no| entry.sensors[no].retired);
         self.logged_under_old_labels += u64::from(receipt.rejected.is_empty() && batch.iter().any(is_outdated));
+        let rejected = receipt.rejected.iter().map(|(index, why)| (batch[*index], why));
+        let is_good =
+            |reading: Reading| sensor_for(reading).is_some() && (YEAR_2000..=clock + 60_000).contains(&reading.time);
+        rejected.filter(|it| is_good(it.0)).for_each(|(reading, why)| self.offers.rejected(reading, why));
         truth.receipt(batch, &receipt, boot, at, Excuses { sensor_for, clock, gaps: depot.log().gaps() })
     }
 }

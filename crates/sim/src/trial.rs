@@ -1,6 +1,6 @@
 //! One seed from start to finish: its plan, and then what is demanded once the faults are over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -8,6 +8,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_query::Millis;
 
 use super::action::Action;
+use super::distinct::Term;
 use super::gap::Gaps;
 use super::plan::{Ending, Plan};
 use super::world::World;
@@ -27,6 +28,7 @@ pub type Counts = BTreeMap<String, u64>;
 pub struct Summary {
     pub exercised: Counts,
     pub gaps: Gaps,
+    pub unmet: BTreeSet<Term>,
 }
 
 pub struct Violation {
@@ -39,10 +41,11 @@ pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
     guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
         play(&mut world).with_context(|| format!("at {:.3} s", world.now as f64 / 1000.0))?;
+        let unmet = if plan.ending == Ending::Unhealed { BTreeSet::new() } else { world.judge_distinct_readings()? };
         let compared = world.check_values_without_notes(CURSORS_WITHOUT_NOTE)?;
         let mut exercised = count(&mut world);
         exercised.insert("cursors_checked_without_note".into(), compared);
-        Ok(Summary { exercised, gaps: world.oracle.gaps })
+        Ok(Summary { exercised, gaps: world.oracle.gaps, unmet })
     })
 }
 

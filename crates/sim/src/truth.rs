@@ -24,7 +24,7 @@ use super::resets::Claim;
 /// The moment that a report reaches, and whether its depot confirms in with it.
 type Moment = (Instant, bool);
 
-const YEAR_2000: Time = 946_684_800_000;
+pub const YEAR_2000: Time = 946_684_800_000;
 /// A disk that lacks a sensor's last covered reading may doubt what is up to this much newer.
 const DOUBT: Millis = 1500;
 
@@ -608,6 +608,11 @@ impl DepotTruth {
     pub fn current_chain(&self, sensor: usize, time: Time) -> impl Iterator<Item = &Fact> {
         let is_current = self.chain(sensor, time).next().is_some_and(|fact| !fact.is_outdated);
         self.chain(sensor, time).take_while(move |_| is_current)
+    }
+
+    /// What its present disk has acknowledged, and still holds.
+    pub fn intact(&self) -> impl Iterator<Item = &Logged> {
+        self.disk().logged.iter().filter(|it| !self.disk().has_destroyed(it.logged_at))
     }
 
     /// Promise 1, for a depot that has been quiet for a while.

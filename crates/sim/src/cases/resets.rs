@@ -255,6 +255,7 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
 #[test]
 fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
     let args = crate::Args {
+        all_terms: false,
         seeds: 1,
         first: 7_001_510,
         trace: false,
