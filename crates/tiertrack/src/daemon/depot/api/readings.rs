@@ -117,7 +117,7 @@ fn make_room_for_receipt(batch: &Batch, account: &mut Account) -> Result<bool, A
     if batch.may_be_sent_again() {
         return Ok(true);
     }
-    account.hold(batch.bytes().max((batch.iter().len() + batch.extras.len() + 1) * REJECTION_BYTES)).map(|()| false)
+    account.hold(batch.bytes().max((batch.iter().len() + 1) * REJECTION_BYTES)).map(|()| false)
 }
 
 fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Bytes, ApiError> {
