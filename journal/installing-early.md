@@ -10,7 +10,7 @@ would need 1,500 packages to go out over cellular links in the same few minutes.
 | Hubs speak both versions | That is the code that was to go, and the two differ in what a report means |
 | A second systemd unit that probes, and then swaps a link | Depots also run from units that `deploy` wrote, and under `up`. It would need their names, hubs and keys a second time |
 | The package leaves the old process running | The next power cut starts the new one |
-| **The new program runs the old** | It has the same arguments and keys, and needs no state: the folder's own format says whether the switch has happened |
+| **The new program runs the old** | It has the same arguments and keys |
 
 ## When to try
 
@@ -22,7 +22,15 @@ longer change. The parent then tries that hub every 3 s. It is only a hint: the 
 
 My first plan was to watch for the words "speaks no wire version". But the guide stops the hubs first, so the first complaint is of a refused connection, and the next comes 30 s later.
 
+At first only the note's format said whether the switch had happened. But a depot that lost its note would then have run the old program on new segments, and that
+refuses to start. So an empty file says it too.
+
+## Measured
+
+75 depots of 0.3.0 under load, with the package installed early at all but one, on a machine with a load of 50: from stopping the hubs, the 74 were current under the new
+release after 21 s. All 440,086 readings counted once.
+
 ## Not done
 
-The maintainer scripts have been checked only by reading. `packaging/check` boots a clean Debian, and does not yet install an older package first.
+`preinst` has been run only with its paths moved to a scratch folder. `packaging/check` boots a clean Debian, and does not yet install an older package first.
 A parent that is killed outright leaves its child running, unless a service manager ends the whole group, as systemd does.

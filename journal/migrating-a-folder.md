@@ -39,6 +39,26 @@ The id and the count of writes are kept, so the rollback marker judges a convert
 
 Rebuilding the ledger from the old reports would have saved such folders. It needs the old rules for which reports were void, for adoptions, parking and staging: most of the old root.
 
+## How it held
+
+Real programs, 40 sensors a depot at 1 Hz, 300 queries and three roots, with one depot left on the old release until 20 s after the rest. Every answer's count and sums were
+checked against the depots' logs. The machine had a load of about 50, and the new program was a debug build.
+
+| From | By way of | Depots | Readings | Rows checked | All but one back in | Wrong, lost or doubled |
+|---|---|---|---|---|---|---|
+| 0.3.0 | A backup | 38 | 215,124 | 448,970 | 31 s | 0 |
+| 0.3.0 | The roots' folders, 4 s apart | 38 | 182,814 | 298,224 | 20 s, and 503 until the last | 0 |
+| 0.2.0 | The same | 38 | 187,342 | 303,430 | 22 s, likewise | 0 |
+
+Keeping the restore id means that depots see a cursor go back with no restore. To try that, the simulator's restore was changed, outside the repository, to keep the id, wait for depots and
+restart every node, whenever no floor or catalog version had changed. 323 of 600 seeds did so, with damage and lost disks.
+
+- No row was wrong, and no reading was lost or doubled. Three seeds failed in the same way with an ordinary restore.
+- 15 never ended their wait. Each had a depot whose disk was damaged, wiped or put back. That is the case for calling it a restore.
+- With the simulator's own retentions, which can be zero, it was 49: depots had trimmed what they had to send again.
+- In 10 a clone was welcomed. It had been left running while the original restarted, which an upgrade cannot do.
+- In one a restarted depot waited 29 s for its place, and was stale a second too long.
+
 ## The switch
 
 `--call-it-a-restore` is off because coverage then moves back. It gains only the wait. Use it when a depot cannot be upgraded or reached soon, or when a folder was refused and the earlier release can no longer be run.

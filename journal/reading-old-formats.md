@@ -34,6 +34,16 @@ The tracer is our own for that reason. It goes by `std::any::type_name` of the v
 - **Samples are not enough.** They have no held row, staged backlog or rival process. A test makes up 2,000 values from the shapes, with every field and variant, and reads them.
 - **0.1.0 still goes through live code.** Its queries must be compiled again, so it cannot be a rewrite of values. The root has `State::assemble` for it, which knows no format.
 
+## Time and memory
+
+A backup of 0.3.0 with a million excursions and 1.5 million settled rows is 45 MB. These are single runs on a busy machine, and ours is a debug build.
+
+| | Seconds | Peak memory |
+|---|---|---|
+| 0.3.0's own `restore` | 0.8 | 345 MB |
+| `migrate`, with every value decoded at once | 5.0 | 1,347 MB |
+| With pages of excursions kept as bytes until they are read | 4.7 | 448 MB |
+
 ## What this cannot see
 
 Bytes inside bytes have no shape: the ledger's packed pages, and the JSON of a query's text in a command. A change to those needs a step written by hand, and only

@@ -1,5 +1,5 @@
 //! Alarms, and what has been paged.
 
-use super::Steps;
+use super::{Step, Steps};
 
-pub const STEPS: Steps = &[];
+pub const STEPS: Steps = &[("Verdicts", Step::Drop(&["has_alerts"]))];

@@ -186,9 +186,7 @@ pub struct Episode {
     pub is_late: bool,
     /// From the start of the first window that was found past the limit while it stood, to the end of the last.
     pub windows: Option<Range<Time>>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub causes: BTreeSet<Cause>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub alert: Alert,
 }
 
@@ -204,13 +202,10 @@ pub struct AlarmRecord {
     /// Ended episodes in the order that they ended, and how many older ones have been dropped.
     history: Shared<VecDeque<(Trouble, Episode)>>,
     dropped: u64,
-    #[serde(with = "tiertrack_query::format::added")]
     pub(super) replaced: Replaced,
     /// How long each trouble has been seen that is not yet worth an alarm. A new leader carries on from there.
-    #[serde(with = "tiertrack_query::format::added")]
     pub waits: BTreeMap<Trouble, Millis>,
     /// It is from a backup, so an Alertmanager may have alerts that it knows nothing of.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_restored: bool,
 }
 
@@ -226,23 +221,16 @@ pub struct Verdicts {
     /// Windows all of whose breaches have now been reported.
     pub judged: Vec<WindowRun>,
     /// For alarms that stand, or that these verdicts raise.
-    #[serde(with = "tiertrack_query::format::added")]
     pub accounts: Vec<Account>,
     /// All of them, if they have changed.
-    #[serde(with = "tiertrack_query::format::added")]
     pub waits: Option<BTreeMap<Trouble, Millis>>,
     /// Alerts that have fired for long enough to page.
-    #[serde(with = "tiertrack_query::format::added")]
     pub paged: Vec<AlertId>,
     /// Alerts whose end an Alertmanager has accepted.
-    #[serde(with = "tiertrack_query::format::added")]
     pub ended: Vec<AlertId>,
     /// Alerts of this network's that an Alertmanager has, and that a restore has made the roots forget.
     #[serde(default)]
     pub recalled: Vec<(Trouble, Episode)>,
-    /// False only in the log of release 0.2.0, where no alert was owed or replaced.
-    #[serde(with = "tiertrack_query::format::added")]
-    pub has_alerts: bool,
 }
 
 /// Windows in which one row is past its limit.
@@ -261,7 +249,7 @@ impl Episode {
 
 impl Verdicts {
     pub fn is_empty(&self) -> bool {
-        *self == Verdicts { time: self.time, has_alerts: self.has_alerts, ..Verdicts::default() }
+        *self == Verdicts { time: self.time, ..Verdicts::default() }
     }
 }
 
@@ -278,8 +266,7 @@ impl AlarmRecord {
     }
 
     pub fn apply(&mut self, verdicts: Verdicts) {
-        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, ended, recalled, has_alerts, .. } =
-            verdicts;
+        let Verdicts { time, raise, clear, breaches, accounts, waits, paged, ended, recalled, .. } = verdicts;
         recalled.into_iter().for_each(|(trouble, episode)| self.recall(trouble, episode, time));
         // The troubles that need a new alert, each with the episode as it was.
         let mut news = BTreeMap::new();
@@ -311,14 +298,14 @@ impl AlarmRecord {
                     || is_past_new_limit
                     || windows.iter().any(|it| it.end < known.start || known.end < it.start)
             };
-            if has_alerts && !news.contains_key(&trouble) && episode.windows.as_ref().is_none_or(is_apart) {
+            if !news.contains_key(&trouble) && episode.windows.as_ref().is_none_or(is_apart) {
                 news.insert(trouble, Some(episode.clone()));
                 episode.reason = reason;
             }
             let known = episode.windows.get_or_insert(first.start..last.end);
             *known = known.start.min(first.start)..known.end.max(last.end);
         }
-        for (trouble, before) in news.into_iter().filter(|_| has_alerts) {
+        for (trouble, before) in news {
             self.renew_alert(&trouble, before, time);
         }
         self.take_deliveries(paged, ended, time);
@@ -467,7 +454,7 @@ mod tests {
         let report = |record: &mut AlarmRecord, window: Time, reason: &str| {
             let windows = std::iter::once(window..window + 10).collect();
             let breaches = vec![Breach { trouble: trouble.clone(), reason: reason.into(), windows }];
-            record.apply(Verdicts { time: 100, breaches, has_alerts: true, ..Verdicts::default() });
+            record.apply(Verdicts { time: 100, breaches, ..Verdicts::default() });
             record.latest[&trouble].reason.clone()
         };
         assert_eq!([report(&mut record, 0, "above 8"), report(&mut record, 10, "still")], ["above 8"; 2]);

@@ -161,7 +161,7 @@ mod tests {
     }
 
     fn at(time: Time) -> Verdicts {
-        Verdicts { time, has_alerts: true, ..Verdicts::default() }
+        Verdicts { time, ..Verdicts::default() }
     }
 
     fn breach(time: Time, window: Time) -> Verdicts {

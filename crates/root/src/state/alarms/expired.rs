@@ -87,7 +87,7 @@ impl State {
         };
         let breaches = Vec::from_iter(breaches.into_values().flat_map(with_possible));
         if !breaches.is_empty() {
-            self.alarms.apply(Verdicts { time, breaches, has_alerts: true, ..Verdicts::default() });
+            self.alarms.apply(Verdicts { time, breaches, ..Verdicts::default() });
         }
         // More of them widen the alarm that stands, and do not page. A gateway may send a week in a thousand batches.
         for (query, times) in unjudged {

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
-use std::{env, io};
+use std::{env, fs, io};
 
 use anyhow::{Context, bail};
 use futures_util::future::select_ok;
@@ -22,6 +22,8 @@ use crate::pki::Role;
 
 /// From the folder that this program is in. `packaging/debian/preinst` puts it there.
 const PROGRAM: &str = "../lib/tiertrack/earlier";
+/// An empty file that says that this release has taken over. The note says so too, but may be damaged, or unsaved on a full disk.
+const MARKER: &str = "taken-over";
 /// A refused handshake costs under 1 KB, so asking three hubs this often is under 2 bytes a second.
 const ASK_ALL_EVERY: Duration = Duration::from_secs(1800);
 /// How often to ask a hub that the earlier program cannot reach. It may be that hub's upgrade that keeps it out.
@@ -39,13 +41,22 @@ pub(super) enum Outcome {
 
 /// Returns at once unless there is an earlier program, and a folder that it can still run on.
 pub(super) fn run_until_upgraded(node: &NodeArgs, hubs: &[Remote]) -> anyhow::Result<Outcome> {
-    let Some(program) = program().filter(|_| !tiertrack_migrate::depot::is_converted(&node.data)) else {
-        return Ok(Outcome::TakeOver);
-    };
+    let marker = node.data.join(MARKER);
+    let Some(program) = program().filter(|_| !marker.exists()) else { return Ok(Outcome::TakeOver) };
+    if !tiertrack_migrate::depot::is_converted(&node.data) && run(&program, node, hubs)? == Outcome::Stopped {
+        return Ok(Outcome::Stopped);
+    }
+    if let Err(error) = fs::write(&marker, "") {
+        tracing::warn!("cannot write {}: {error}", marker.display());
+    }
+    Ok(Outcome::TakeOver)
+}
+
+fn run(program: &Path, node: &NodeArgs, hubs: &[Remote]) -> anyhow::Result<Outcome> {
     tracing::info!("running {} until a hub has been upgraded", program.display());
     node::block_on(async {
         let stop = node::stop_signal()?;
-        let mut child = spawn(&program).with_context(|| format!("cannot run {}", program.display()))?;
+        let mut child = spawn(program).with_context(|| format!("cannot run {}", program.display()))?;
         let (complaint, complaints) = watch::channel(None);
         let log = tokio::spawn(pass_on_log(child.stderr.take().expect("it is piped"), complaint));
         let outcome = tokio::select! {

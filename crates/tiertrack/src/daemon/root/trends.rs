@@ -131,7 +131,7 @@ pub(super) async fn sample(root: Root) {
     let mut rest = LOOK_EVERY;
     loop {
         tokio::time::sleep(rest).await;
-        if root.be_sure().await.is_err() {
+        if root.be_sure().await.is_err() || root.be_caught_up().await.is_err() {
             continue;
         }
         let (reader, started) = (root.clone(), Instant::now());

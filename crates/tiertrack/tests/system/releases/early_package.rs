@@ -47,6 +47,8 @@ fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_relea
     upgrade.start(&HUBS);
     upgrade.assert_whole("r1");
     HUBS.into_iter().for_each(|hub| upgrade.network.kill(hub));
+    upgrade.network.kill("d1");
+    ["note", "note.copy"].into_iter().for_each(|it| drop(fs::remove_file(note.with_file_name(it))));
     upgrade.start(&["d1"]);
     assert_eq!(said(), "depot\nended\n");
 }

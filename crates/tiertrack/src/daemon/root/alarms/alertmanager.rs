@@ -199,7 +199,7 @@ impl Alertmanager {
         });
         let (recalled, ends) = sort.await;
         for recalled in recalled.chunks(MOST_RECORDED).map(Vec::from) {
-            let verdicts = Verdicts { time: root.time(), recalled, has_alerts: true, ..Verdicts::default() };
+            let verdicts = Verdicts { time: root.time(), recalled, ..Verdicts::default() };
             root.commit(Command::Alarms(verdicts)).await.map_err(|error| anyhow::anyhow!(error.message))?;
         }
         if ends.is_empty() { Ok(()) } else { self.post(&ends).await }
@@ -302,7 +302,7 @@ fn known(record: &AlarmRecord) -> BTreeSet<AlertId> {
 
 /// Returns what the replicated state has yet to record of them.
 fn note_sent(sent: &mut Ledger, due: Vec<(Trouble, Episode)>, contact: &Contact, muting: &Muting) -> Verdicts {
-    let mut verdicts = Verdicts { has_alerts: true, ..Verdicts::default() };
+    let mut verdicts = Verdicts::default();
     for (trouble, episode) in due {
         let id = (trouble, episode.alert.noticed_at);
         let since = contact.firing_since(sent.get(&id).filter(|(last, _)| last.alert.is_owed).map(|it| it.1));
@@ -372,7 +372,7 @@ mod tests {
 
     /// Raises an alarm at this time, and clears it once it has paged. Its end is delivered.
     fn raise_and_end(record: &mut AlarmRecord, trouble: &Trouble, time: Time) {
-        let at = |time| Verdicts { time, has_alerts: true, ..Verdicts::default() };
+        let at = |time| Verdicts { time, ..Verdicts::default() };
         record.apply(Verdicts { raise: vec![(trouble.clone(), String::new())], ..at(time) });
         let ids = Vec::from_iter(known(record));
         record.apply(Verdicts { paged: ids.clone(), clear: vec![trouble.clone()], ..at(time + 1) });
@@ -384,7 +384,7 @@ mod tests {
         let trouble = trouble(RowName::whole("q"));
         let mut backup = AlarmRecord::default();
         raise_and_end(&mut backup, &trouble, 0);
-        let (mut lost, at) = (backup.clone(), Verdicts { time: gap, has_alerts: true, ..Verdicts::default() });
+        let (mut lost, at) = (backup.clone(), Verdicts { time: gap, ..Verdicts::default() });
         lost.apply(at.clone());
         lost.apply(Verdicts { raise: vec![(trouble.clone(), String::new())], ..at });
         backup.note_restore();
@@ -411,7 +411,7 @@ mod tests {
             let mut record = AlarmRecord::default();
             raise_and_end(&mut record, &row(BTreeMap::new()), 0);
             let raise = vec![(row([("kind".into(), kind.into())].into()), String::new())];
-            record.apply(Verdicts { time: 5, raise, has_alerts: true, ..Verdicts::default() });
+            record.apply(Verdicts { time: 5, raise, ..Verdicts::default() });
             let alerts = alerts(&record, &due(&record, &Ledger::new(), true, 10), 10, |_| String::new());
             assert!(alerts.len() == sent && alerts[sent - 1]["endsAt"] == rfc3339(10 + ALARM_MEMORY), "{alerts:?}");
         }
@@ -424,7 +424,7 @@ mod tests {
         for has_earlier in [false, true] {
             let (trouble, mut backup) = (Trouble::Breached(RowName::whole("q")), AlarmRecord::default());
             has_earlier.then(|| raise_and_end(&mut backup, &trouble, NOW - 9000));
-            let (mut lost, at) = (backup.clone(), |time| Verdicts { time, has_alerts: true, ..Verdicts::default() });
+            let (mut lost, at) = (backup.clone(), |time| Verdicts { time, ..Verdicts::default() });
             lost.apply(Verdicts { raise: vec![(trouble.clone(), "it was 9".into())], ..at(NOW) });
             let standing = [(trouble.clone(), lost.latest[&trouble].clone())];
             let sent = alerts(&lost, &standing, NOW, |trouble| leftovers::link("http://page/", Some(7), trouble));

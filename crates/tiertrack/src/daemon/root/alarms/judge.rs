@@ -48,7 +48,7 @@ impl Judge {
             before.waits = record.waits.iter().map(|(trouble, &waited)| (trouble.clone(), (waited, false))).collect();
         }
         let passed = before.time.map_or(0, |last| (time - last).clamp(0, LONGEST_ROUND));
-        let mut verdicts = Verdicts { time, has_alerts: true, ..Verdicts::default() };
+        let mut verdicts = Verdicts { time, ..Verdicts::default() };
         for (trouble, episode) in record.latest.iter().filter(|(_, episode)| episode.awaits_proof()) {
             match (of.get(trouble), trouble) {
                 (Some(Sign::Present { .. } | Sign::Several { .. } | Sign::Eased | Sign::Unknown), _) => {}
@@ -246,7 +246,7 @@ mod tests {
             for late in 1..=late_windows {
                 let (time, windows) = (late * 2000, std::iter::once(late * 100..late * 100 + 10).collect());
                 let breaches = vec![Breach { trouble: trouble.clone(), reason: reason("below"), windows }];
-                record.apply(Verdicts { time, breaches, has_alerts: true, ..Verdicts::default() });
+                record.apply(Verdicts { time, breaches, ..Verdicts::default() });
                 assert_eq!(record.latest[&trouble].reason, reason("below"));
                 show(&mut record, time + 1000, "above");
             }

@@ -397,7 +397,7 @@ mod tests {
             let (answer, lifetimes) = (&serde_json::from_value(answer).unwrap(), vec![life.clone()]);
             let table = Table { answer, alarm: BOTH, rule, may_match_none: false, lifetimes, first_end: None };
             let breaches = table.read_overdue(&record);
-            record.apply(Verdicts { time: count as Time, breaches, has_alerts: true, ..Verdicts::default() });
+            record.apply(Verdicts { time: count as Time, breaches, ..Verdicts::default() });
             let certain =
                 record.alerts().filter(|(trouble, it)| matches!(trouble, Trouble::Breached(_)) && it.alert.is_owed);
             Vec::from_iter(certain.map(|(_, it)| is_above(&it.reason).unwrap()))
