@@ -33,7 +33,10 @@ impl Upgrade {
         for node in ROOTS.into_iter().chain(HUBS).chain(DEPOTS) {
             network.node_mut(node).pid = None;
             network.wipe(node);
-            copy(&sample.join(node), &network.node(node).data);
+            // The hubs of 0.2.0 kept no files.
+            if sample.join(node).exists() {
+                copy(&sample.join(node), &network.node(node).data);
+            }
         }
         for root in ROOTS {
             for file in [network.node(root).tls.join("revocations"), kept_time::file(&network.node(root).tls)] {
