@@ -341,9 +341,9 @@ impl Selection {
         Some((last.clone(), idle.filter_map(|it| Some((it.0.to_owned(), left_at(it.0)?))).collect()))
     }
 
-    /// The sensors that may have readings in the period.
+    /// The sensors that may have readings in the period, rejected ones included.
     pub fn sensors(&self) -> impl Iterator<Item = &str> {
-        self.sources.keys().map(String::as_str)
+        BTreeSet::from_iter(self.sources.keys().chain(self.rejected.keys())).into_iter().map(String::as_str)
     }
 
     /// No reading in the selection is earlier than this.

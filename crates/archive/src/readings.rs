@@ -1,5 +1,6 @@
 //! Decoding what a [`Selection`] has found.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,8 +36,8 @@ pub(crate) struct OrderSource {
     pub bytes: Option<Bytes>,
 }
 
-/// A reading, and where it counted. Of two with one time and value, the lesser is the better witness.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A reading, and where it counted.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub point: Point,
     standing: Standing,
@@ -52,6 +53,12 @@ enum Standing {
     /// As a depot worked it out after a reset or damage.
     Derived,
     Undated,
+}
+
+/// Of two rows with one time and value, the lesser is the better witness. One that is stored again after a restore has version 0 of
+/// the fleet, if those roots have forgotten its own.
+fn rank(row: &Row) -> impl Ord + use<> {
+    (row.standing, row.logged_at, Reverse(row.fleet))
 }
 
 /// So many readings of a sensor, which its depot refused for one reason.
@@ -83,12 +90,12 @@ pub(crate) fn dates_of_rejected(logged_at: Time, (first, last): (Time, Time)) ->
 impl Selection {
     /// A sensor's readings in the period, in order and each once.
     pub fn readings<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Point>>> + 'a {
-        self.in_order(sensor, move |source| self.points(source, sensor, self.period.clone()), |point| *point)
+        self.in_order(sensor, move |source| self.points(source, sensor, self.period.clone()), |point| (*point, ()))
     }
 
     /// The same, each with where and when it was logged.
     pub fn rows<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Row>>> + 'a {
-        self.in_order(sensor, move |source| self.rows_in(source, sensor), |row| row.point)
+        self.in_order(sensor, move |source| self.rows_in(source, sensor), |row| (row.point, rank(row)))
     }
 
     /// The readings in any order and perhaps repeated, which takes little memory whatever the objects hold.
@@ -120,19 +127,19 @@ impl Selection {
     }
 
     /// Sources are in order of their first times, so all that is before the next one's can be given out.
-    fn in_order<'a, T: Ord + 'a, F: Future<Output = Result<Vec<T>>> + 'a>(
+    fn in_order<'a, T: 'a, R: Ord + 'a, F: Future<Output = Result<Vec<T>>> + 'a>(
         &'a self,
         sensor: &str,
         decode: impl FnMut(&'a Arc<Source>) -> F + 'a,
-        point: fn(&T) -> Point,
+        key: fn(&T) -> (Point, R),
     ) -> impl Stream<Item = Result<Vec<T>>> + 'a {
         let (sources, mut held) = (self.sources_of(sensor), Vec::new());
         stream::iter(sources).map(decode).buffered(BLOCKS_AHEAD).enumerate().map(move |(place, more)| {
             held.extend(more?);
-            held.sort();
-            held.dedup_by_key(|it| point(it));
+            held.sort_by_key(key);
+            held.dedup_by_key(|it| key(it).0);
             let next = sources.get(place + 1).map_or(i64::MAX, |next| next.block.first);
-            let rest = held.split_off(held.partition_point(|it| point(it).time < next));
+            let rest = held.split_off(held.partition_point(|it| key(it).0.time < next));
             Ok(std::mem::replace(&mut held, rest))
         })
     }

@@ -36,6 +36,8 @@ pub struct Archive {
 pub struct Holdings {
     /// Each sensor's name, with its times and its values in thousandths.
     pub sensors: Vec<(String, Vec<(Ms, i64)>)>,
+    /// By a sensor's name and a reading's time, the log time that it gives.
+    pub log_times: HashMap<String, HashMap<Ms, Ms>>,
     /// The log times that it says it lacks.
     pub lost: Vec<LostRange>,
 }
@@ -146,6 +148,18 @@ impl Case<'_> {
         if let Some(first) = strays.first() {
             let count = strays.len();
             found.add(Kind::Archive, first.1, || format!("{name} has {count} archived that do not count: {first:?}"));
+        }
+
+        // After a reset a reading may count at another time than its receipt's.
+        if self.histories.iter().all(|(history, _)| history.reset_at.is_none()) {
+            let given = |sensor: &str, time| self.holdings.log_times.get(sensor)?.get(&time).copied();
+            let mut misdated = self.counted(history).filter(|it| held.contains_key(&it.1));
+            if let Some((at, (sensor, time, _))) = misdated.find(|&(at, it)| given(it.0, it.1) != Some(at)) {
+                let given = given(sensor, time);
+                found.add(Kind::Archive, at, || {
+                    format!("{sensor}'s reading of {time} was logged at {at}, not {given:?}")
+                });
+            }
         }
 
         let (mut present, mut missing) = (0, Vec::new());

@@ -287,7 +287,7 @@ impl<L: Log> Depot<L> {
             has_logged_heard: false,
             shared_fleet: None,
             supplier: Supplier::default(),
-            archiver: Archiver::new(now.mono),
+            archiver: Archiver::default(),
             last_times: LastTimes::default(),
             tallying: Tallying::default(),
             started_at: now.mono,
@@ -479,7 +479,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
             HubToDepot::Drain { cursor, restore_id, sensors, past } => {
-                self.drain(now.mono, conn, (*cursor, restore_id), &sensors, past.as_deref())?
+                self.drain(conn, (*cursor, restore_id), &sensors, past.as_deref())?
             }
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
@@ -495,7 +495,8 @@ impl<L: Log> Depot<L> {
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
             HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
-            HubToDepot::Archived(to) => self.archiver.piece_stored(to),
+            HubToDepot::WantPiece { after, to } => self.hear_piece_wanted(conn, (after, to)),
+            HubToDepot::Archived(archived) => self.hear_archived(now.mono, conn, archived),
         }
         Ok(())
     }
@@ -513,7 +514,6 @@ impl<L: Log> Depot<L> {
             session.on_heartbeat(now.mono, heartbeat);
             self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
             self.snapshots.forget_before(self.confirmed);
-            self.archiver.confirm(heartbeat.confirmed);
             if let Some(offset) = heartbeat.wall_offset {
                 self.root_time = offset.at(session.hub_clock().at(now.mono));
                 self.clock.steer(now, self.root_time);
@@ -597,7 +597,7 @@ impl<L: Log> Depot<L> {
         self.session = None;
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
         self.supplier.welcomed(conn);
-        self.archiver.welcomed(now.mono, conn, &welcome);
+        self.archiver.welcomed(conn, &welcome);
         let cursor = welcome.cursor;
         self.history.welcomed(cursor, welcome.restore_id);
         self.ask_other_hubs(now.mono, &welcome);
@@ -677,6 +677,7 @@ impl<L: Log> Depot<L> {
         self.tallying.welcomed(cursor, (self.boot, inherited), wall);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
         self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
+        self.send_legend(now.mono);
         // Only now, or the welcome's own heartbeat would pass for the answer to it.
         self.parents.send(now.mono, conn, opening, &mut self.out);
         Ok(())
@@ -850,21 +851,6 @@ impl<L: Log> Depot<L> {
             Ok(None) => {}
             Err(error) => self.note_failure(&error, "cannot answer a question"),
         }
-    }
-
-    /// Returns when to call again.
-    fn archive_if_due(&mut self, mono: Mono) -> Mono {
-        let reporting = self.session.as_ref().filter(|session| session.is_current()).map(|it| (it.conn, it.cursor));
-        let Some((conn, cursor)) = reporting.or(self.archiver.draining.filter(|it| self.parents.has(it.0))) else {
-            return Mono::NEVER;
-        };
-        if self.archiver.due_at(cursor).is_some_and(|at| at <= mono) {
-            match self.archiver.next_chunk(mono, conn, &self.log, &self.history, &self.numbering, cursor) {
-                Ok(chunk) => self.parents.send(mono, conn, DepotToHub::Archive(chunk), &mut self.out),
-                Err(error) => self.note_failure(&error, "cannot read the log for the archive"),
-            }
-        }
-        self.archiver.due_at(cursor).unwrap_or(Mono::NEVER)
     }
 
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.

@@ -14,7 +14,6 @@ use tiertrack_query::{Floor, Log, Sensor, SensorNo};
 use super::counting_history::CountingHistory;
 use super::{Depot, Settlement};
 use tiertrack_protocol::message::{DepotToHub, Need};
-use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor, DepotConfig, Era, Now, Past};
 
 impl<L: Log> Depot<L> {
@@ -49,7 +48,6 @@ impl<L: Log> Depot<L> {
     /// Only the disk that the cursor was made from knows which readings counted.
     pub(super) fn drain(
         &mut self,
-        mono: Mono,
         conn: Conn,
         (cursor, restore_id): (Cursor, u64),
         sensors: &[String],
@@ -68,7 +66,7 @@ impl<L: Log> Depot<L> {
             self.numbering.at_root(no).filter(is_same).or_else(|| by_name.get(&sensor.name).copied())
         };
         let keys = self.numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).map(key).collect();
-        self.archiver.follow_roots(mono, restore_id);
+        self.archiver.follow_roots(restore_id);
         self.archiver.drain(conn, cursor, keys, settled);
         Ok(())
     }

@@ -10,6 +10,7 @@ use tiertrack_query::{DepotId, Feed, Fold, Key, Measure, Predicate, Span, Time};
 
 use super::cohort::member::Member;
 use super::{ArchiveRequest, Hub, Recorded};
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::inquiry::{LEADING_DEPOTS, Question, Responses, Sample, Stretches};
 use tiertrack_protocol::message::{HubToDepot, HubToRoot};
 use tiertrack_protocol::rejections::Rejections;
@@ -75,8 +76,9 @@ impl Hub {
         let history = Stretches::of(question).zip(depots.first()).map(|(stretches, &depot)| {
             let mut sensors = self.members.get(&depot).into_iter().flat_map(|member| &member.config().layout.sensors);
             let may_have_moved = may_have_moved || sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
-            let archival = self.members.get(&depot).map(|member| member.cursor().archival);
-            let left_to_archive = archival.map_or(-1, |it| it.missed.map_or(it.to, |lost| it.to.max(lost.to + 1)));
+            let cursor = self.members.get(&depot).map_or(Cursor::START, |member| member.cursor());
+            let missed_to = cursor.archival.missed.map_or(-1, |lost| lost.to + 1);
+            let left_to_archive = cursor.archival.to.max(missed_to).max(cursor.floor.logged_at);
             History {
                 depot,
                 stretches,

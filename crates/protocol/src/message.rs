@@ -10,6 +10,7 @@ use tiertrack_query::{
 };
 pub use tiertrack_series::{Arrival, Moves};
 
+use crate::archival::{Archived, Legend};
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
@@ -71,7 +72,7 @@ pub enum DepotToHub {
         id: u64,
         rejections: Rejections,
     },
-    /// Answered with [`HubToDepot::NextChunk`], or if it is the last, with [`HubToDepot::Archived`].
+    /// Answers [`HubToDepot::WantPiece`]. Unless it is the last, it is answered with [`HubToDepot::NextChunk`].
     Archive(Chunk),
     /// Part of the next report, which is a backlog that the hub should stage. It comes `after` so many of its entries and
     /// events. Answered with [`HubToDepot::NextPiece`] and a heartbeat.
@@ -91,6 +92,8 @@ pub enum DepotToHub {
     LoggedTo(Time),
     /// Answers [`HubToDepot::WantRecords`], with as much of the start of that as its link carries in about half a second.
     Records(Extract),
+    /// Comes just before an opening, if the hub has an archive. It may come again.
+    Legend(Legend),
 }
 
 /// The records with `after < logged_at <= to`.
@@ -253,9 +256,8 @@ pub enum HubToDepot {
     /// In place of a welcome: the root says that this depot has been retired from the fleet.
     Retired,
     NextChunk,
-    /// The piece that ends at this log time is durable in the archive.
-    Archived(Time),
-    /// Follows [`HubToDepot::Retired`]: send the archive what it lacks, up to the root's last cursor.
+    Archived(Archived),
+    /// Follows [`HubToDepot::Retired`]: pieces will be asked for, up to the root's last cursor.
     Drain {
         cursor: Box<Cursor>,
         restore_id: u64,
@@ -278,6 +280,11 @@ pub enum HubToDepot {
     TallyCut(Time),
     /// Answered with one [`DepotToHub::Records`], on any link. It replaces any that has yet to be, and a welcome cancels it.
     WantRecords(Wanted),
+    /// For the archive, the readings that count with `after < logged_at <= to`. It replaces any earlier ask.
+    WantPiece {
+        after: Time,
+        to: Time,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,27 +1,29 @@
 //! A simulated object store, and promise 8.
 //!
 //! A write takes a while, and lands even if its hub has died. Each is checked as it lands, to have only readings that the
-//! root has counted. Each snapshot is checked to claim only what has landed.
+//! root has counted, and under its marks just the records that the depot's disk had there. Each snapshot is checked to claim only
+//! what has landed: every reading that counts and, at a depot that has lost nothing, every record of the covered log.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tiertrack_hub::{ArchiveReply, ArchiveRequest};
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Millis, Reading, Time};
-use tiertrack_series::{Ranges, Upload, readings_in};
+use tiertrack_query::{Batch, DepotId, Mark, Millis, Reading, Time, Version};
+use tiertrack_series::{Ranges, Records, Upload, readings_in};
 
 use super::action::Action;
 use super::clock::{EPOCH, Instant, NEVER};
 use super::gap::Gaps;
+use super::hub_copies::{Line, lines};
 use super::net::Host;
 use super::oracle::Demands;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
-use super::truth::{DepotTruth, Logged};
+use super::truth::{DepotTruth, Fact, Logged};
 use super::world::World;
 
 const MOST_LAG: Millis = 120_000;
@@ -43,8 +45,11 @@ struct Write {
 struct Shelf {
     stored: HashSet<(u16, Time, i64)>,
     lost: Ranges,
-    /// Every reading that any root has counted.
-    counted: HashSet<(u16, Time, i64)>,
+    /// Every reading that any root has counted, with each log time and fleet that it has counted under.
+    counted: HashMap<(u16, Time, i64), Vec<(Time, Version)>>,
+    /// By boot and count, the records that are stored under their marks.
+    records: HashSet<(u64, u64)>,
+    was_restored: bool,
     /// How many of the depot's facts are in `counted`, and how many have been looked for in `stored`.
     noted: usize,
     checked: usize,
@@ -63,6 +68,8 @@ pub struct Store {
     /// Readings that were checked to be stored, and that were excused.
     pub found: u64,
     pub excused: u64,
+    /// Readings that a hub had to ask their depot for.
+    pub supplied: u64,
     /// The depot, sensor and time of each reading that was stored, in a world with a checker of its own.
     pub named: HashSet<(usize, String, Time)>,
 }
@@ -70,6 +77,14 @@ pub struct Store {
 /// The archive knows a sensor by its name, whatever labels a disk logged it under.
 fn key(logged: Logged) -> (u16, Time, i64) {
     (logged.device as u16, logged.reading.time, logged.reading.value)
+}
+
+fn lines_from(mut mark: Mark, batches: &[Batch]) -> impl Iterator<Item = Line> {
+    batches.iter().flat_map(move |batch| {
+        let parent = mark;
+        mark = parent.after(batch);
+        lines(parent, batch)
+    })
 }
 
 impl Plan {
@@ -90,7 +105,7 @@ impl Plan {
 impl Store {
     pub fn new(seed: u64) -> Store {
         let (writes, shelves, named) = Default::default();
-        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0, named }
+        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0, supplied: 0, named }
     }
 
     pub fn next_due(&self) -> Instant {
@@ -109,7 +124,7 @@ impl Store {
     /// The roots may now show less than they did.
     pub fn roots_restored(&mut self, checked: &[usize]) {
         for (depot, shelf) in self.shelves.iter_mut().enumerate() {
-            (shelf.shown, shelf.noted, shelf.checked) = (None, 0, 0);
+            (shelf.shown, shelf.noted, shelf.checked, shelf.was_restored) = (None, 0, 0, true);
             shelf.checked_at_backup = checked.get(depot).copied().unwrap_or(0);
         }
     }
@@ -161,14 +176,40 @@ impl World {
             return Ok(());
         }
         let shelf = self.store.shelves.get_mut(number).context("the archive has a depot that was never shown")?;
-        for reading in batches.iter().flat_map(readings_in) {
+        let is_judged = self.forger.is_none();
+        for (batch, reading) in batches.iter().flat_map(|batch| readings_in(batch).map(move |it| (batch, it))) {
             let name = name_of(reading)?;
             let device = self.oracle.roster.depots[number].device(name);
             let device = device.with_context(|| format!("the archive has a sensor under the wrong name: {name}"))?;
             let reading = (device as u16, reading.time, reading.value);
-            let counts = self.forger.is_some() || shelf.counted.contains(&reading);
-            ensure!(counts, "the archive has a reading that does not count: {depot} {reading:?}");
+            let counted = shelf.counted.get(&reading).map_or(&[][..], Vec::as_slice);
+            ensure!(
+                !is_judged || !counted.is_empty(),
+                "the archive has a reading that does not count: {depot} {reading:?}"
+            );
+            // Restored roots give the versions of the fleet other meanings.
+            let fleet = piece.fleets.at(batch.logged_at);
+            let is_its = |it: &(Time, Version)| it.0 == batch.logged_at && (shelf.was_restored || Some(it.1) == fleet);
+            ensure!(
+                !is_judged || piece.marks.is_none() || counted.iter().any(is_its),
+                "the archive has a reading under the wrong log time or fleet: {depot} {reading:?} at {} under {fleet:?}, not {counted:?}",
+                batch.logged_at
+            );
             shelf.stored.insert(reading);
+            self.store.supplied += u64::from(matches!(piece.records, Records::Packed(_)));
+        }
+        if let Some((parent, end)) = piece.marks.filter(|_| is_judged) {
+            let lines = Vec::from_iter(lines_from(parent, &batches));
+            ensure!(
+                batches.iter().fold(parent, Mark::after) == end,
+                "a piece does not end at its mark: {depot} {end:?}"
+            );
+            let reported = self.hub_copies.log_at(number, end, piece.after);
+            ensure!(
+                reported.is_none_or(|log| log.ends_with(&lines)),
+                "the archive has records of another log: {depot} up to {end:?}"
+            );
+            shelf.records.extend(lines.into_iter().map(|line| line.0));
         }
         shelf.lost = shelf.lost.union(&piece.lost);
         Ok(())
@@ -182,7 +223,16 @@ impl World {
             let depot: usize = source.depot[1..].parse()?;
             ensure!(self.plan.has_archive || source.archived_to.is_none(), "there is no archive: {source:?}");
             let (shelf, truth) = (&mut shelves[depot], &self.oracle.truths[depot]);
-            let had_room = !self.sites[depot].was_full;
+            let (had_room, after) = (!self.sites[depot].was_full, shelf.shown.unwrap_or(-1));
+            // Only a reset or damage can make the archive hold something else than the log itself.
+            let to = source
+                .archived_to
+                .filter(|&to| to > after && !truth.has_lost_anything(had_room) && !shelf.was_restored);
+            let mark = to.and_then(|_| self.control.state.cursor(depot as DepotId).mark);
+            for line in mark.and_then(|mark| self.hub_copies.log_at(depot, mark, after)).into_iter().flatten() {
+                let is_stored = Some(line.1) > to || shelf.records.contains(&line.0);
+                ensure!(is_stored, "the archive lacks a record of the covered log: {line:?}, {source:?}");
+            }
             let gaps = shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
             self.oracle.gaps.extend(gaps);
 
@@ -238,7 +288,9 @@ impl Shelf {
         self.shown = source.archived_to;
         ensure!(source.unarchived.is_none() || truth.has_lost_anything(had_room), "a loss is shown that never was");
         let new = &truth.facts[std::mem::replace(&mut self.noted, truth.facts.len())..];
-        self.counted.extend(new.iter().map(|fact| key(fact.logged)));
+        for Fact { logged, .. } in new {
+            self.counted.entry(key(*logged)).or_default().push((logged.logged_at, logged.fleet));
+        }
 
         for fact in truth.facts[self.checked..].iter().take_while(|fact| Some(fact.logged.logged_at) <= self.shown) {
             self.checked += 1;

@@ -30,7 +30,7 @@ const CAUGHT_UP_WITHIN: Millis = 40_000;
 const BACKLOG: (Millis, u64) = (10_000, 125);
 
 /// A record, by its boot and count.
-type Line = ((u64, u64), Time, Result<Reading, Record>);
+pub type Line = ((u64, u64), Time, Result<Reading, Record>);
 
 /// All that one depot's disks have reported.
 #[derive(Default)]
@@ -61,7 +61,7 @@ pub struct HubCopies {
     counts: [u64; 3],
 }
 
-fn lines(parent: Mark, batch: &Batch) -> impl Iterator<Item = Line> {
+pub fn lines(parent: Mark, batch: &Batch) -> impl Iterator<Item = Line> {
     let records = batch.readings.iter().copied().map(Ok).chain(batch.others.iter().cloned().map(Err));
     (parent.count + 1..).zip(records).map(|(count, record)| ((batch.boot, count), batch.logged_at, record))
 }
@@ -93,6 +93,21 @@ impl HubCopies {
     }
 
     /// The disk owes it from now on, if it `was_confirmed`.
+    /// The records after a log time in the log that ends at a mark, if its disks have shown them all beyond doubt.
+    pub fn log_at(&self, depot: usize, mut mark: Mark, after: Time) -> Option<Vec<Line>> {
+        let (reported, mut batches) = (self.depots.get(&depot)?, Vec::new());
+        while mark.count > 0 {
+            let (parent, batch) =
+                reported.batches.get(&(mark.boot, mark.count)).filter(|_| reported.reused.is_empty())?;
+            if batch.logged_at <= after {
+                break;
+            }
+            batches.push((*parent, batch));
+            mark = *parent;
+        }
+        Some(batches.into_iter().rev().flat_map(|(parent, batch)| lines(parent, batch)).collect())
+    }
+
     pub fn note_write(&mut self, hub: usize, write: Write, was_confirmed: bool) {
         let Some(depot) = write.depot.get(1..).and_then(|number| number.parse().ok()) else { return };
         for stretch in write.stretches {

@@ -1,5 +1,8 @@
 //! Promise 8. The honest archive keeps 20 to 30 s behind, and lacks what d4 had yet to send when it lost its disk.
 
+use std::collections::HashMap;
+
+use tiertrack_check::Ms;
 use tiertrack_check::archive::{Archive, Holdings};
 use tiertrack_check::violation::Kind::{self, Backward};
 
@@ -25,7 +28,13 @@ fn with_archive(run: &mut Run) {
                 own.map(|it| (it.time, (it.value * 1000.0).round() as i64)).collect(),
             )
         };
-        sent.archived = Some(Holdings { sensors: fleet().depots[depot].sensors.iter().map(of_sensor).collect(), lost });
+        let mut holdings = Holdings { lost, ..Holdings::default() };
+        holdings.sensors = fleet().depots[depot].sensors.iter().map(of_sensor).collect();
+        for (logged_at, reading, ..) in &rows {
+            let name = fleet().sensors[reading.sensor].name().into();
+            holdings.log_times.entry(name).or_default().insert(reading.time, *logged_at);
+        }
+        sent.archived = Some(holdings);
     }
 }
 
@@ -56,6 +65,14 @@ fn rejects_a_reading_that_is_missing_altered_or_repeated() {
     assert_eq!(doctored(|run| holdings(run, 0).sensors[0].1[7].1 += 1), BROKEN);
     assert_eq!(doctored(|run| holdings(run, 0).sensors[0].1.extend_from_within(7..8)), BROKEN);
     assert_eq!(doctored(|run| run.archive.as_mut().unwrap().was_awaited = true), BROKEN);
+}
+
+#[test]
+fn rejects_a_reading_under_another_log_time_or_none() {
+    let each =
+        |run: &mut Run, change: fn(&mut HashMap<Ms, Ms>)| holdings(run, 0).log_times.values_mut().for_each(change);
+    assert_eq!(doctored(|run| each(run, |times| times.values_mut().for_each(|time| *time += 1))), BROKEN);
+    assert_eq!(doctored(|run| each(run, HashMap::clear)), BROKEN);
 }
 
 #[test]

@@ -18,10 +18,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Conn, Effects, Event, Now};
 use tiertrack_query::Millis;
-use tiertrack_store::{Health, Reply, Request, RequestId};
+use tiertrack_store::{Health, Query, Reply, Request, RequestId};
 
 use self::health::Faults;
 use self::reports::{Pending, Turn};
+pub(crate) use self::session::Fetch;
 use self::watched::Watched;
 pub(crate) use self::watched::{Ack, Want};
 pub(crate) use self::watchers::Push;
@@ -78,6 +79,8 @@ enum Purpose {
     KeepWatched(Conn, RequestId, String),
     /// To find what is lacking of a watched hub's depot.
     Check(Conn),
+    /// For a piece of the archive, under this number.
+    Archive(RequestId),
 }
 
 impl Copying {
@@ -150,7 +153,16 @@ impl Hub {
             Purpose::Supply(conn, depot) => self.supply(conn, &depot, trace),
             Purpose::KeepWatched(conn, id, depot) => self.hear_kept_for_watched(conn, id, depot, is_written),
             Purpose::Check(conn) => self.hear_check(conn, trace),
+            Purpose::Archive(id) => self.archive_read(id, trace),
         }
+    }
+
+    /// Returns the number that it will be answered under. `None` if there is no store, or it has owed an answer for `patience`.
+    pub(crate) fn read_copy(&mut self, query: Query, patience: Duration) -> Option<RequestId> {
+        let is_prompt = self.copy.waiting_since().is_none_or(|at| self.clock - at < patience);
+        let id = (self.copy.name.is_some() && is_prompt).then(|| self.copy.next_id())?;
+        self.copy.request(self.clock, Purpose::Archive(id), Request::Read(query));
+        Some(id)
     }
 
     /// Call in each step, before any report is made. Returns when to call again.

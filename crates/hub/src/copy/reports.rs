@@ -11,10 +11,10 @@ use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToDepot};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::validate::{Fault, check_extract};
-use tiertrack_query::{Extract, Stretch};
+use tiertrack_query::{Extract, Stretch, Time};
 use tiertrack_store::{Request, RequestId, Trace, Write};
 
-use super::session::{Part, Session};
+use super::session::{Fetch, Part, Session};
 use super::{COPY_WAIT, Purpose};
 use crate::Hub;
 
@@ -89,6 +89,11 @@ impl Hub {
 
     pub(crate) fn close_copy(&mut self, conn: Conn) {
         self.copy.turns.remove(&conn);
+    }
+
+    /// Whether the copy is going to get what its depot logged just after this log time.
+    pub(crate) fn copy_fetch(&mut self, conn: Conn, after: Time) -> Fetch {
+        self.session(conn).map_or(Fetch::None, |session| session.fetch(after))
     }
 
     /// The link's session, unless that has ended.

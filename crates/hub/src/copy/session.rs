@@ -54,6 +54,16 @@ enum Survey {
     Done { damaged: u64 },
 }
 
+/// When the depot will be asked for some records that the copy lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fetch {
+    /// It is sending those, or later ones that the copy needs in order to trace them.
+    Now,
+    /// After older ones, or once a disk works.
+    Later,
+    None,
+}
+
 /// What one write covers.
 #[derive(Clone, Copy)]
 pub(super) struct Part {
@@ -91,6 +101,16 @@ impl Session {
             asks: 0,
             uncopied_at: Mono::ZERO,
             lacking_at: Mono::ZERO,
+        }
+    }
+
+    pub fn fetch(&self, after: Time) -> Fetch {
+        let is_wanted = |times: &Ranges| times.span().is_some_and(|span| span.1 > after);
+        match self.asked {
+            Some(asked) if asked.after >= after => Fetch::Now,
+            _ if is_wanted(&self.uncopied) || is_wanted(&self.lacking) => Fetch::Later,
+            _ if matches!(self.survey, Survey::Done { .. }) => Fetch::None,
+            _ => Fetch::Later,
         }
     }
 

@@ -157,10 +157,6 @@ impl DepotLink {
         self.depot == Some(depot)
     }
 
-    pub fn inbox(&self) -> &Inbox {
-        &self.inbox
-    }
-
     pub fn inbox_mut(&mut self) -> &mut Inbox {
         &mut self.inbox
     }
@@ -341,7 +337,10 @@ impl Hub {
         }
         link.is_owed_heartbeat |= match &message {
             DepotToHub::Report(report) => report.wants_heartbeat,
-            message => !matches!(message, DepotToHub::Tell { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_)),
+            message => !matches!(
+                message,
+                DepotToHub::Tell { .. } | DepotToHub::Archive(_) | DepotToHub::Legend(_) | DepotToHub::Echo(_)
+            ),
         };
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
@@ -377,6 +376,7 @@ impl Hub {
                 }
                 (link.stage, link.lost, link.lent_at) = (Stage::Opened, None, Mono::ZERO);
                 self.open_copy(conn);
+                self.open_archive(conn);
             }
             (DepotToHub::Lost { session }, Stage::Welcomed) if session == link.session => {
                 // It may still have the cursor from before its backlog, which is the one that the root could hold.
@@ -413,13 +413,8 @@ impl Hub {
             (DepotToHub::Rejections { id, rejections }, _) => {
                 link.depot.into_iter().for_each(|depot| self.hear_rejections(depot, id, &rejections));
             }
-            (DepotToHub::Archive(chunk), _) => {
-                let config = link.config.as_deref().filter(|_| self.archive.is_some());
-                let reported = link.depot.and_then(|depot| Some(self.members.get(&depot)?.cursor().time));
-                if link.inbox.take(chunk, &link.peer.name, config, reported, self.tuning, clock)? {
-                    self.send(conn, &HubToDepot::NextChunk);
-                }
-            }
+            (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,
+            (DepotToHub::Archive(chunk), _) => self.hear_chunk(conn, chunk)?,
             _ => {} // From before the latest welcome.
         }
         Ok(())
@@ -526,7 +521,6 @@ impl Hub {
     pub(super) fn welcome(&mut self, conn: Conn, depot: Option<DepotId>) {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let has = link.has();
-        link.inbox.end_drain();
         // One that has never had a config, or only needs a new one, is not recovering from anything.
         if has.is_some() && (depot.is_none() || matches!(link.need, Need::Seeking(_))) {
             self.out.send_tail_probe(conn);
@@ -596,6 +590,7 @@ impl Hub {
 
     /// Forgets a depot that the root says is not in this cohort.
     pub(super) fn dismiss(&mut self, depot: DepotId) {
+        self.follow_for_archive(depot);
         let Some(member) = self.members.get(&depot) else { return };
         if member.is_adopted() {
             self.stop_hearing(depot);
@@ -729,11 +724,7 @@ impl Hub {
     pub(super) fn heartbeat(&mut self) -> Mono {
         let clock = self.clock;
         self.hang_up_on(|_, link| link.expires_at() <= clock);
-        let is_back = |link: &DepotLink| {
-            let member = link.depot.and_then(|depot| self.members.get(&depot));
-            link.inbox.confirmed.zip(member).is_some_and(|(told, it)| self.holds_up_archive(told, it.acknowledged()))
-        };
-        let has_news = |link: &DepotLink| link.is_owed_heartbeat || link.told != self.news(link) || is_back(link);
+        let has_news = |link: &DepotLink| link.is_owed_heartbeat || link.told != self.news(link);
         for conn in self.conns(|link| link.stage != Stage::New && has_news(link)) {
             // The depot needs only a lower bound, and a round one is nearly free to send.
             let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
@@ -767,7 +758,6 @@ impl Hub {
         }
         (link.told, link.is_owed_heartbeat) = (news, false);
         let confirmed = member.map_or(-1, |member| member.acknowledged());
-        link.inbox.confirmed = link.inbox.confirmed.max(Some(confirmed));
         HubHeartbeat {
             clock: self.clock,
             wall_offset: self.wall_offset,

@@ -128,8 +128,10 @@ impl Reader {
             let selection = self.archive.select(Wanted::Depot(depot.into()), 0..Ms::MAX).await?;
             let mut holdings = Holdings::default();
             for sensor in selection.sensors() {
-                let points = selection.readings(sensor).try_concat().await?;
-                holdings.sensors.push((sensor.into(), points.iter().map(|point| (point.time, point.value)).collect()));
+                let rows = selection.rows(sensor).try_concat().await?;
+                holdings.sensors.push((sensor.into(), rows.iter().map(|it| (it.point.time, it.point.value)).collect()));
+                let log_times = rows.iter().filter_map(|row| Some((row.point.time, row.logged_at?)));
+                holdings.log_times.insert(sensor.into(), log_times.collect());
             }
             let lost = selection.coverage().flat_map(|(_, coverage)| coverage.lost.iter());
             holdings.lost.extend(lost.map(|(after, to)| (after + 1, to)));

@@ -3,6 +3,7 @@
 use tiertrack_query::Span;
 
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
+use crate::archival::Archived;
 use crate::message::{Home, HubHeartbeat, HubToDepot, Wanted, Welcome};
 use crate::past::{MOST_ERAS, MOST_MARKS, MOST_STARTS};
 use crate::{Cursor, DepotConfig, Era, Past, Reported, ReportedMark};
@@ -18,7 +19,11 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
         }
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         HubToDepot::Reported(Reported(marks)) => require(are_sane(marks, horizon), "what it remembers is at no time"),
-        HubToDepot::WantRecords(Wanted { after, to, .. }) => {
+        HubToDepot::Archived(Archived { to, supplied, missed }) => {
+            let ends = supplied.iter().chain(missed).flat_map(|&(after, to)| [after, to]);
+            require(ends.chain([*to]).all(is_time), "what it has archived is at no time")
+        }
+        HubToDepot::WantRecords(Wanted { after, to, .. }) | HubToDepot::WantPiece { after, to } => {
             require(is_time(*after) && is_time(*to) && after <= to, "it wants the records of no range of log time")
         }
         _ => Ok(()),

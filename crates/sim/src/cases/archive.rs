@@ -7,6 +7,7 @@ use tiertrack_root::{Change, Command};
 use super::{after, calm};
 use crate::action::Action;
 use crate::clock::{EPOCH, HOUR};
+use crate::hub_disks::DiskFault;
 use crate::oracle::Edit;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Bound, Question};
@@ -66,7 +67,77 @@ fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_says_so() {
     assert!((EPOCH + 120_000..EPOCH + 250_000).contains(&trimmed_to), "{trimmed_to}");
     assert_eq!(told.map(|told| told.to), Some(trimmed_to));
     heal(&mut world);
+    assert_eq!((world.store.excused, world.unstored(0)), (0, 0));
+}
+
+#[test]
+fn what_it_gave_up_is_lost_only_if_the_hub_loses_its_copy_too() {
+    let mut world = in_an_outage();
+    after(&mut world, Action::FillDisk { depot: 0 }, 3000);
+    after(&mut world, Action::FreeDisk { depot: 0 }, 60_000);
+    lose_hub_disk(&mut world);
+    heal(&mut world);
     assert!(world.store.excused > 0);
+}
+
+fn lose_hub_disk(world: &mut World) {
+    after(world, Action::Kill { node: Node::Hub(0) }, 0);
+    after(world, Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0);
+    after(world, Action::Start { node: Node::Hub(0) }, 10_000);
+}
+
+/// Each of these leaves the hub something to archive that it was not sent as it was logged.
+#[test]
+fn no_reading_crosses_a_depots_link_again_for_the_archive() {
+    let mut world = World::new(Plan { has_archive: true, ..calm(2, 2) }, false).unwrap();
+    let (depot, hub) = (Node::Depot(0), Node::Hub(0));
+    world.run_for(100_000).unwrap();
+    for (fault, repair) in [
+        (Action::cut(depot, None), Action::Mend { node: depot }),
+        (Action::Kill { node: hub }, Action::Start { node: hub }),
+        (Action::Kill { node: depot }, Action::Start { node: depot }),
+        (Action::ArchiveDown { millis: HOUR }, Action::Heal),
+    ] {
+        after(&mut world, fault, 200_000);
+        after(&mut world, repair, 100_000);
+    }
+    lose_hub_disk(&mut world);
+    heal(&mut world);
+    assert!(world.store.found > 1000 && world.store.supplied == 0, "{} were asked for", world.store.supplied);
+}
+
+/// The judge holds them to promise 8 meanwhile.
+#[test]
+fn a_hub_whose_disk_does_not_work_archives_what_its_depots_supply() {
+    for fault in [DiskFault::Full, DiskFault::Hung] {
+        let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
+        world.run_for(100_000).unwrap();
+        after(&mut world, Action::HubDisk { hub: 0, fault }, 400_000);
+        assert!(world.store.supplied > 0 && world.shown.0.sources[0].archived_to > Some(EPOCH + 400_000), "{fault:?}");
+    }
+}
+
+#[test]
+fn all_that_was_covered_of_a_lost_disk_is_archived_from_the_copy() {
+    for is_archive_down in [false, true] {
+        let mut world = in_an_outage();
+        if !is_archive_down {
+            after(&mut world, Action::Heal, 95_000);
+        }
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
+        let source = heal(&mut world);
+        let (reset_at, named) = (source.reset_at.unwrap(), source.unarchived.map(|it| (it.from, it.to)));
+        assert_eq!((named, world.unstored(0)), (Some((reset_at + 1, reset_at + 1)), 0));
+    }
+}
+
+#[test]
+fn so_is_all_of_a_depot_that_never_comes_back() {
+    let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
+    world.run_for(100_000).unwrap();
+    after(&mut world, Action::Kill { node: Node::Depot(0) }, 90_000);
+    assert_eq!(world.unstored(0), 0);
 }
 
 #[test]

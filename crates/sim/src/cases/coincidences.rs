@@ -112,8 +112,9 @@ fn a_restored_disk_with_as_many_readings_as_were_covered_does_not_pass_for_the_l
     read(&mut world, 1, 0, 0);
     after(&mut world, Action::Mend { node: DEPOT }, 20_000);
     restart(&mut world, DEPOT, 120_000);
-    // It archives the covered reading that it has, and owns up to the other.
-    assert_eq!((world.store.found, world.store.excused), (2, 1));
+    // The covered reading that it lacks is archived from its hub's copy.
+    assert!(world.shown.0.sources[0].reset_at.is_some());
+    assert_eq!((world.store.found, world.store.excused), (3, 0));
 }
 
 /// The process that dies has asked at the second hub, whose link to the root fails before the refusal comes.

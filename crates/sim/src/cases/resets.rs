@@ -4,10 +4,11 @@ use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
 use tiertrack_query::{Millis, Profile, Reading};
 
-use super::{after, calm};
+use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR};
 use crate::excursions::Rule;
+use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
 use crate::trial::come_to_rest;
@@ -23,6 +24,11 @@ pub(super) const RESTORE: Action = Action::Restore { depot: 1 };
 /// A network with an archive and some rules, whose second depot has just been backed up.
 pub(super) fn network(is_fed: bool) -> World {
     network_with(is_fed, None)
+}
+
+/// While their disks are full, hubs keep no copy, and so can archive only what depots supply.
+pub(super) fn set_hubs_disks(world: &mut World, fault: DiskFault) {
+    (0..world.relays.len()).for_each(|hub| after(world, Action::HubDisk { hub, fault }, 0));
 }
 
 /// Its first sensor has this period.
@@ -286,15 +292,19 @@ fn displace(world: &mut World) {
     after(world, Action::StopCopy { depot: 1 }, 12_000);
 }
 
-/// The copy passes over what had yet to be archived, as lost.
+/// Unless a hub has it, the copy passes over what had yet to be archived, as lost.
 #[test]
 fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
-    let mut world = network(true);
-    displace(&mut world);
-    after(&mut world, MEND, 30_000);
-    assert!(world.store.excused > 0);
-    let (source, logged_again) = outcome(world);
-    assert!(logged_again > 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
+    for hubs_have_room in [false, true] {
+        let mut world = network(true);
+        set_hubs_disks(&mut world, if hubs_have_room { DiskFault::Well } else { DiskFault::Full });
+        displace(&mut world);
+        set_hubs_disks(&mut world, DiskFault::Well);
+        after(&mut world, MEND, 30_000);
+        assert_eq!(world.store.excused == 0, hubs_have_room);
+        let (source, logged_again) = outcome(world);
+        assert!(logged_again > 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
+    }
 }
 
 /// If the copy counted what the depot also has, the depot's older readings would be in doubt.
@@ -670,7 +680,12 @@ fn known_issue_an_image_that_starts_at_once_in_a_depots_place_puts_its_uncovered
 fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored() {
     let mut world = network(false);
     send(&mut world, 0, [0]);
-    play(&mut world, &[(MEND, 5000), (CUT, 15_000), (Action::Displace { depot: 1 }, 36_000)]);
+    // A hub that restarts no longer knows which of its records had counted.
+    play(
+        &mut world,
+        &[(MEND, 5000), (CUT, 0), (Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 15_000)],
+    );
+    after(&mut world, Action::Displace { depot: 1 }, 36_000);
     play(&mut world, &[(Action::ArchiveDown { millis: 40_000 }, 0), (Action::StopCopy { depot: 1 }, 0)]);
     play(&mut world, &[(MEND, 30_000), (Action::BackupRoots, 4000)]);
     assert!(world.unstored(1) == 1 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));

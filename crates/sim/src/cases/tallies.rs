@@ -4,10 +4,13 @@ use tiertrack_protocol::answers::Source;
 use tiertrack_query::{Millis, Reading, Time};
 
 use super::budget::{costly, network_of};
-use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play, send, with_a_rule_for_warmth};
+use super::resets::{
+    BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play, send, set_hubs_disks, with_a_rule_for_warmth,
+};
 use super::{HOME, after};
 use crate::action::Action;
 use crate::clock::EPOCH;
+use crate::hub_disks::DiskFault;
 use crate::net::Host;
 use crate::roster::Node;
 use crate::sensors::Temper;
@@ -80,7 +83,7 @@ fn known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after
     assert!(source.readings == 30_000, "a reading is in doubt: {source:?}");
 }
 
-/// The depot, which has no tally, counts three batches while the archive is away. An old copy is then sent those with these numbers.
+/// The depot, which has no tally, counts three batches while the archive is away and no hub has room. An old copy is then sent those with these numbers.
 fn sent_again(numbers: &[i64], value: i64, meanwhile: &[(Action, Millis)]) -> World {
     sent_again_in_part(numbers, (value, 3), meanwhile)
 }
@@ -88,6 +91,7 @@ fn sent_again(numbers: &[i64], value: i64, meanwhile: &[(Action, Millis)]) -> Wo
 /// The copy is sent only so many of each batch's three readings.
 fn sent_again_in_part(numbers: &[i64], (value, count): (i64, usize), meanwhile: &[(Action, Millis)]) -> World {
     let mut world = network(false);
+    set_hubs_disks(&mut world, DiskFault::Full);
     let start = EPOCH + world.now;
     let batch = |world: &mut World, number: i64, value, count: usize| {
         let reading = |(sensor, late)| Reading { sensor, time: start + 10 * number + late, value };
@@ -105,6 +109,7 @@ fn sent_again_in_part(numbers: &[i64], (value, count): (i64, usize), meanwhile: 
     play(&mut world, meanwhile);
     play(&mut world, &[(RESTORE, 0), (START, 15_000)]);
     numbers.iter().for_each(|&number| batch(&mut world, number, value, count));
+    set_hubs_disks(&mut world, DiskFault::Well);
     after(&mut world, MEND, 60_000);
     world
 }

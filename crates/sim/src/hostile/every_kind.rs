@@ -58,7 +58,9 @@ impl Lies for Inventions {
                 self.graft_on(&mut report.cursor);
             }
             DepotToHub::Offer { offer, .. } if is_rare_due => self.make_up_claims(offer),
-            DepotToHub::Piece { .. } | DepotToHub::Archive(_) if is_rare_due => self.mutate(message),
+            DepotToHub::Piece { .. } | DepotToHub::Archive(_) | DepotToHub::Legend(_) if is_rare_due => {
+                self.mutate(message)
+            }
             _ => {}
         }
     }

@@ -199,9 +199,11 @@ fn loss(source: &Source) -> Sign {
         return Sign::Unknown;
     }
     let is_recent = |at: Time| covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
-    let bare_reset = source.reset_at.filter(|&at| is_recent(at) && unarchived.is_none_or(|it| it.to < at));
+    // Or it names only the moment after the reset, at which nothing counted.
+    let is_nominal = |at: Time| unarchived.is_some_and(|it| (it.from, it.to) == (at + 1, at + 1));
+    let is_bare = |at: Time| unarchived.is_none_or(|it| it.to < at) && !source.was_brought_back || is_nominal(at);
     // One that is brought back is reset whatever its disk has. If that lacks anything, a stretch is named.
-    if let Some(reset_at) = bare_reset.filter(|_| !source.was_brought_back) {
+    if let Some(reset_at) = source.reset_at.filter(|&at| is_recent(at) && is_bare(at)) {
         let rest = if source.archiving { "" } else { ". So is any older reading that it lacks: there is no archive" };
         let reason = format!(
             "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone{rest}",

@@ -1,0 +1,40 @@
+# Hubs archive from their own copy
+
+**Problem.** Once reports carry their records, a depot that also sends each minute as a piece pays for every reading twice. And a piece
+could come only from the depot, so a lost disk took its last minute out of the archive although that had counted.
+
+**Choice.** The hub drives. Once a minute it reads what the root has confirmed from its copy, tracing back from the cursor's mark, and
+stores it. The depot only answers when it is asked, and echoes `archived_to` in its cursor as before, so the root did not change.
+
+## Who knows what counts
+
+The copy is the raw log. Around a reset that is not what counts: some readings are under a floor, some count at a later log time, and after a
+restore the log's sensor numbers are not the root's. All of that is worked out on the depot.
+
+| Option | Why not |
+|---|---|
+| Teach hubs floors and settlements | A second copy of the most delicate code, which rebases are about to delete |
+| The depot vouches for each minute | A depot that has died cannot, and that is when the copy matters |
+| The hub compares the records' count with the cursor's `readings` | It has no cursor at a round time, or from before a move. And equal counts prove nothing once readings are logged again |
+| **A legend with each opening** | Chosen. It says up to which log time the log and what counts may differ, and gives the fleet's versions and any other numbering |
+
+The hub adds what the cursor shows: the floor, and each lost range. For those times, and for what its disk lacks, it asks. The depot's answer has marks
+too if it turns out to be just the log. A depot whose marks are *short*, after damage to its last segment, has used some twice, and is always asked.
+When rebases replace resets, `differs_to` and `depot/archive/counted.rs` go, and the ask can be the copy's own.
+
+## Asking, or waiting
+
+The copy fetches what it lacks by itself. To ask at once would send a whole outage twice. To wait always would break promise 8 behind two days of
+seeding on a slow link. So the archive waits for as long as the copy is fetching from where the archive stands, and otherwise for 5 s.
+
+## What a hub remembers
+
+Only how far it has stored, in memory. It must not carry that past a loss that the root has not heard of: the depot may have restarted before it
+said so, or the next disk may have those readings. So at an opening it goes back to the cursor's `archived_to`, unless all since then is whole.
+
+A log that has stopped is archived to its end a minute later, and at once if the depot is reset. That also repeats up to a minute at each move,
+which is the price of not having to tell a move from a death. The depot rounds what it echoes, since the root guesses round times and any other costs
+it about 10 bytes for each depot of a storm.
+
+`unarchived` used to be raised by the new disk's first report, for all that only the old disk had. That would now nearly always be false, so it waits
+for the hub to say that it had to do without. The alarm for the lost disk itself is as prompt as before.
