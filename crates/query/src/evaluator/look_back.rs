@@ -5,6 +5,7 @@
 //! where it began, then forward until it has caught up with that evaluator, and then hands over what it has found. The result is
 //! what one pass would have given, so it does not matter where the slices fall, or how often it has to begin again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use super::excursions::RunSearch;
 use super::latest::LatestSearch;
 use super::{Evaluator, Events, ExcursionEvent, ExcursionFinder, Plan, Windows};
-use crate::{Floor, Layout, Log, Measure, Monitor, Time, Version};
+use crate::{Floor, Layout, Log, Measure, Monitor, RuleId, Time, Version};
 
 impl Layout {
     /// The version of its first rule or `for` query after `looked_back`.
@@ -32,6 +33,10 @@ impl Layout {
             }
         }
         layout
+    }
+
+    pub(super) fn rules(&self) -> BTreeSet<RuleId> {
+        self.monitors.iter().map(|monitor| monitor.rule).collect()
     }
 
     /// Only the `for` queries of these versions, and apart from them the rules.
@@ -137,8 +142,8 @@ impl LookBack {
         }
         let layout = layout.looked_back_to(*self.versions.end());
         let helper = Evaluator { finder: self.rules.clone(), ..self.queries.clone() };
-        let is_kept = |event: &&ExcursionEvent| layout.monitors.iter().any(|it| it.rule == event.rule);
-        let events = self.events.iter().filter(is_kept).copied().collect();
+        let rules = layout.rules();
+        let events = self.events.iter().filter(|event| rules.contains(&event.rule)).copied().collect();
         Ok(Some((present.under_with(log, &layout, &[present, &helper])?, events)))
     }
 }

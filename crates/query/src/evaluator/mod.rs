@@ -116,7 +116,8 @@ impl Evaluator {
             return Ok((self.under(log, layout)?, 0));
         }
         // A new rule looks back a day from where it is taken up. From here it would see further than its look back did.
-        let is_known = |monitor: &Monitor| self.plan.layout.monitors.iter().any(|it| it.rule == monitor.rule);
+        let known = self.plan.layout.rules();
+        let is_known = |monitor: &Monitor| known.contains(&monitor.rule);
         let mut on_the_way = layout.clone();
         if !layout.monitors.iter().all(is_known) {
             Arc::make_mut(&mut on_the_way).monitors.retain(is_known);

@@ -286,3 +286,19 @@ fn a_term_that_is_replaced_in_an_ended_window_changes_a_mean_and_supersedes_a_mi
     assert_eq!(steps[1].step.entries, [(mean, Span::exact(2000)), (least, Span::exact(-7000))].into());
     assert_eq!(steps[1].superseded, [(least, Span::exact(-5000))].into());
 }
+
+/// The door was dairy's when it opened at 3 s, and had been relabelled by the time that an earlier opening came.
+#[test]
+fn a_reading_is_taken_back_under_its_own_labels() {
+    let sql = "SELECT line, count(*) FROM readings WHERE value = 1 AND previous = 0 GROUP BY line";
+    let queries = [("q".into(), tiertrack_query::QueryText { every: Some("1m".into()), ..exact(sql) })].into();
+    let mut catalog = Catalog::found(&fleet(&["d1 h1 a"], &["s1 d1 door dairy"]), &queries).unwrap();
+    catalog.apply(&fleet(&["d1 h1 a"], &["s1 d1 door meat"]), 0).unwrap();
+    let (mut depot, at) =
+        (one_at_a_time(&[(1000, 0), (3000, 1000)]), |sensor, time, value| Reading { sensor, time, value });
+    let late = Record::Late { reading: at(1, 2000, 1000), before: Some(at(0, 1000, 0)), after: at(0, 3000, 1000) };
+    depot.log.append_batch(Batch { others: vec![late], ..Batch::of_readings(100_000_002, 1, Vec::new()) }).unwrap();
+    let (steps, _) = depot.steps(&catalog.layouts()[0], &[(100_000_001, false), (100_000_002, false)]);
+    let counts = |step: &LateStep| Vec::from_iter(step.step.entries.iter().map(|(key, span)| (key.id, span.low)));
+    assert_eq!((counts(&steps[0]), counts(&steps[1])), (vec![(0, 1)], vec![(0, -1), (1, 1)]));
+}

@@ -1,0 +1,62 @@
+# Looking back without stopping
+
+**Problem.** A new rule reads back up to a day for the start of each run that is in progress, and a new query reads back for its `for`. The depot did that
+inside one step. With a day of 400 sensors it took no readings and sent no report for 15 s, went stale, and reached 554 MB.
+
+There were three causes. It was one step. It went back 64 s of *log* time at once, and an upload can put a day into that. And it did all of it twice: once for the evaluator,
+and once for the events that it owed.
+
+**Choice.** It is done in slices of about 130,000 readings, by the state machine. A report waits for the first six. After that, reports go on without the new rule or query, and the
+cursor's `looking_back` says so. When the look back has caught up with the depot's evaluator, that takes it over, and the next report carries all its events.
+
+## Options
+
+The log decodes at two to three million readings a second, so a day of 20,000 sensors, 1.7 billion, takes over ten minutes whatever is done.
+
+| Option | Why not |
+|---|---|
+| Slices, with every report waiting | Intake would go on, but the depot would be stale for the whole look back, which takes 20 s at 400 sensors. It is this code with `Pace::before_report` at its greatest |
+| Another thread | The simulator could not run it, and reports would still have to wait or say what they lack |
+| A summary of each sensor's minimum and maximum in each segment | At 20,000 sensors a segment holds four seconds, so the summary is half the size of the readings. Nor does it decide `<>` or `previous` |
+| Let the cursor's `version` trail | Needs no new field. But the root refuses a cursor that passes a window or a rule's start without having heard of it, and `version` also says which sensors are in a row. Any change during the look back would have stopped reports again |
+| Report a wide interval until the count is known | A mean's count must be exact, and so must the values that a move subtracts. It does nothing for rules |
+| **A second version in the cursor** | Chosen. It is `None` nearly always, and shares a flag with the cursor's other rare fields |
+
+The others were rejected by argument, and only the last was run.
+
+**The price is in promise 7.** A new rule's excursions are listed when the look back ends, and not as soon as the depot is covered past what confirms them. That cannot be had together with
+current reports, since an excursion's id is made from its start. Runs that begin after the rule wait too: the root keeps one open excursion for each sensor and rule, so it cannot take an earlier run
+after a later one. If the disk is lost meanwhile those excursions are lost, but a depot that had stopped reporting would have lost the readings as well.
+
+## Results
+
+A day of readings, of which 200 sensors have been warm throughout, and a rule that is added while one batch a second comes in. One run each, side by side on a busy machine.
+
+| | 400 sensors, 0.3.0 | Now | 20,000 sensors, 0.3.0 | Now |
+|---|---|---|---|---|
+| Readings to look back over | 35 million | 35 million | 36 million | 37 million |
+| Longest wait of a POST | 14.8 s | 0.11 s | 9.8 s | 0.20 s (0.14 s before the rule) |
+| Coverage trailed by at most | 14.8 s, stale | 2.0 s | 10.8 s, stale | 2.0 s |
+| Peak memory | 35 to 554 MB | 34 to 41 MB | 68 to 89 MB | 68 to 74 MB |
+| Listed after | 16 s | 20 s | 12 s | 23 s |
+
+The 20,000 read every 48 s in that day. A full day at one a second was not run: by the same rate it takes 18 minutes, in the same memory.
+
+Listing is later than it was. A third of the time is left to intake on purpose, and each slice decodes the start of a segment only to get past it. A log that could name its segments' bounds would save that quarter.
+
+## Details that mattered
+
+- **Stretches are sized by readings.** Each is scaled from the last one's density, and abandoned if it holds half as many again. The first version then halved it. The test that counts
+  readings showed that to waste three slices wherever a quiet log met an upload. It now scales by the density that it has just met.
+- **Rules that wait together share one pass.** A look back that has barely begun makes way for one that takes in newer rules. One that is well on is kept through moves and changes, or a flaky link would
+  never let it finish. It is dropped if the log's gaps, the floor or the roots have changed. The planted bug `look-back-outlasts-its-log` leaves that out, and is caught by seed 9.
+- **`previous` needs no look back.** The evaluator had it for every sensor that had read since the depot started, and threw it away at each change of layout. So only rules and `for` can trail.
+- **A row's coverage must not move back.** A depot that has not heard of a sensor owes its row nothing, and is shown as current there. If it then hears of that sensor while it is still looking back, it is shown at its
+  last cursor before that. Held rows needed the same, so they share the record.
+- **A sensor that is relabelled meanwhile** has its run listed, and cut where the root saw the retirement.
+
+## What still reads in one step
+
+A depot that starts with no saved totals at its cursor rebuilds its evaluator before it reports: its open windows, and each `for`. That has bounded memory now, but is not sliced. Totals are saved as soon as a
+look back that trailed is confirmed, so that a restart seldom repeats it. The simulator's logs are too short to need slices, so one seed in three has a world with a slow `Pace`. The lab's checker does not
+know of `looking_back`, since no benchmark's log is long enough to show it.
