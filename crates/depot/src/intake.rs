@@ -141,7 +141,7 @@ impl<L: Log> Depot<L> {
     }
 
     pub fn inherit_rejections(&mut self, reasons: Reasons) {
-        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
+        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().longest_wait()).max();
         self.rejections.inherit(reasons, longest_period);
     }
 
@@ -233,8 +233,10 @@ impl<L: Log> Depot<L> {
                     if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
                         self.rejections.note_unknown_sensor(clock, name);
                     }
-                    let period =
-                        self.numbering.working(name).and_then(|no| layout.sensors[usize::from(no)].profile().period);
+                    let period = self
+                        .numbering
+                        .working(name)
+                        .and_then(|no| layout.sensors[usize::from(no)].profile().longest_wait());
                     self.rejections
                         .note(clock, reason, period, &why, || format!("{name:.100} read {} at {time}", decimal(value)));
                     receipt.rejected.push((index, why));

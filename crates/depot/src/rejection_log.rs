@@ -33,14 +33,16 @@ struct Entry {
 impl<L: Log> Depot<L> {
     /// Records something that was refused or missed before it came to intake. `what` may be a sensor's name.
     pub fn note_rejection(&mut self, now: Now, reason: Reason, why: &str, what: &str) {
-        let period =
-            self.numbering.working(what).and_then(|no| self.numbering.layout.sensors[usize::from(no)].profile().period);
+        let period = self
+            .numbering
+            .working(what)
+            .and_then(|no| self.numbering.layout.sensors[usize::from(no)].profile().longest_wait());
         self.rejections.note(self.clock.at(now), reason, period, why, || what.to_owned());
     }
 }
 
 impl RejectionLog {
-    /// `period` is the sensor's, if it has one. `what` is called only if the sample is kept.
+    /// `period` is the longest that the sensor normally waits, if that is given. `what` is called only if the sample is kept.
     pub fn note(&mut self, at: Time, reason: Reason, period: Option<Millis>, why: &str, what: impl FnOnce() -> String) {
         let blank = || Entry {
             tally: ReasonTally { reason, count: 0, samples: Vec::new() },
