@@ -47,7 +47,12 @@ pub fn convert(data: &Path, make: impl FnOnce(Older) -> io::Result<Vec<u8>>) -> 
     if !folder.join(LOG).exists() {
         return Ok(false);
     }
-    let (_lock, old) = log::load(&folder.join(LOG), 0)?;
+    let (_lock, old) = match log::load(&folder.join(LOG), 0) {
+        Err(Error::Version { found, supported, .. }) if found < supported => {
+            return Err(unconvertible(&folder, "take a backup with that release, and give it to `tiertrack migrate`"));
+        }
+        loaded => loaded?,
+    };
     if old.header.version == log::VERSION {
         return Ok(false);
     }
@@ -83,6 +88,10 @@ pub(crate) fn finish(data: &Path) -> Result<bool, Error> {
     Ok(true)
 }
 
+fn unconvertible(folder: &Path, why: impl ToString) -> Error {
+    Error::Unconvertible { path: folder.into(), why: why.to_string() }
+}
+
 fn remove(folder: &Path) -> io::Result<()> {
     if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
 }
@@ -108,12 +117,11 @@ fn converted(
             _ => {}
         }
     }
-    let state = make(older).map_err(Error::at(folder))?;
+    let state = make(older).map_err(|why| unconvertible(folder, why))?;
     let mut header = Header { version: log::VERSION, purged: None, ..header };
     let Some(last) = last else { return Ok(Memory { header, entries: Default::default() }) };
     if state.len() > MAX_STATE {
-        let why = format!("a state of {} bytes is too large to convert in place; use a backup", state.len());
-        return Err(Error::at(folder)(io::Error::other(why)));
+        return Err(unconvertible(folder, "its state is over 1 GiB, so take a backup, and migrate that"));
     }
 
     let rank = membership.nodes().position(|(&id, _)| id == header.id).map_or(0, |place| place as u64 + 1);

@@ -12,6 +12,8 @@ pub enum Error {
     Damaged { path: PathBuf, why: String },
     #[error("{} has format version {found}, but this program reads version {supported}", path.display())]
     Version { path: PathBuf, found: u64, supported: u64 },
+    #[error("{} is of an earlier release, and cannot be converted: {why}", path.display())]
+    Unconvertible { path: PathBuf, why: String },
     #[error("{} already holds a group's data; move it away first", .0.display())]
     Occupied(PathBuf),
     #[error("consensus stopped: {0}")]

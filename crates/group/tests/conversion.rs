@@ -95,3 +95,15 @@ async fn an_old_copy_of_a_disk_is_still_known_for_one_once_it_has_been_converted
     assert!(eventually(async || cluster.read("r3").await.ok()).await.starts_with(&committed));
     assert!(cluster.has_set_aside("r3"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_from_before_rows_had_checksums_is_refused_with_what_to_do() {
+    let mut cluster = Cluster::started(1).await;
+    cluster.stop_all().await;
+    change_table(&cluster, "r1", "header", |table| {
+        table.pop_first().unwrap();
+        table.insert(5, &[1, 0, 0, 0][..]).unwrap();
+    });
+    let refusal = tiertrack_group::convert(&cluster.data("r1"), List::convert).unwrap_err().to_string();
+    assert!(refusal.contains("take a backup with that release"), "{refusal}");
+}

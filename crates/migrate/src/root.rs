@@ -48,7 +48,7 @@ pub fn state_of_folder(
     restore_id: Option<u64>,
 ) -> Result<State, Error> {
     if !LOG_VERSIONS.contains(&log_version) {
-        return Err(Error::new("release 0.1.0 wrote it; take a backup with that release, and migrate the backup"));
+        return Err(Error::new(format!("no release wrote a log of format {log_version}")));
     }
     let mut replay = Replay { state: snapshot.map(state).transpose()?.unwrap_or_default(), ..Replay::default() };
     for entry in entries {

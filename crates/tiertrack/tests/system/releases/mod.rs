@@ -209,7 +209,7 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
         copy(&sample.join("r1"), data.as_ref());
         fs::copy(sample.join("witness"), network.node("r1").tls.join("witness")).unwrap();
         let refusal = String::from_utf8(tiertrack(["migrate", &data]).stderr).unwrap();
-        assert!(refusal.contains("was reset, and retired depot d4 made its last report"), "{refusal}");
+        assert_eq!(refusal.matches("was reset, and retired depot d4 made its last report").count(), 1, "{refusal}");
 
         succeeded(tiertrack(["migrate", &data, "--call-it-a-restore"]));
         network.token = expected.token.clone();
