@@ -26,6 +26,8 @@ const MOST_ROWS: usize = 20_000;
 const LONGEST_WINDOW: Millis = 600_000;
 /// Depots report this often.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A root that has just started lets depots connect. A new network's first zeros would set its charts' scale for a day.
+const FIRST_LOOK: Duration = Duration::from_secs(20);
 /// A root that is short of CPU rests for this many times as long as a look took.
 const REST_PER_LOOK: u32 = 30;
 /// A row that nobody has looked at for as long as it takes a depot to be stale is not known to have been current.
@@ -128,7 +130,7 @@ impl Trends {
 }
 
 pub(super) async fn sample(root: Root) {
-    let mut rest = LOOK_EVERY;
+    let mut rest = FIRST_LOOK;
     loop {
         tokio::time::sleep(rest).await;
         if root.be_sure().await.is_err() || root.be_caught_up().await.is_err() {
