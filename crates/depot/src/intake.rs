@@ -259,40 +259,36 @@ impl<L: Log> Depot<L> {
         Ok(receipt)
     }
 
-    /// The verdict on each of the first so many items, in the order in which they are judged.
+    /// The verdicts in the order in which they were reached, and the first item that has none.
+    ///
+    /// What is logged is always the oldest part, since the rest could not follow otherwise. If the batch is out of order, some of that
+    /// part comes after that item, and is a duplicate when it is offered again.
     fn judge_what_fits(
         &self,
         now: Now,
-        mut items: &[Item],
+        items: &[Item],
         may_leave_rest: bool,
     ) -> Result<(Vec<(usize, Verdict)>, usize), IntakeError> {
-        'attempt: loop {
-            let (mut earlier, mut spread) = (Earlier::default(), Spread::new(&self.numbering.layout));
-            let (order, mut verdicts) = (in_order_of_time(items), Vec::with_capacity(items.len()));
-            for &index in &order {
-                let verdict = match &items[index] {
-                    Ok(incoming) => self.judge(now, *incoming, &earlier, &mut spread)?,
-                    Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
-                };
-                match (&verdict, &items[index]) {
-                    (Verdict::New(reading), Ok(incoming)) => {
-                        earlier.last.insert(incoming.sensor, reading.time);
-                        earlier.all.insert((incoming.sensor, reading.time, reading.value));
-                    }
-                    (Verdict::Rejected(Reason::BatchTooWide, _), _) if may_leave_rest && !earlier.all.is_empty() => {
-                        if order.is_sorted() {
-                            return Ok((verdicts, index));
-                        }
-                        // What is left has to be the end of the batch as it was given.
-                        items = &items[..items.len() / 2];
-                        continue 'attempt;
-                    }
-                    _ => {}
+        let (mut earlier, mut spread) = (Earlier::default(), Spread::new(&self.numbering.layout));
+        let (order, mut verdicts) = (in_order_of_time(items), Vec::with_capacity(items.len()));
+        for &index in &order {
+            let verdict = match &items[index] {
+                Ok(incoming) => self.judge(now, *incoming, &earlier, &mut spread)?,
+                Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
+            };
+            match (&verdict, &items[index]) {
+                (Verdict::New(reading), Ok(incoming)) => {
+                    earlier.last.insert(incoming.sensor, reading.time);
+                    earlier.all.insert((incoming.sensor, reading.time, reading.value));
                 }
-                verdicts.push((index, verdict));
+                (Verdict::Rejected(Reason::BatchTooWide, _), _) if may_leave_rest && !earlier.all.is_empty() => break,
+                _ => {}
             }
-            return Ok((verdicts, items.len()));
+            verdicts.push((index, verdict));
         }
+        let rest_from = order[verdicts.len()..].iter().copied().min().unwrap_or(items.len());
+        verdicts.retain(|(index, verdict)| *index < rest_from || matches!(verdict, Verdict::New(_)));
+        Ok((verdicts, rest_from))
     }
 
     fn judge(

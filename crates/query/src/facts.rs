@@ -92,3 +92,54 @@ pub fn runs_of(sensors: impl IntoIterator<Item = SensorNo>) -> Vec<SensorRun> {
 pub fn sensors_in(runs: &[SensorRun]) -> BTreeSet<SensorNo> {
     runs.iter().flat_map(|&(first, last)| first..=last).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Hears of a fleet of so many sensors, in which these gain or lose their periods.
+    fn hear(facts: &mut Facts, time: Time, (fleet, sensors): (Version, u32), periods: &[SensorRun]) {
+        facts.apply(time, &Record::Periods(periods.to_vec()));
+        facts.apply(time, &Record::Heard(Heard { version: fleet, fleet, sensors }));
+    }
+
+    /// The door loses its period, the fleet changes again, and a backup from before both is restored.
+    #[test]
+    fn a_change_of_period_is_kept_for_restored_roots_though_the_fleet_has_changed_since() {
+        let mut facts = Facts::default();
+        hear(&mut facts, 1, (0, 1), &[(0, 0)]);
+        hear(&mut facts, 20, (1, 1), &[(0, 0)]);
+        hear(&mut facts, 40, (2, 1), &[]);
+        facts.apply(60, &Record::NewRoots { id: 7, shared: 0 });
+        hear(&mut facts, 60, (0, 1), &[(0, 0)]);
+        assert_eq!((facts.period_changes, facts.periods), (vec![(20, (0, 0)), (60, (0, 0))], vec![(0, 0)]));
+    }
+
+    #[test]
+    fn restored_roots_are_told_only_of_the_fleets_that_they_share_and_of_no_earlier_version() {
+        let mut facts = Facts::default();
+        (1..=3).for_each(|fleet| hear(&mut facts, 10 * Time::from(fleet), (fleet, 1), &[]));
+        facts.apply(40, &Record::NewRoots { id: 7, shared: 2 });
+        assert_eq!(facts.heard_at(1), None);
+        hear(&mut facts, 40, (3, 1), &[]);
+        assert_eq!([10, 20, 30, 40].map(|time| facts.fleet_at(time).unwrap()), [1, 2, 0, 3]);
+        assert_eq!(facts.heard_at(1), Some(40));
+    }
+
+    #[test]
+    fn a_new_sensors_period_is_no_change() {
+        let mut facts = Facts::default();
+        hear(&mut facts, 1, (0, 2), &[]);
+        hear(&mut facts, 2, (1, 20_000), &[(1, 19_999)]);
+        assert_eq!((facts.period_changes, facts.periods), (vec![(2, (1, 1))], vec![(1, 19_999)]));
+    }
+
+    #[test]
+    fn only_the_oldest_changes_are_dropped() {
+        let (mut facts, last) = (Facts::default(), MOST_PERIOD_CHANGES as Time + 10);
+        (0..=last).for_each(|time| hear(&mut facts, time, (time as Version, 1), &[(0, 0)]));
+        assert!(facts.period_changes.iter().map(|it| it.0).eq(11..=last));
+        let oldest = last + 1 - MOST_HEARD as Time;
+        assert_eq!([0, oldest, last].map(|time| Time::from(facts.fleet_at(time).unwrap())), [oldest, oldest, last]);
+    }
+}

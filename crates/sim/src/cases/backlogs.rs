@@ -409,3 +409,19 @@ fn known_issue_a_failure_just_after_a_backlog_has_used_the_limit_makes_others_st
         assert!(world.shown.0.sources[1..].iter().all(|it| !it.stale), "a depot is stale after {windows} windows");
     }
 }
+
+#[test]
+fn a_batch_that_is_too_wide_and_newest_first_is_logged_whole_in_parts() {
+    let mut world = hushed(plan(1, 200, by_sensor(10_000)));
+    let (site, sensor) = (&mut world.sites[0], &world.oracle.roster.depots[0].sensors[0].name);
+    let (depot, now) = (site.process.as_mut().unwrap(), site.clock.now(world.now));
+    let batch = Vec::from_iter((0..12_000).map(|ago| Ok(Incoming { sensor, time: EPOCH - ago * 10_000, value: 1 })));
+    let (mut rest, mut parts) = (&batch[..], Vec::new());
+    while !rest.is_empty() && parts.len() < 10 {
+        let receipt = depot.ingest_what_fits(now, rest.iter().cloned(), true).unwrap();
+        assert_eq!(receipt.rejected, []);
+        rest = &rest[receipt.rest_from.unwrap_or(rest.len())..];
+        parts.push(receipt.accepted);
+    }
+    assert_eq!(parts, [5000, 5000, 2000]);
+}
