@@ -95,6 +95,11 @@ In the simulator, with 40 sensors and 75 ms each way (`cases/slow_copies.rs`):
 **A weakness.** What fits is judged with a cold model, since a link's own cannot be asked without changing it. At 20,000 sensors that is seven times too much. On a good link the budget grows within a few reports. At 16 kbit/s such a depot's reports
 would always overtake, and `copied_to` would trail by a beat or two. A second warm model would measure better, but it can guess too low after an overtaken report, and that makes a depot stale. This was reasoned, and not run.
 
+## Sorting a batch
+
+A batch is sorted by time only if some sensor's time falls in it, so the usual one keeps the order that compresses well. One that is too wide for a log time is logged in parts. I first halved it as it was given, so that
+the rest was still its end. A second reader saw that a batch sent newest first then logs its newer half, which shuts out the older. Now the oldest part is logged, and the rest starts at the first item that was not judged. It may repeat some, which are duplicates.
+
 ## What the formats hold ready
 
 None of this is built.
