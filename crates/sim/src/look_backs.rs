@@ -125,6 +125,24 @@ mod tests {
         assert_eq!(finish(world).iter().filter(|&&(start, is_cut)| start < 10_000 && is_cut).count(), 1);
     }
 
+    /// The runs have lasted ten minutes, and readings of them after the rule's start are covered.
+    #[test]
+    #[should_panic(expected = "an excursion is covered and not listed")]
+    fn known_issue_a_depot_that_looks_back_is_covered_past_an_excursion_that_is_not_listed() {
+        let world = looking_back();
+        assert!(world.shown.0.sources[0].covered_to > Some(EPOCH + 602_000));
+        assert!(world.control.state.excursions().open().count() > 0, "an excursion is covered and not listed");
+    }
+
+    #[test]
+    #[should_panic(expected = "an excursion is missing")]
+    fn known_issue_a_disk_that_is_lost_while_its_depot_looks_back_takes_the_new_rules_excursions() {
+        let mut world = looking_back();
+        world.act(Action::Wipe { depot: 0 }).unwrap();
+        world.act(Action::Start { node: Node::Depot(0) }).unwrap();
+        assert!(finish(world).iter().any(|&(start, _)| start < 10_000), "an excursion is missing");
+    }
+
     #[test]
     fn a_depot_that_restarts_meanwhile_looks_back_again() {
         let mut world = looking_back();

@@ -311,3 +311,15 @@ fn a_batch_that_is_sent_newest_first_counts_whole() {
         Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|(id, it)| (id.start, it.end)));
     assert_eq!(runs, [(batch[9].time, Some(batch[0].time))]);
 }
+
+#[test]
+fn a_batch_loggers_rejection_is_shown_until_its_next_upload() {
+    let mut plan = Plan::quiet(&[1], 1, BTreeMap::new());
+    let profile = Profile { uploads_every: Some(600_000), valid_max: Some(5000), ..Profile::default() };
+    plan.roster.depots[0].sensors[0].profiles = vec![(Some(0), profile)];
+    let mut world = World::new(plan, false).unwrap();
+    world.feeding = false;
+    world.run_for(20_000).unwrap();
+    read(&mut world, (0, 0), 9000, 600_000);
+    assert!(!world.shown.0.sources[0].rejecting.is_empty());
+}
