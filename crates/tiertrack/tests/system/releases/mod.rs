@@ -85,7 +85,9 @@ fn assert_settled_windows_kept(old: &Value, new: &Value) {
             compared += 1;
         }
     }
-    assert!(compared > 30, "the sample has only {compared} settled rows");
+    // The samples of whole networks have no such query, and fewer windows.
+    let has_backlog = old["answers"].as_array().unwrap().iter().any(|it| it["query"] == "of_d1");
+    assert!(compared > if has_backlog { 100 } else { 30 }, "the sample has only {compared} settled rows");
 }
 
 impl Expected {
@@ -125,10 +127,8 @@ impl Expected {
         assert_eq!(log_checksum(network, depot, self.time), self.logs[place].0, "the log of {depot}");
     }
 
-    /// Has `d1` log one more reading, and then sees that every reading counts once, and that the open windows settle.
-    fn assert_carries_on(&self, network: &Network, root: &str, error: i64) {
-        let batch = json!([{ "sensor": "door1", "time": now() + error - 2000, "value": 0 }]);
-        let logged_at = network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64().unwrap();
+    /// Sees that every reading counts once, with that of [`log_one_more`], and that the open windows settle.
+    fn assert_carries_on(&self, network: &Network, root: &str, logged_at: i64) {
         for (query, value) in &self.values {
             assert_eq!(network.await_value(query, logged_at), Some(*value), "{query}");
         }
@@ -152,6 +152,11 @@ impl Expected {
         }
         assert_settled_windows_kept(&self.answers, &answers);
     }
+}
+
+fn log_one_more(network: &Network, clock_error: i64) -> i64 {
+    let batch = json!([{ "sensor": "door1", "time": now() + clock_error - 2000, "value": 0 }]);
+    network.api("d1").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64().unwrap()
 }
 
 fn sources(answers: &Value) -> &[Value] {
@@ -189,8 +194,10 @@ fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
             network.restart_with_clock(depot, error);
             expected.assert_log_kept(&network, depot);
         }
+        // It takes readings before it has heard from any hub of this release.
+        let logged_at = log_one_more(&network, error);
         HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
-        expected.assert_carries_on(&network, "r1", error);
+        expected.assert_carries_on(&network, "r1", logged_at);
         let answers = network.api("r1").get(&format!("{}&query=of_d1", recording::ALL)).unwrap();
         let counts = answers["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
         assert_eq!(counts.sum::<f64>(), (expected.logs[0].1 + 1) as f64);

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tiertrack::daemon::root::kept_time;
 
 use super::recording::ALL;
-use super::{DEPOTS, Expected, HUBS, ROOTS, copy, migrate_backup, samples, sources};
+use super::{DEPOTS, Expected, HUBS, ROOTS, copy, log_one_more, migrate_backup, samples, sources};
 use crate::common::{Network, eventually, now, succeeded, tiertrack, write_fleet, wrong_clock};
 
 const OPTIONS: [&str; 3] = ["--no-sensors", "--roots", "3"];
@@ -73,7 +73,7 @@ impl Upgrade {
     pub fn assert_whole(&self, root: &str) {
         self.expected.assert_kept(&self.network, root);
         DEPOTS.into_iter().for_each(|depot| self.expected.assert_log_kept(&self.network, depot));
-        self.expected.assert_carries_on(&self.network, root, self.error);
+        self.expected.assert_carries_on(&self.network, root, log_one_more(&self.network, self.error));
     }
 
     /// Fails if the root answers meanwhile.
