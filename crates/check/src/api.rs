@@ -33,6 +33,13 @@ pub struct Source {
     #[serde(default)]
     pub lost: Vec<(Ms, Ms)>,
     pub archived_to: Option<Ms>,
+    /// `None` if it is not even null.
+    #[serde(default, deserialize_with = "present")]
+    pub copied_to: Option<Option<Ms>>,
+}
+
+fn present<'de, D: serde::Deserializer<'de>>(value: D) -> Result<Option<Option<Ms>>, D::Error> {
+    Option::deserialize(value).map(Some)
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -47,6 +47,8 @@ pub enum Fault {
     Trim,
     /// Like `Clock`, but by years and from the moment that it boots. This does not excuse rejecting a good reading.
     WrongYear,
+    /// A hub's disk refuses writes. The hub keeps its path and its promises, but for `copied_to`.
+    FullStore,
 }
 
 impl Fault {
@@ -61,7 +63,7 @@ impl Fault {
 
     /// Whether it takes its node out of the tree. The others excuse no staleness.
     pub fn takes_out(self) -> bool {
-        !self.is_clock() && !matches!(self, Fault::Clone | Fault::Trim)
+        !self.is_clock() && !matches!(self, Fault::Clone | Fault::Trim | Fault::FullStore)
     }
 
     /// Whether the node's process does not run meanwhile.

@@ -11,6 +11,7 @@
 mod answering;
 pub mod api;
 pub mod archive;
+pub mod copies;
 pub mod corrections;
 pub mod excursions;
 pub mod faults;
@@ -73,6 +74,7 @@ pub struct Verdict {
     pub excuses: Excuses,
     pub excursions: excursions::Outcome,
     pub archive: archive::Outcome,
+    pub copies: copies::Outcome,
     /// For each depot, when it had over an hour of readings to report.
     pub backlogs: Vec<Vec<Range<Ms>>>,
 }
@@ -90,6 +92,7 @@ pub fn judge(
     let truth = truth::Truth::new(fleet, &questions, watched);
     let excursions = Mutex::new(excursions::Outcome::default());
     let archived = Mutex::new(archive::Outcome::default());
+    let copied = Mutex::new(copies::Outcome::default());
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
         let mut sent = sent(depot);
@@ -107,6 +110,9 @@ pub fn judge(
         excursions.lock().expect("no thread panicked").merge(of_depot);
         let of_depot = archive::check(fleet, depot, &histories, holdings.as_ref(), watched, &mut found);
         archived.lock().expect("no thread panicked").merge(of_depot);
+        let of_depot =
+            copies::check(&fleet.depots[depot].name, depot, &watched.depots[depot].sightings, faults, &mut found);
+        copied.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
         sources::check(fleet, depot, &histories, watched, faults, (ingress, &backlogs), &mut found);
         let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
@@ -125,6 +131,7 @@ pub fn judge(
         excuses: Excuses::default(),
         excursions: excursions.into_inner().expect("no thread panicked"),
         archive: archived.into_inner().expect("no thread panicked"),
+        copies: copied.into_inner().expect("no thread panicked"),
         backlogs: Vec::new(),
     };
     for (found, readings, timing, excuses, backlogs) in by_depot {

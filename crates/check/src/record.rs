@@ -102,6 +102,8 @@ pub struct Source {
     pub reset_at: Option<Ms>,
     pub lost: Vec<LostRange>,
     pub archived_to: Option<Ms>,
+    /// As in the API's source.
+    pub copied_to: Option<Option<Ms>>,
 }
 
 /// At `at` the depot was first seen covered to `to` in its slowest row, or first seen so without being stale.

@@ -132,6 +132,7 @@ impl View {
                 || now.readings < was.readings
                 || now.step < was.step
                 || now.archived_to < was.archived_to
+                || now.copied_to < was.copied_to
             {
                 backward(&|| format!("{}: {now:?} after {was:?}", cx.fleet.depots[depot].name));
             }
@@ -247,10 +248,21 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         None if source.covered_to.is_none() => None,
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
-    let api::Source { covered_to, readings, stale, reset_at, archived_to, .. } = *source;
+    let api::Source { covered_to, readings, stale, reset_at, archived_to, copied_to, .. } = *source;
     Some((
         depot,
-        Source { hub, covered_to, step, readings, stale, silent, reset_at, lost: source.lost.clone(), archived_to },
+        Source {
+            hub,
+            covered_to,
+            step,
+            readings,
+            stale,
+            silent,
+            reset_at,
+            lost: source.lost.clone(),
+            archived_to,
+            copied_to,
+        },
     ))
 }
 

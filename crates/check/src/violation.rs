@@ -50,6 +50,8 @@ pub enum Kind {
     Excursion,
     /// Promise 8: the archive is behind, lacks a reading that it should have, or has one that it should not.
     Archive,
+    /// `copied_to` is ahead or behind, or hubs' disks lack readings that they should have.
+    Copy,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -157,6 +157,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         reset_at: (sent.loss.is_some() && to > RESET_AT).then_some(RESET_AT),
         lost: Vec::new(),
         archived_to: None,
+        copied_to: None,
     }
 }
 

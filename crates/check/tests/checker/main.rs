@@ -1,6 +1,7 @@
 //! The checker must accept an honest run, and reject it once any one promise is broken in it.
 
 mod archive;
+mod copies;
 mod excursions;
 mod harsh;
 mod honest;

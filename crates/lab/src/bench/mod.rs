@@ -8,6 +8,7 @@ mod cascade;
 mod cellular;
 pub(crate) mod client;
 pub(crate) mod clock;
+mod copies;
 mod corrections;
 mod edits;
 mod evidence;
@@ -227,6 +228,9 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
         let (outages, unnoticed) = outages.await??;
         evidence.violations.merge(unnoticed);
         watched.archive = Some(archive::close(url, outages, &network.nodes, &fleet, plan).await);
+    }
+    if plan.scenario == Scenario::Chaos && args.program.is_none() && args.upgrade_to.is_none() {
+        evidence.violations.merge(copies::check(&network.nodes, &evidence.outages).await?);
     }
     Ok(evidence)
 }

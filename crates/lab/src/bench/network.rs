@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 
 use super::client::Nodes;
 use super::firewall::machine;
@@ -145,6 +145,13 @@ impl Network {
         {
             rig::sweep_after(pid);
         }
+    }
+
+    /// Stands in for a full disk: no write to any of its files goes past their first byte.
+    pub fn fill_disk(&self, node: usize, is_full: bool) -> Result<()> {
+        let pid = self.pid(node).and_then(Pid::from_raw).context("it is not running")?;
+        prlimit(Some(pid), Resource::Fsize, Rlimit { current: is_full.then_some(1), maximum: None })?;
+        Ok(())
     }
 
     pub fn start(&self, node: usize) -> Result<()> {

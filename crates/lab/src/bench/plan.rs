@@ -112,6 +112,7 @@ pub enum Dice {
     Harsh,
     Steps,
     Corrections,
+    HubDisks,
 }
 
 impl Plan {

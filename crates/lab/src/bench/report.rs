@@ -46,6 +46,8 @@ pub struct Report {
     readings_archived: u64,
     archive_lag_worst_ms: Ms,
     archive_outages: usize,
+    /// Of the states of current depots, those in which `copied_to` was not `covered_to`.
+    copy_trailing_fraction: Option<f64>,
     depots_checked: usize,
     slow_batches: u64,
     rows_checked: usize,
@@ -221,6 +223,8 @@ pub fn conclude(
         readings: verdict.readings,
         readings_archived: verdict.archive.readings,
         archive_lag_worst_ms: verdict.archive.worst_lag,
+        copy_trailing_fraction: (verdict.copies.current > 0)
+            .then(|| verdict.copies.trailing as f64 / verdict.copies.current as f64),
         archive_outages: watched.archive.as_ref().map_or(0, |archive| archive.outages.len()),
         depots_checked: feeds.len(),
         slow_batches: feeds.values().map(|feed| feed.slow_batches).sum(),

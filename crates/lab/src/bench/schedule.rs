@@ -273,6 +273,8 @@ impl Planner<'_> {
                 _ => planner.add(Target::Leader, fault, from, length),
             },
         );
+        self.rng = self.plan.dice(Dice::HubDisks, 0);
+        self.hub_disks();
     }
 
     /// Draws one fault after another until the end, with a gap after each.

@@ -306,6 +306,14 @@ impl Injector<'_> {
                 }
                 self.network.signal(node, Signal::KILL);
             }
+            Fault::FullStore => self.network.fill_disk(node, true)?,
+            Fault::Damage if matches!(target, Target::Hub(_)) => {
+                self.network.signal(node, Signal::KILL);
+                let _ = block_in_place(|| proof::dead(active.process));
+                let bit = block_in_place(|| Bit::choose(&data.join("store"), false, &mut dice))?;
+                self.require(block_in_place(|| bit.flip()), node, fault, &mut books.found);
+                detail = format!(" {bit:?}");
+            }
             Fault::Damage => {
                 let mut feed = self.hold_feeder(target).await?;
                 self.network.signal(node, Signal::KILL);
@@ -347,6 +355,11 @@ impl Injector<'_> {
                 block_in_place(|| proof::dead(active.process))
             }
             Fault::Clock | Fault::WrongYear => active.clock.as_ref().context("its clock was not set")?.saw_it(),
+            Fault::FullStore => {
+                let nodes = &self.network.nodes;
+                let failing = nodes.api(&nodes.nodes[active.node]).1.metric("tiertrack_store_failing").await;
+                (failing == Some(1.0)).then_some(()).context("no write failed")
+            }
             Fault::Clone => active.clone.as_ref().context("no copy was started")?.prove().await,
             Fault::Trim => {
                 let patience = if self.plan.restore_at() < LULL_EVERY { TRIM_WITHIN } else { Duration::ZERO };
@@ -368,6 +381,7 @@ impl Injector<'_> {
         let (node, listing) = (active.node, &self.network.nodes.nodes[active.node]);
         match fault {
             Fault::Pause => self.network.signal(node, Signal::CONT),
+            Fault::FullStore => self.network.fill_disk(node, false)?,
             Fault::Clock | Fault::WrongYear => self.network.rig(node)?.set_clock(0.0)?,
             Fault::PowerLoss => block_in_place(|| self.network.rig(node)?.restore_power())?,
             Fault::Wipe | Fault::OldCopy | Fault::Restore => {
