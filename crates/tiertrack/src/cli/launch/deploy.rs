@@ -38,7 +38,7 @@ pub struct Args {
     // Needs no store, and saves next to no traffic: 0.284-0.289% against 0.287-0.291% (journal/runs/release-0.2.0.md).
     // Off because a lost disk then takes its history with it. Turn it on where there is no store and the history may be
     // lost. See journal/archive.md.
-    /// Keep no archive, so that each depot's disk is the only copy of its readings.
+    /// Keep no archive, so that readings over 7 days old are only on their depot's disk.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
     /// The first port used on each machine.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Fleet;
+use tiertrack_store::Limits;
 
 use super::Folder;
 use crate::link::Remote;
@@ -89,6 +90,10 @@ impl Site {
         }
     }
 
+    fn shares_a_machine_with(&self, other: &Site) -> bool {
+        self.host == other.host || (self.bind.is_loopback() && other.bind.is_loopback())
+    }
+
     fn address(&self, offset: u16) -> String {
         match self.host.parse() {
             Ok(ip) => SocketAddr::new(ip, self.port + offset).to_string(),
@@ -159,6 +164,11 @@ impl Plan {
                     let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
                     tiertrack_hub::to_watch(place, hubs.len()).for_each(|it| option("--watch", &hubs[it].remote(1)));
                     self.archive.iter().for_each(|url| option("--archive", url));
+                    // Each would otherwise take the machine's disk for its own.
+                    let sharing = hubs.iter().filter(|hub| hub.shares_a_machine_with(site)).count() as u64;
+                    if sharing > 1 {
+                        option("--store-limit", &format!("{}MiB", ((Limits::DEFAULT.bytes / sharing) >> 20).max(64)));
+                    }
                 }
                 Role::Depot => {
                     // The same order for all depots of one home, so that they move together.

@@ -61,7 +61,7 @@ pub struct Args {
     // Needs no store, and saves next to no traffic: 0.284-0.289% against 0.287-0.291% (journal/runs/release-0.2.0.md).
     // Off because a lost disk then takes its history with it. Turn it on for a network that will be thrown away. See
     // journal/archive.md.
-    /// Keep no archive, so that each depot's disk is the only copy of its readings.
+    /// Keep no archive, so that readings over 7 days old are only on their depot's disk.
     #[arg(long, conflicts_with = "archive")]
     pub no_archive: bool,
     // Lets a firewall tell the nodes apart. That gain was not measured. Off because not every system has loopback

@@ -1,8 +1,6 @@
-//! Gives a store the traffic of the largest hub, as fast as it will take it, and prints what that cost.
+//! Gives the store the traffic of the largest hub, as fast as it will take it, and prints what that cost.
 //!
-//! `cargo run --release -p tiertrack-store --example load -- FOLDER DEPOTS MINUTES [redb | redb-blocks | redb-damage]`
-
-mod redb_store;
+//! `cargo run --release -p tiertrack-store --example load -- FOLDER DEPOTS MINUTES`
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -16,29 +14,6 @@ const BEAT: Time = 2000;
 /// Reports come over a few hundred milliseconds of each beat, and so in about this many syncs.
 const SYNCS_IN_BEAT: usize = 20;
 const START: Time = 1_800_000_000_000;
-
-trait Candidate {
-    fn keep(&mut self, writes: Vec<Write>);
-    /// Returns whether there is more to do.
-    fn tidy(&mut self, uptime: Duration) -> bool;
-    /// Returns how many records it found.
-    fn find(&mut self, query: &Query) -> usize;
-}
-
-impl Candidate for Store {
-    fn keep(&mut self, writes: Vec<Write>) {
-        assert!(!self.write(writes).contains(&false), "{:?}", self.health());
-    }
-
-    fn tidy(&mut self, uptime: Duration) -> bool {
-        self.set_uptime(uptime);
-        self.tend()
-    }
-
-    fn find(&mut self, query: &Query) -> usize {
-        self.read(query).stretches.iter().map(Stretch::len).sum()
-    }
-}
 
 struct Depot {
     name: String,
@@ -84,11 +59,8 @@ impl Depot {
     }
 }
 
-fn open(folder: &Path, kind: &str) -> Box<dyn Candidate> {
-    match kind {
-        "redb" | "redb-blocks" => Box::new(redb_store::Redb::open(folder, kind == "redb-blocks")),
-        _ => Box::new(Store::open(Box::new(Folder::new(folder)), Limits::DEFAULT).unwrap()),
-    }
+fn open(folder: &Path) -> Store {
+    Store::open(Box::new(Folder::new(folder)), Limits::DEFAULT).unwrap()
 }
 
 /// The number that follows a word in one of this process's files under /proc.
@@ -100,37 +72,36 @@ fn figure(file: &str, word: &str) -> f64 {
 fn main() {
     let args = Vec::from_iter(env::args().skip(1));
     let (folder, depots, minutes) = (Path::new(&args[0]), args[1].parse().unwrap(), args[2].parse::<Time>().unwrap());
-    let (kind, rng) = (args.get(3).map_or("store", String::as_str), &mut Rng::with_seed(1));
+    let rng = &mut Rng::with_seed(1);
     fs::create_dir(folder).expect("the folder must be new");
-    if kind == "redb-damage" {
-        return redb_store::damage(folder, rng);
-    }
     let mut depots = Vec::from_iter((0..depots).map(|number| Depot::new(number, rng)));
-    let (mut store, end) = (open(folder, kind), START + minutes * 60_000);
+    let (mut store, end) = (open(folder), START + minutes * 60_000);
     let (mut syncs, mut upkeep, mut longest) = (Vec::new(), Duration::ZERO, Duration::ZERO);
     for now in (START..=end).step_by(BEAT as usize) {
         let mut writes = Vec::from_iter(depots.iter_mut().filter_map(|depot| depot.report(now, rng)));
         rng.shuffle(&mut writes);
         for group in writes.chunks(writes.len().div_ceil(SYNCS_IN_BEAT).max(1)) {
             let began = Instant::now();
-            store.keep(group.to_vec());
+            assert!(!store.write(group.to_vec()).contains(&false), "{:?}", store.health());
             syncs.push(began.elapsed());
         }
+        store.set_uptime(Duration::from_millis((now - START) as u64));
         loop {
             let began = Instant::now();
-            let has_more = store.tidy(Duration::from_millis((now - START) as u64));
+            let has_more = store.tend();
             (upkeep, longest) = (upkeep + began.elapsed(), longest.max(began.elapsed()));
             if !has_more {
                 break;
             }
         }
     }
+    let blocks = store.health().blocks;
     drop(store);
     syncs.sort();
     let (seconds, records) = (minutes as f64 * 60.0, depots.iter().map(|depot| depot.mark.count).sum::<u64>() as f64);
     let bytes: u64 = fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
     println!(
-        "{kind}: {:.0} records/s; on disk {:.0} MB, {:.2} B a record",
+        "{:.0} records/s; on disk {:.0} MB, {:.2} B a record",
         records / seconds,
         bytes as f64 / 1e6,
         bytes as f64 / records
@@ -146,12 +117,13 @@ fn main() {
     println!("upkeep takes {:.1}%: longest step {longest:.1?}", share(upkeep));
 
     let began = Instant::now();
-    let mut store = open(folder, kind);
-    println!("opening takes {:.1?}", began.elapsed());
+    let mut store = open(folder);
+    println!("opening {blocks} blocks takes {:.1?}", began.elapsed());
     let began = Instant::now();
-    depots.iter().for_each(|depot| _ = store.find(&Query::new(&depot.name, depot.mark, end - 60_000, end)));
+    depots.iter().for_each(|depot| _ = store.read(&Query::new(&depot.name, depot.mark, end - 60_000, end)));
     println!("reading a depot's last minute takes {:.1?}", began.elapsed() / depots.len() as u32);
     for depot in depots.iter().step_by(30) {
-        assert_eq!(store.find(&Query::new(&depot.name, depot.mark, -1, end)) as u64, depot.mark.count);
+        let stretches = store.read(&Query::new(&depot.name, depot.mark, -1, end)).stretches;
+        assert_eq!(stretches.iter().map(Stretch::len).sum::<usize>() as u64, depot.mark.count);
     }
 }

@@ -1,0 +1,52 @@
+# How a hub waits for its disk, and finds what it lacks
+
+**The problem.** A report's records must be on a hub's disk, and on a second if one can be reached, before the root counts them. But no answer may depend on a disk,
+the hub's loop must not block, and nothing may look at every depot for each event. [The store](hub-store.md) is another entry.
+
+## Where the report waits
+
+| Option | Why, or why not |
+|---|---|
+| Take the report in at once, and hold the hub's own report until all is durable | At a large hub some depot's write is always in flight, so the hub waits its longest in every beat, or some `copied_to` trails in every beat |
+| Take it in at once, and report each member's last durable cursor | A member would need its intervals and entries at two cursors |
+| **Hold the depot's report before the rest of the hub hears it,** with the link's later messages behind it | To the protocol that is only a slower link, which it already survives. No member's state changed |
+
+The wait ends when the hub's own disk has answered and a watcher has the records, or after 250 ms. A disk or watcher that is already that late is not waited for, so a hung one costs one wait.
+
+**"Only a slower link" was too hopeful.** It is safe, but a depot whose reports miss the hub's gathering in every beat is overdue, and is moved. With a beat of 1 s and 200 ms each way, the wait did that to all
+depots at once. They were moved back and forth, each adoption was refused because a held report had moved the cursor, and they went stale: seeds 47 and 138 of the first 1,000. A slow disk would have done the same on
+real cellular links. So the wait now also ends with the gathering, though it always gives a disk 50 ms. `waiting_for_disks_makes_no_far_depot_miss_its_beat` shows it.
+
+## Who keeps account
+
+Nobody but the store. A depot that remembered what it had sent would be wrong after a hub's lost disk, and so would a hub that remembered what its watcher had.
+
+- At each session the hub asks its store what is lacking of the log at the cursor, and asks the depot for that. It does so again when the store has lost something.
+- A watcher does the same whenever a push does not carry on from the last, or it is told a depot's mark.
+- `copied_to` starts from the welcome's, and moves over ranges of log time that a disk has taken whole. Within a session the log fits the cursor, so times are enough, and the cursor needs no second mark.
+- On the wire, a `copied_to` that has kept up is part of the guess that makes a cursor one flag.
+
+**A watcher's disk counts.** If the hub's own is full, `copied_to` goes on. So the root cannot see that fault in `copied_to`, and the hub says it among its facts, which are sent only when they change.
+
+**Only a home hub asks for two days.** A fallback asks from `copied_to`, or from what is archived. Otherwise each failover would cost every depot 1.2 MB or more.
+
+## What the simulator found
+
+Its judge reads each depot's own disk whenever that reports, and notes each write that a hub's disk takes. What the plan then destroys is struck off. It does not ask a hub or a root what was lost.
+
+| Found | Fix |
+|---|---|
+| A depot came home with records that its home already had, as a watcher of the fallback. Nothing was pushed, so the home's own watchers never got them. 4 of 200 seeds | Watchers are told each depot's mark when its session opens |
+| The first ask waited for the store's survey, and nothing woke it. A depot that was told to hold sent no further report for 113 s | The survey's answer asks |
+| I took a depot's home from its hello, which is not repeated when the fleet gives it another | It comes from the root's word |
+| A reset moves the cursor on by 1 ms with no report, which left `copied_to` behind | It moves with it |
+
+The new packets redraw every seed. Four seeds no longer showed their known issues. Three cases turned out to have held by a lucky draw: a "slow" hub whose delay was sometimes under the limit,
+totals that happened to be saved past the damage, and an attack that happened to reach the first depot. One more needed other latencies to show its known issue.
+
+## Next
+
+- A hub refills a lost disk from its depots, over cellular links. Its watchers have the same records, and the link to them already has the messages, in the other direction.
+- For the same reason a depot that goes home after a failover sends that stretch twice, unless its home watches the fallback.
+- A hub that nobody watches has the only copy, and no alarm says so.
+- After damage to the end of a log, a boot can give one mark to other records. The store keeps both, and may give either. That ends when every such cut starts a new boot.
