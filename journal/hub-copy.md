@@ -39,7 +39,11 @@ Its judge reads each depot's own disk whenever that reports, and notes each writ
 | A depot came home with records that its home already had, as a watcher of the fallback. Nothing was pushed, so the home's own watchers never got them. 4 of 200 seeds | Watchers are told each depot's mark when its session opens |
 | The first ask waited for the store's survey, and nothing woke it. A depot that was told to hold sent no further report for 113 s | The survey's answer asks |
 | I took a depot's home from its hello, which is not repeated when the fleet gives it another | It comes from the root's word |
+| A write failed on the hub's own disk, and waited for a watcher that was cut off. `copied_to` stood still for as long as that link stayed open. 2 of the second 1,000 seeds | After 5 s the records are asked for again |
+| A watcher asked while the hub's store could not be read, or before the hub had those records from a hub that it watches. It took "none" for final. 2 more | The hub tells it the mark again |
 | A reset moves the cursor on by 1 ms with no report, which left `copied_to` behind | It moves with it |
+
+Two bugs are planted in `crates/sim/planted`. A journal that is not synced is caught by the first seed, and a failed write that is taken for a copy by the second.
 
 The new packets redraw every seed. Four seeds no longer showed their known issues. Three cases turned out to have held by a lucky draw: a "slow" hub whose delay was sometimes under the limit,
 totals that happened to be saved past the damage, and an attack that happened to reach the first depot. One more needed other latencies to show its known issue.

@@ -146,6 +146,9 @@ impl Hub {
             Reply::Read(trace) => (false, Some(trace)),
             reply => (reply == Reply::Written, None),
         };
+        if is_written || trace.is_some() {
+            self.offer_unsupplied();
+        }
         match purpose {
             Purpose::Tips => {}
             Purpose::Keep(id) => self.hear_kept(id, None, is_written),

@@ -24,6 +24,9 @@ const MOST_BEHIND: usize = 500;
 /// Even at the end of a gathering, a report waits this long for some disk, or `copied_to` would trail for want of one sync.
 const LEAST_WAIT: Duration = Duration::from_millis(50);
 
+/// Records that no disk has taken by then are asked for again, since one that hangs may never say so.
+const LONGEST_WRITE: Duration = Duration::from_secs(5);
+
 /// One depot's link.
 #[derive(Default)]
 pub(super) struct Turn {
@@ -141,6 +144,7 @@ impl Hub {
         self.copy
             .pending
             .insert(id, Pending { conn, session, came_at: clock, part: Some(part), awaited, is_at_a_watcher: false });
+        self.copy.deadlines.insert((clock + LONGEST_WRITE, id));
         self.copy.request(clock, Purpose::Keep(id), Request::Write(Write { depot, origin: None, stretches }));
         Some(id)
     }
@@ -172,7 +176,12 @@ impl Hub {
     pub(super) fn stop_waiting(&mut self, id: RequestId) {
         let Some(pending) = self.copy.pending.get_mut(&id) else { return };
         let (conn, least) = (pending.conn, pending.came_at + LEAST_WAIT);
-        if pending.part.is_some() && self.clock < least {
+        let (clock, number) = (self.clock, pending.session);
+        if let Some(part) = pending.part.filter(|_| clock >= pending.came_at + LONGEST_WRITE) {
+            pending.part = Some(part.overdue());
+            self.session(conn).filter(|it| it.number == number).into_iter().for_each(|it| it.end(clock, part, false));
+            self.release(conn, id);
+        } else if pending.part.is_some() && clock < least {
             pending.awaited.iter_mut().for_each(|(who, is_prompt)| *is_prompt &= who.is_none());
             self.copy.deadlines.insert((least, id));
         } else {

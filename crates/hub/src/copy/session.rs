@@ -74,6 +74,11 @@ pub(super) struct Part {
 }
 
 impl Part {
+    /// It still counts if a disk takes it, but no longer answers the depot's latest ask.
+    pub fn overdue(self) -> Part {
+        Part { skip: None, ..self }
+    }
+
     fn times(self) -> Ranges {
         Ranges::of(self.after, self.to)
     }

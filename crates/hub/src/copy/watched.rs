@@ -63,6 +63,7 @@ impl Hub {
                     return self.out.send(conn, frame(&Ack::Kept { id, is_kept: false }));
                 };
                 stretches.iter().for_each(|stretch| watched.follow(&depot, stretch));
+                self.pass_on_if_own(&depot, stretches[0].batches[0].logged_at);
                 let write = Write { depot: depot.clone(), origin: Some(hub), stretches };
                 self.copy.request(self.clock, Purpose::KeepWatched(conn, id, depot), Request::Write(write));
             }

@@ -44,6 +44,8 @@ pub(super) struct Watcher {
     bytes: usize,
     /// The depots of which it may have missed something.
     missed: BTreeSet<String>,
+    /// Those that it asked for while the store could not be read.
+    unsupplied: BTreeSet<String>,
     /// What it has asked for, until there is room to answer, and whether an answer is being read.
     want: Option<Want>,
     is_supplied: bool,
@@ -64,9 +66,28 @@ impl Hub {
     /// A depot that comes here may have records that this hub holds, from a hub that it watches, and its own watchers do not.
     pub(super) fn introduce(&mut self, conn: Conn, cursor: Cursor) {
         self.note_tip(conn, cursor);
-        let depot = self.links[&conn].name();
+        let depot = self.links[&conn].name().to_owned();
+        self.have_watchers_check(&depot);
+    }
+
+    /// The same if such records come later. Call with the first log time of what a watched hub has pushed.
+    pub(super) fn pass_on_if_own(&mut self, depot: &str, time: Time) {
+        if self.copy.tips.get(depot).is_some_and(|tip| time <= tip.time) {
+            self.have_watchers_check(depot);
+        }
+    }
+
+    fn have_watchers_check(&mut self, depot: &str) {
         self.copy.watchers.values_mut().for_each(|watcher| watcher.missed.extend([depot.to_owned()]));
         self.catch_all_up();
+    }
+
+    /// Call when the store has shown that it works.
+    pub(super) fn offer_unsupplied(&mut self) {
+        if self.copy.watchers.values().any(|watcher| !watcher.unsupplied.is_empty()) {
+            self.copy.watchers.values_mut().for_each(|watcher| watcher.missed.append(&mut watcher.unsupplied));
+            self.catch_all_up();
+        }
     }
 
     /// What an earlier run was sent. Those depots may never be heard from again.
@@ -144,8 +165,11 @@ impl Hub {
         }
     }
 
-    /// A store that cannot be read has nothing to give.
+    /// A store that cannot be read has nothing to give for now.
     pub(super) fn supply(&mut self, conn: Conn, depot: &str, trace: Option<Trace>) {
+        if let Some(watcher) = self.copy.watchers.get_mut(&conn).filter(|_| trace.is_none()) {
+            watcher.unsupplied.extend(self.copy.tips.contains_key(depot).then(|| depot.to_owned()));
+        }
         let (to, stretches) = trace.map_or((Time::MAX, Vec::new()), |trace| (trace.to, trace.stretches));
         for piece in stretches.into_iter().flat_map(|stretch| tiertrack_store::split(stretch, 2 * SUPPLY)) {
             let id = self.copy.next_id();
