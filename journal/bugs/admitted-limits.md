@@ -34,7 +34,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](../replaced/one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
-| A new rule's excursions were late at a depot whose log was ahead | [Fixed](rule-begins-in-covered-time.md) |
+| A new rule's excursions were late at a depot whose log was ahead | [Fixed](../replaced/rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
 | A root goes wrong in memory | Listed. [No fix is safe](root-lost-writes.md#what-no-fix-can-do) |
 | A clock that is up to 25 hours out at boot is believed | Misdated readings are [fixed](depot-clock-refuses-readings.md). So are [windows that settled early](log-ahead-ends-windows-early.md) |

@@ -5,7 +5,7 @@
 | Violation | Seeds | At 4855a74 |
 |---|---|---|
 | A reading was left out | 99310264 | The same. [Since fixed](damage-after-a-settlement.md) |
-| An excursion ends wrongly | 99317500 | Passes. [Since fixed](late-offer-moved-a-rules-end.md) |
+| An excursion ends wrongly | 99317500 | Passes. [Since fixed](../replaced/late-offer-moved-a-rules-end.md) |
 | A reset without a lost disk | 99302125 | Passes, under an excuse that has since been narrowed. [Traced, and open](new-query-needs-a-destroyed-reading.md) |
 | A copy was welcomed, or caused a reset | 99304567, 99306514, 99311006, 99306132, 99313416 | The same. [Since fixed](copy-let-in-after-a-reset.md) |
 | A source's fleet is wrong | 99306768 | The same. [Since fixed](fleet-lagged-after-a-restore.md) |

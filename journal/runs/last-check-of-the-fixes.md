@@ -14,7 +14,7 @@ The last change to the product was 60dfddf. The one before it was 0abb658.
 | 302000 to 302007, and 302008 for 400 s | 0abb658 | 302003 | P72 |
 | 303000 to 303003 | 60dfddf, after the last fix | | P72 |
 
-**P72 is broken in most runs.** In the nine on 0abb658, each late `since` was traced to [a log that was ahead](../bugs/rule-begins-in-covered-time.md), at a depot that was away or throttled.
+**P72 is broken in most runs.** In the nine on 0abb658, each late `since` was traced to [a log that was ahead](../replaced/rule-begins-in-covered-time.md), at a depot that was away or throttled.
 In 301001 a restore [undid a quiet sensor's relabel](../bugs/restore-undoes-a-quiet-sensors-relabel.md), so it left `latest` and had no `previous` for 4 s. Both are known issues. No run lost a reading or counted one twice.
 
 Of the 78 scripts that show the bugs of 0.2.0, 75 pass at 0abb658. The other three are as before: one shows a known issue, and two pass only when adapted.

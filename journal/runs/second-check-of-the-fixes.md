@@ -23,7 +23,7 @@ The records of some earlier runs, with seeds from 280000 to 284101, were lost wi
 | 290011, and 290003 again | 4e40369 | 65 to 125 | P72 | |
 | 290012, 290013 | f6deeeb | 60 to 120 | P72 | |
 
-**P72 is broken in nearly every run.** It wants a new rule's `since` within 1.5 s of its request, and [that would be untrue](../bugs/rule-begins-in-covered-time.md) while a log that is ahead cannot be asked.
+**P72 is broken in nearly every run.** It wants a new rule's `since` within 1.5 s of its request, and [that would be untrue](../replaced/rule-begins-in-covered-time.md) while a log that is ahead cannot be asked.
 
 **The judge cannot follow a displaced depot** whose readings are logged again between those that its copy counted. With that mended in a copy of it, those three runs break only P72 and P71:
 an excursion is cut where another disk took over, which the documents say and the list of promises does not.

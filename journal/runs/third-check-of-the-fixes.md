@@ -14,7 +14,7 @@ This follows [the second](second-check-of-the-fixes.md), with the same recorder,
 | 299100 to 299107 | 6935af4, after the last fix | 299101, 299102, 299105 | P72 |
 | 297000, with chosen faults | d746b02 | It held | |
 
-**P72 is still broken in most runs.** In the eight on f66ce5f each late `since` was traced to [a log that was ahead](../bugs/rule-begins-in-covered-time.md), at a depot that was away, being reset or throttled.
+**P72 is still broken in most runs.** In the eight on f66ce5f each late `since` was traced to [a log that was ahead](../replaced/rule-begins-in-covered-time.md), at a depot that was away, being reset or throttled.
 The breaches of P2, P34 and P39 are the judge's: it takes an old copy's readings to be logged again 1 ms after `reset_at`, and they are logged 2 ms after it. With that changed in a copy of the judge, 298007 broke only P72.
 
 A tester checked the other promises on 4855a74 with checkers of their own: 19 runs with power cuts, full disks, damage, MQTT and Alertmanager, and 192 of counting each reading once. Of the 98 promises, 12 were broken:
@@ -67,7 +67,7 @@ The 2,000 seeds were run after each batch. Two changes made one fail: [seed 755]
 ## Tests and judges
 
 A second reader went through the changes to tests up to d8a780e, restored three that had become looser, and narrowed four of the simulator's excuses. That showed one more bug, of a new depot with a full disk.
-They accepted, with a doubt, that [a disk that was lost before a rule](../bugs/rule-begins-in-covered-time.md#a-lost-disk-no-longer-moves-since) no longer moves its `since`: a check that went by log time alone would object.
+They accepted, with a doubt, that [a disk that was lost before a rule](../replaced/rule-begins-in-covered-time.md#a-lost-disk-no-longer-moves-since) no longer moves its `since`: a check that went by log time alone would object.
 Later changes to tests have had no second reader.
 
 ## What the fixes cost

@@ -1,4 +1,4 @@
-//! Where in the log each change of the fleet came into force.
+//! Where in the log each change of the fleet came into force, and each rule ended.
 //!
 //! The catalog says what changed, but not where in a depot's log. So the depot logs that it has heard, and values then depend on nothing
 //! but the log and the catalog. A new config goes to the note first. The records are then **owed** until the log has them, which is before
@@ -9,7 +9,10 @@
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Batch, Facts, Heard, Layout, Log, Record, SensorNo, SensorRun, Time, runs_of, sensors_in};
+use tiertrack_protocol::Cursor;
+use tiertrack_query::{
+    Batch, Facts, Heard, Layout, Log, Record, SensorNo, SensorRun, Time, Version, runs_of, sensors_in,
+};
 
 use super::Depot;
 use super::full_disk::{Unsaved, is_full};
@@ -93,11 +96,23 @@ impl<L: Log> Depot<L> {
         Arc::unwrap_or_clone(numbering).with_period_changes(changes).into()
     }
 
+    /// Where a step from `cursor` must stop, since the root ends a rule at a cursor and more has been written since one ended.
+    pub(super) fn next_rule_end(&self, cursor: Cursor) -> Option<Time> {
+        let facts = self.facts();
+        let times = rule_ends_after(cursor, &self.numbering.layout).filter_map(|ended| facts.heard_at(ended));
+        times.filter(|&time| cursor.time < time && Some(time) < self.log.last_time()).min()
+    }
+
     /// Whether some sensor is to gain or lose its period.
     pub(super) fn changes_periods(&self, layout: &Layout) -> bool {
         let facts = self.facts();
         !facts.among_known(&changed_periods(&facts, layout)).is_empty()
     }
+}
+
+/// The versions that have ended the rules which `cursor` is not yet past.
+pub(super) fn rule_ends_after(cursor: Cursor, layout: &Layout) -> impl Iterator<Item = Version> {
+    layout.monitors.iter().filter(move |it| !cursor.is_past_end_of(it.terms)).filter_map(|it| it.terms.ended)
 }
 
 pub(super) fn changed_periods(facts: &Facts, layout: &Layout) -> Vec<SensorRun> {

@@ -26,7 +26,6 @@ mod resent;
 mod reset;
 mod retirement;
 mod revival;
-mod rule_ends;
 mod session;
 mod settled;
 mod settlement;
@@ -109,12 +108,9 @@ pub struct SavedConfig {
     /// What release 0.3.0 kept here of changes of the fleet, until the log has it.
     inherited: Option<Facts>,
     history: CountingHistory,
-    #[serde(with = "tiertrack_query::format::added")]
     calendar: Calendar,
-    #[serde(with = "tiertrack_query::format::added")]
     incarnations: Arc<SavedIncarnations>,
     /// The hubs that it was started with may all have been retired since.
-    #[serde(with = "tiertrack_query::format::added")]
     homes: Vec<Home>,
 }
 
@@ -173,10 +169,6 @@ pub struct Depot<L> {
     /// It is saved with the note, before any report that rests on it.
     history: CountingHistory,
     clock: LogClock,
-    /// This start by both clocks, until the root has answered an offer of it.
-    untold_start: Option<(Time, Mono)>,
-    /// The round of the last such offer, and the config that it was made under.
-    offer_round: (u32, Option<tiertrack_protocol::Digest>),
     /// Nothing more may be logged at or before this.
     sealed: Time,
     /// What `sealed` was before it was raised with no write, and what it was raised to. The next write makes that last.
@@ -259,7 +251,6 @@ impl<L: Log> Depot<L> {
             numbering: numbering.into(),
             history: note.as_ref().map(|note| note.history.clone()).unwrap_or_default(),
             clock,
-            untold_start: Some((clock.at(now), now.mono)),
             sealed: log
                 .last_time()
                 .map_or(-1, |last| (last + SEAL_LEASE).max(lost_to))
@@ -269,7 +260,6 @@ impl<L: Log> Depot<L> {
             inherited: log.last_time().unwrap_or(-1).max(settled_to),
             first_mark: Some(log.tip().mark).filter(|mark| mark.count > 0),
             doubted: None,
-            offer_round: (0, None),
             is_copy: false,
             refused_at: Mono::ZERO,
             refused_by: BTreeSet::new(),
@@ -489,7 +479,6 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::TallyCut(to) if self.session.as_ref().is_some_and(|s| s.conn == conn) => self.tallying.cut(to),
             HubToDepot::TallyCut(_) => {}
-            HubToDepot::Declined(id) if self.answers_last_offer(id) => self.untold_start = None,
             HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::Reported(reported) => self.hear_reported(conn, reported)?,
@@ -608,7 +597,10 @@ impl<L: Log> Depot<L> {
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
         // Restored roots may have given its fleet's version to another.
-        if own.is_some_and(|own| own.layout.fleet != config.layout.fleet || self.restore_id() != welcome.restore_id) {
+        let is_news = |own: &Layout| {
+            own.fleet != config.layout.fleet || own.last_to_be_heard() < config.layout.last_to_be_heard()
+        };
+        if own.is_some_and(|own| is_news(&own.layout) || self.restore_id() != welcome.restore_id) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_old_fleet(now, Some(cursor));
@@ -662,7 +654,7 @@ impl<L: Log> Depot<L> {
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
-        if self.offers_log_times(now, conn, hub, &welcome) || self.tells_of_former_roots(now, conn, &welcome) {
+        if self.tells_of_former_roots(now, conn, &welcome) {
             return Ok(());
         }
         if !was_declined && self.offers_revived_sensors(now, conn, &welcome) {
@@ -767,6 +759,7 @@ impl<L: Log> Depot<L> {
         self.put_off_fleet();
         let (facts, log_id) = (self.facts(), self.log_id());
         let must_settle_again = self.session.as_ref().is_some_and(|it| self.must_settle_again(it.cursor));
+        let rule_end = self.session.as_ref().and_then(|it| self.next_rule_end(it.cursor)).unwrap_or(Time::MAX);
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from, is_first) = (session.conn, session.cursor, !session.has_reported);
         let loss = self.history.forgotten_reset(from).unwrap_or(Time::MAX);
@@ -783,8 +776,10 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let counted = Counted::new(&self.log, &self.numbering.layout, from, &self.history);
-        let limit =
-            counted.limit(to.min(sealed).min(counted.end_of_range(loss.min(session.furthest()))), self.confirmed);
+        let limit = counted.limit(
+            to.min(sealed).min(counted.end_of_range(loss.min(session.furthest()).min(rule_end))),
+            self.confirmed,
+        );
         if limit <= from.time {
             session.await_beat(now.mono);
             return Ok(());
@@ -792,13 +787,15 @@ impl<L: Log> Depot<L> {
         let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
         self.rejections.inherit(from.rejecting, longest_period);
         let rejecting = self.rejections.report(to, self.confirmed);
+        let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);
+        let clock_error = self.clock.wall_error(now, is_timely, from.clock_error);
         let report = session.report(
             now.mono,
             (&self.log, &self.history),
             (&self.archiver, &mut self.last_times, &mut self.tallying),
             (to, limit),
             (self.boot, log_id, self.first_mark),
-            (&facts, rejecting),
+            (&facts, rejecting, clock_error),
         );
         self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
         let mut report = report?;
@@ -866,7 +863,7 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    /// A change of the fleet is dated by the last seal, and a depot that is cut off makes none. But a period goes on confirming
+    /// A change of the fleet, or the end of a rule, is dated by the last seal, and a depot that is cut off makes none. But a period goes on confirming
     /// runs while nothing is logged, so the old fleet is sealed to the present, as a report would have done.
     fn seal_old_fleet(&mut self, now: Now, cursor: Option<Cursor>) {
         let layout = &self.numbering.layout;

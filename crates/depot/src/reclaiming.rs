@@ -71,7 +71,7 @@ impl<L: Log> Depot<L> {
             return Ok(false);
         }
         tracing::warn!(claims = claims.len(), "offering the root sensors that it has forgotten");
-        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims, log_times: None };
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(layout), claims };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         Ok(true)
     }
@@ -99,7 +99,7 @@ impl<L: Log> Depot<L> {
             claims = claims.len(),
             "telling the root of retired sensors that this disk has gone on logging for"
         );
-        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims, log_times: None };
+        let offer = Offer { restore_id: welcome.restore_id, basis: Offer::basis_of(&layout), claims };
         self.parents.send(now.mono, conn, DepotToHub::Offer { session: welcome.session, offer }, &mut self.out);
         true
     }

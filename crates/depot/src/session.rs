@@ -3,6 +3,7 @@
 //! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use super::archive::Archiver;
 use super::counted::Counted;
 use super::counting_history::CountingHistory;
 use super::drill_down::DrillDown;
+use super::hearing::rule_ends_after;
 use super::last_times::LastTimes;
 use super::numbering::Numbering;
 use super::recount::Recount;
@@ -281,7 +283,7 @@ impl Session {
         (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
         (to, limit): (Time, Time),
         (boot, log_id, first_mark): (u64, LogId, Option<Mark>),
-        (facts, rejecting): (&Facts, Reasons),
+        (facts, rejecting, clock_error): (&Facts, Reasons, i32),
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
         let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
@@ -322,8 +324,13 @@ impl Session {
         // What is logged again is still of the fleet that it was first logged under.
         let fleet_at = |time| facts.fleet_at(log.log.logged_by(time)).map_or(layout.fleet, |it| it.min(layout.fleet));
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
+        // A log with no readings has yet to log what it has heard, and has nothing for a rule to find.
+        let is_reached =
+            |ended| disk.tip().mark.count == 0 || facts.heard_at(ended).is_some_and(|at| at <= log.log.logged_by(time));
         self.cursor = Cursor {
             time,
+            ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),
+            clock_error,
             fleet,
             rejecting,
             version: old.version.max(self.numbering.layout.version),
@@ -352,22 +359,25 @@ impl Session {
         // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
         // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.
         let layout = &self.numbering.layout;
-        let excursions = events.into_iter().chain(step.excursions).filter_map(|event| {
-            let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
-            let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
-            // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
-            let is_cut_short = event.at >= old.time
-                && !layout.ended.contains_key(&event.sensor)
-                && own_end().is_some_and(|ended| ended <= log.log.logged_by(old.time));
-            let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
-            let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
-                && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
-            // The root has its end from one disk, and an old copy goes on until it hears of that.
-            let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
-                && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
-            let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
-            Some(ExcursionEvent { sensor, ..event })
-        });
+        let over =
+            BTreeSet::from_iter(layout.monitors.iter().filter(|it| old.is_past_end_of(it.terms)).map(|it| it.rule));
+        let excursions =
+            events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
+                let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
+                let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
+                // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
+                let is_cut_short = event.at >= old.time
+                    && !layout.ended.contains_key(&event.sensor)
+                    && own_end().is_some_and(|ended| ended <= log.log.logged_by(old.time));
+                let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
+                let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
+                    && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
+                // The root has its end from one disk, and an old copy goes on until it hears of that.
+                let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
+                    && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
+                let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
+                Some(ExcursionEvent { sensor, ..event })
+            });
         let excursions = excursions.collect();
 
         let beat = self.tuning.beat;

@@ -144,6 +144,19 @@ impl LogClock {
         }
     }
 
+    /// For [`crate::Cursor::clock_error`], which `was` this. It is left alone while it is close, since that costs nothing to send.
+    /// Unless the root's time `is_timely`, it may have been late by as much as a true clock seems ahead.
+    pub fn wall_error(self, now: Now, is_timely: bool, was: i32) -> i32 {
+        let Some(lead) = self.root.map(|root| now.wall_offset() - root) else { return was };
+        if (-CLOCK_TOLERANCE..=if is_timely { CLOCK_TOLERANCE } else { ROOT_TIME_DELAY }).contains(&lead) {
+            0
+        } else if was != 0 && (lead - Duration::from_secs(was.into())).abs() <= CLOCKS_AGREE {
+            was
+        } else {
+            (lead.as_millis() + 500).div_euclid(1000).clamp(i32::MIN.into(), i32::MAX.into()) as i32
+        }
+    }
+
     fn wall_agrees(self, now: Now) -> bool {
         self.root.is_some_and(|root| (-CLOCKS_AGREE..ROOT_TIME_DELAY).contains(&(now.wall_offset() - root)))
     }

@@ -26,6 +26,8 @@ pub struct Cursor {
     pub version: Version,
     /// While the depot reads its past for a new rule or `for` query: it covers those only up to this earlier version.
     pub looking_back: Option<Version>,
+    /// The first version to end a rule, of those that the depot has heard of only after `time`.
+    pub ending: Option<Version>,
     /// The version of the fleet that was in force at the depot at `time`. Sensors that it had retired are out of `latest`.
     pub fleet: Version,
     /// How many readings count. It carries on across a lost disk.
@@ -42,6 +44,9 @@ pub struct Cursor {
     pub losses: Losses,
     /// Why the depot has been rejecting readings lately.
     pub rejecting: Reasons,
+    /// By how many seconds its system clock is ahead of the network's time, or zero if that is within the tolerance.
+    #[serde(default)]
+    pub clock_error: i32,
     pub archival: Archival,
     /// What is covered up to this log time is on a hub's disk. `None` until a hub has been seeded. Hubs set it, and not the depot.
     pub copied_to: Option<Time>,
@@ -58,6 +63,7 @@ impl Cursor {
         time: -1,
         version: 0,
         looking_back: None,
+        ending: None,
         fleet: 0,
         readings: 0,
         newest: -1,
@@ -67,6 +73,7 @@ impl Cursor {
         freshness: FreshnessLimit(0),
         losses: Losses::NONE,
         rejecting: Reasons(0),
+        clock_error: 0,
         archival: Archival::NONE,
         copied_to: None,
     };
@@ -95,9 +102,15 @@ impl Cursor {
         self.mark.is_none() && self.floor != Floor::NONE
     }
 
-    /// Whether a step here from `earlier` covers more after the start of a rule that the depot has not heard of.
+    /// Whether a step here from `earlier` covers more, though the depot has not heard that this rule has begun, or has ended.
     pub fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
-        rule.born > self.version && rule.since.is_some_and(|since| since.max(earlier.time) < self.time)
+        rule.version() > self.version && earlier.time < self.time
+    }
+
+    /// Whether the rule has ended, and this covers all that the depot had logged before it heard of that.
+    pub fn is_past_end_of(self, rule: RuleTerms) -> bool {
+        let is_reached = |ended| ended <= self.version && self.ending.is_none_or(|first| ended < first);
+        rule.ended.is_some_and(is_reached) && rule.born <= self.looked_back()
     }
 
     pub fn can_follow(self, earlier: Cursor) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Extract, Layout, MeasureNo, QueryId, SensorNo, Spans,
-    Starts, Time, Version,
+    Time, Version,
 };
 pub use tiertrack_series::{Arrival, Moves};
 
@@ -15,7 +15,6 @@ use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
-use crate::validate::is_time;
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 use crate::{LastChanges, Lasts, Past, Reported};
 
@@ -39,7 +38,6 @@ pub enum DepotToHub {
         rank: u8,
         need: Need,
         /// As in [`Applicant`].
-        #[serde(with = "tiertrack_query::format::added")]
         was_cut_off: bool,
     },
     /// The link is idle, and any session up to this one is over. Answered with a heartbeat.
@@ -112,28 +110,6 @@ pub struct Offer {
     /// The layout that it is made of: its fleet, how many sensors it has, and how many of those have ended.
     pub basis: (Version, usize, usize),
     pub claims: Vec<Claim>,
-    /// An offer of these has no claims.
-    pub log_times: Option<LogTimes>,
-}
-
-/// Where a depot's log stands in time, and where it may have leapt.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LogTimes {
-    pub boot: u64,
-    /// It rises whenever that boot makes its offer under another config. The root acts on one offer of each round at most.
-    pub round: u32,
-    pub began: Time,
-    pub now: Time,
-    /// How far `now` is ahead of the root's time. Any delay in hearing that makes this too much.
-    pub most_lead: Duration,
-    pub starts: Starts,
-}
-
-impl LogTimes {
-    /// What comes back in [`HubToDepot::Declined`], in place of a restore id, to say that a round has been heard.
-    pub fn answer_to(boot: u64, round: u32) -> u64 {
-        boot.wrapping_add(round.into())
-    }
 }
 
 impl Offer {
@@ -149,7 +125,7 @@ impl Offer {
     /// An empty one says only that its depot has had other roots. The complement of its restore id comes back in
     /// [`HubToDepot::Declined`], to say that it has been heard.
     pub fn is_empty(&self) -> bool {
-        self.claims.is_empty() && self.log_times.is_none()
+        self.claims.is_empty()
     }
 
     pub fn size_of(claim: &Claim) -> usize {
@@ -157,18 +133,12 @@ impl Offer {
     }
 
     pub fn size(&self) -> usize {
-        let times = |it: &LogTimes| size_of_val(it) + size_of_val(&it.starts.earlier[..]);
-        let size = self.claims.iter().map(Offer::size_of).sum::<usize>() + self.log_times.as_ref().map_or(0, times);
+        let size = self.claims.iter().map(Offer::size_of).sum();
         if self.is_empty() { Offer::EMPTY_BYTES } else { size }
     }
 
     pub fn is_bounded(&self) -> bool {
-        let are_times = |it: &LogTimes| {
-            let starts = it.starts.earlier.iter().chain([&it.starts.last]).flat_map(|&(from, to)| [from, to]);
-            [it.began, it.now, it.most_lead.as_millis()].into_iter().chain(starts).all(is_time)
-        };
         self.size() <= Offer::MOST_BYTES
-            && self.log_times.as_ref().is_none_or(|it| self.claims.is_empty() && are_times(it))
     }
 }
 
@@ -212,18 +182,13 @@ pub struct DepotReport {
     /// Answer with a heartbeat.
     pub wants_heartbeat: bool,
     /// The first report of a session starts from no bounds.
-    #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
     /// The last so many readings that count since the last cursor, for a [`crate::Tally`].
-    #[serde(with = "tiertrack_query::format::added")]
     pub times: crate::Times,
-    #[serde(with = "tiertrack_query::format::added")]
     pub exact: crate::ExactLasts,
     /// Of the hashes of the readings that count since the last cursor, for a [`crate::Trail`].
-    #[serde(with = "tiertrack_query::format::added")]
     pub sum: Option<u32>,
     /// The last mark of each boot that has ended since the last cursor, in order.
-    #[serde(with = "tiertrack_query::format::added")]
     pub boot_ends: Vec<tiertrack_query::Mark>,
     /// All since the last cursor. `None` if they would have held the report up, and the hub must then ask for them.
     pub records: Option<Extract>,
@@ -306,22 +271,16 @@ pub struct Welcome {
     pub restore_id: u64,
     pub has_archive: bool,
     pub heartbeat: HubHeartbeat,
-    #[serde(with = "tiertrack_query::format::added")]
     pub received: Option<Received>,
     /// The hub is staging a backlog of this depot's, which would have to be sent again to another.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_staging: bool,
     /// The tag of the config's labels, which its digest leaves out.
-    #[serde(with = "tiertrack_query::format::added")]
     pub labels: u32,
     /// As in the [`Place`], while the depot has yet to report above its floor.
-    #[serde(with = "tiertrack_query::format::added")]
     pub past: Option<Arc<Past>>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
-    #[serde(with = "tiertrack_query::format::added")]
     pub staged_through: Option<Time>,
     /// Comes with `past`, if this hub has the last reports of one of its eras.
-    #[serde(with = "tiertrack_query::format::added")]
     pub trail: Option<crate::Trail>,
 }
 
@@ -370,7 +329,6 @@ pub enum HubToRoot {
         /// If the roots have been restored or founded anew, what their predecessors last said, and how long ago.
         before: Option<(Usage, Duration)>,
         /// As in [`HubToRoot::Elapsed`].
-        #[serde(with = "tiertrack_query::format::added")]
         elapsed: Option<(Mono, Duration)>,
     },
     /// The next message costs this much, which is more than the hub's balance.
@@ -457,10 +415,8 @@ pub struct Request {
     /// It says that the cursor at this time is not in its log.
     pub lost_at: Option<Time>,
     /// It says so, and has been at this hub for less than the wait before a reset.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_new: bool,
     /// This hub has yet to turn it away, so the request does not show that it has dialled again.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_first: bool,
 }
 
@@ -471,7 +427,6 @@ pub struct Applicant {
     /// The depot is the hub's member, and the process that was reporting has no link to it any more.
     pub is_alone: bool,
     /// It ran for long before any hub could answer it, so it may have been running before the process that has its place.
-    #[serde(with = "tiertrack_query::format::added")]
     pub was_cut_off: bool,
 }
 
@@ -494,7 +449,6 @@ pub struct Adoption {
     /// Their exact values there, merged. Not needed if nobody stays behind.
     pub values: Option<Spans<Cell>>,
     /// The hub is leaving out what is [`Withheld`] of them. One of release 0.2.0 cannot.
-    #[serde(with = "tiertrack_query::format::added")]
     pub withholds: bool,
 }
 
@@ -555,7 +509,6 @@ pub struct HubReport {
     pub entries: Spans<Cell>,
     pub staging: Staging,
     /// Only in a piece of a backlog, whose depot they are of.
-    #[serde(with = "tiertrack_query::format::added")]
     pub excursions: Vec<ExcursionEvent>,
     /// Absent members, each leaving with these intervals for a cohort of its own. Answered with a sync.
     pub parked: Vec<(DepotId, Spans<MeasureNo>)>,
@@ -564,7 +517,6 @@ pub struct HubReport {
     /// Somebody is waiting for the acknowledgement.
     pub ack_now: bool,
     /// The open windows of all the depots that the last sync said were left behind. Answered with a sync.
-    #[serde(with = "tiertrack_query::format::added")]
     pub remains: Option<Spans<Cell>>,
 }
 
@@ -580,13 +532,10 @@ pub struct MemberReport {
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
     /// If the cursor has not moved, there are none unless the depot is being parked. `None` if it or its hub is of release 0.2.0.
-    #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Option<LastChanges>,
     /// The last so many readings that count since the cursor that the root holds.
-    #[serde(with = "tiertrack_query::format::added")]
     pub times: crate::Times,
     /// The last mark of each boot that has ended since that cursor, in order, unless this one has it.
-    #[serde(with = "tiertrack_query::format::added")]
     pub boot_ends: Vec<tiertrack_query::Mark>,
 }
 
@@ -611,7 +560,6 @@ pub enum RootToHub {
         /// The name of a history's sensor, by which the archive knows it.
         sensor: Option<String>,
         /// It may have been at another depot, though this one's layout does not show that.
-        #[serde(with = "tiertrack_query::format::added")]
         may_have_moved: bool,
     },
     /// Pass [`HubToDepot::Call`] to these depots.
@@ -708,16 +656,12 @@ pub struct Sync {
     /// Serial numbers of revoked certificates.
     pub revoked: Vec<u64>,
     /// The id of the network's archive, once a hub has offered one.
-    #[serde(with = "tiertrack_query::format::added")]
     pub archive: Option<u64>,
     /// By member, for those that have any.
-    #[serde(with = "tiertrack_query::format::added")]
     pub withheld: BTreeMap<DepotId, Vec<Withheld>>,
     /// Depots that were reset while the hub was away. Their values at the cursors of these times are still in `intervals`.
-    #[serde(with = "tiertrack_query::format::added")]
     pub left_behind: Vec<(DepotId, Time)>,
     /// The process that has each member's place, where its cursor does not show that. A place may have been lost with a link.
-    #[serde(with = "tiertrack_query::format::added")]
     pub holders: BTreeMap<DepotId, ProcessId>,
 }
 
@@ -735,7 +679,6 @@ pub struct ReportedState {
     pub cursor: Cursor,
     pub per_depot: Intervals<MeasureNo>,
     pub silent: Silent,
-    #[serde(with = "tiertrack_query::format::added")]
     pub lasts: Lasts,
 }
 
@@ -763,15 +706,11 @@ pub struct Place {
     /// Left out if the hub has it.
     pub config: Option<Arc<DepotConfig>>,
     /// What has counted so far, if the depot is frozen or has just been reset.
-    #[serde(with = "tiertrack_query::format::added")]
     pub past: Option<Arc<Past>>,
-    #[serde(with = "tiertrack_query::format::added")]
     pub withheld: Vec<Withheld>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
-    #[serde(with = "tiertrack_query::format::added")]
     pub staged_through: Option<Time>,
     /// In a refusal, that the process which has its place could be the copy.
-    #[serde(with = "tiertrack_query::format::added")]
     pub may_be_original: bool,
 }
 
@@ -816,9 +755,7 @@ pub struct RootHeartbeat {
     /// Counts the leaders that there have been, and the next if this root has lost the last.
     pub leaders: u64,
     /// The budget's clock, which stands still while there is no leader.
-    #[serde(with = "tiertrack_query::format::added")]
     pub budget_clock: Option<Mono>,
     /// Half of the hub's reserve for dials has been granted as credit.
-    #[serde(with = "tiertrack_query::format::added")]
     pub is_borrowing: bool,
 }

@@ -183,9 +183,6 @@ pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
 pub const RULE_NOTICE: Duration = millis(1500);
 /// How long a hub's report waits for a depot that is past that time to report under the rule: two round trips, each with a lost packet.
 pub const RULE_REPORT_WAIT: Duration = GATHER.times(2);
-/// How long a new rule's `since` waits for logs that are ahead. A depot has the rule within a beat or two, and reports under it
-/// in the next. The request waits too, and clients commonly give up after 10 s.
-pub const RULE_START_WAIT: Duration = secs(7);
 
 // ---- A depot's start and its disk ----
 

@@ -105,13 +105,13 @@ impl Layout {
     ) -> Layout {
         let of_sensors = sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
         let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
-        let version = of_sensors.chain(of_feeds).chain(monitors.iter().map(|it| it.terms.born)).max().unwrap_or(0);
+        let version = of_sensors.chain(of_feeds).chain(monitors.iter().map(|it| it.terms.version())).max().unwrap_or(0);
         Layout { version, sensors, measures, predicates, monitors, ..Layout::default() }
     }
 
     /// The last version whose place in a log matters. A query covers the same readings wherever it was heard of.
     pub fn last_to_be_heard(&self) -> Version {
-        self.fleet
+        self.monitors.iter().filter_map(|monitor| monitor.terms.ended).fold(self.fleet, Version::max)
     }
 
     /// Whether a sensor is out of `latest` at a log time, at which this version of the fleet is in force.

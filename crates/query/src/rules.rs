@@ -1,10 +1,11 @@
 //! Excursion rules: as their authors write them, as the catalog keeps them, and as they are compiled for one depot.
 //!
-//! A rule that is changed or deleted stays in the catalog, with the time that it ended, until every depot has reported up
-//! to that time. A depot that was offline therefore still finds the excursions that it had while the rule was in force.
+//! No clock says where a rule falls in a depot's log, since any may be wrong. It **starts at the root's cursor** for that depot, as what
+//! is logged after a request cannot have been covered before it. It **ends where the depot hears** of its end. So it errs only by
+//! listing too much, and by no more than that depot's coverage trailed. An ended rule stays in the catalog until every depot has
+//! reported up to there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -44,19 +45,17 @@ pub struct RuleText {
 pub struct ExcursionRule {
     pub name: String,
     pub text: RuleText,
+    /// Its `since` is the one that operators are shown. [`ExcursionRule::terms_at`] has each depot's.
     pub terms: RuleTerms,
+    /// When it was changed or deleted, by the roots' time.
+    pub ended_at: Option<Time>,
     pub(crate) condition: Condition,
     /// Stands in for the condition of an ended rule, once a column that it reads has been dropped.
     pub(crate) pinned: Option<Shared<Pinned>>,
-    /// Its `since` and its `until` in the log time of each depot whose log was ahead then.
-    later_since: BTreeMap<DepotId, Time>,
-    later_until: BTreeMap<DepotId, Time>,
-    /// Once only depots that had left the fleet have yet to report to its end, those depots. No other is given it.
+    /// By depot, how far it was covered when the rule was made. One that has joined since has logged nothing before that.
+    starts: Shared<Vec<Time>>,
+    /// Once only some depots have yet to report to its end, and none of them can be waited for, those depots. No other is given it.
     kept_for: BTreeSet<DepotId>,
-    /// The depots at whose word its end has been moved. That changes the catalog, so each is heard once.
-    moved_by: BTreeSet<DepotId>,
-    /// Sensors that were retired before it was made, but after its `since` in a log that was ahead.
-    late_retired: BTreeSet<(DepotId, SensorNo)>,
 }
 
 /// All that a depot needs to know of a rule, apart from its condition.
@@ -65,10 +64,17 @@ pub struct RuleTerms {
     pub held_for: Millis,
     /// The catalog version that added it.
     pub born: Version,
-    /// For a rule that was added later: it covers the runs that have a reading logged after this.
+    /// For a rule that was added later: it covers the runs that have a reading logged after this, or are confirmed after it.
     pub since: Option<Time>,
-    /// When it was changed or deleted. Nothing that was logged after this counts.
-    pub until: Option<Time>,
+    /// The catalog version that changed or deleted it. Nothing counts that a depot has logged since it heard of that.
+    pub ended: Option<Version>,
+}
+
+impl RuleTerms {
+    /// The version that began it, or else ended it.
+    pub fn version(self) -> Version {
+        self.ended.unwrap_or(self.born)
+    }
 }
 
 /// A rule as it applies to those of a depot's sensors for which its condition comes to the same thing.
@@ -85,37 +91,6 @@ pub struct Monitor {
     /// Each last log time before one of them gained or lost its period, oldest first. Only their depot knows these.
     #[serde(skip)]
     pub period_changes: Vec<(SensorNo, Time)>,
-}
-
-/// A depot's starts in one outage. Each is the stretch of log time between the readings on either side of it. That holds the time
-/// for which the depot was off, and any leap that a fast clock added, and nothing in the log tells the two apart.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Starts {
-    /// In order.
-    pub earlier: Vec<(Time, Time)>,
-    pub last: (Time, Time),
-    /// The last found its clock behind the log, and carried on from the log's end. That lost some of the lead.
-    pub is_carried_on: bool,
-}
-
-impl Starts {
-    /// Where a moment before the last start is in the log. It is `known` by the lead that the log had before all of them, and
-    /// `present` by the lead that it has now.
-    ///
-    /// A clock is wrong by one amount, so the leap is taken to be at the first start that has room for all of it. If none has,
-    /// each is taken to have leapt as far as it could. Both guesses err late, so that a rule loses no excursion by them.
-    fn place(&self, known: Time, present: Time) -> Time {
-        let has_room = |&&(from, to): &&(Time, Time)| to - from >= present - known;
-        let leaps = match self.earlier.iter().find(has_room) {
-            _ if present <= known => &[],
-            Some(leap) => std::slice::from_ref(leap),
-            None if has_room(&&self.last) => &[],
-            None => &self.earlier[..],
-        };
-        let past = |time, &(from, to): &(Time, Time)| if from < time { time + (to - from).max(0) } else { time };
-        let latest = leaps.iter().fold(known, past);
-        if self.is_carried_on { latest } else { latest.min(present.max(known)) }
-    }
 }
 
 impl Monitor {
@@ -141,40 +116,26 @@ impl ExcursionRule {
         }
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
         let (name, text) = (name.into(), text.clone());
-        let (pinned, later_since, later_until, kept_for, moved_by, late_retired) = Default::default();
-        Ok(ExcursionRule {
-            name,
-            text,
-            terms,
-            condition,
-            pinned,
-            later_since,
-            later_until,
-            kept_for,
-            moved_by,
-            late_retired,
-        })
+        let (ended_at, pinned, starts, kept_for) = Default::default();
+        Ok(ExcursionRule { name, text, terms, ended_at, condition, pinned, starts, kept_for })
     }
 
     /// Its terms in one depot's log time.
     pub fn terms_at(&self, depot: DepotId) -> RuleTerms {
-        let since = self.terms.since.max(self.later_since.get(&depot).copied());
-        RuleTerms { since, until: self.terms.until.max(self.later_until.get(&depot).copied()), ..self.terms }
+        RuleTerms { since: self.starts.get(depot as usize).copied().or(self.terms.since), ..self.terms }
+    }
+
+    fn end(&mut self, version: Version, time: Option<Time>) {
+        (self.terms.ended, self.ended_at) = (Some(version), time);
     }
 
     pub fn is_in_force(&self) -> bool {
-        self.terms.until.is_none()
-    }
-
-    /// Whether a sensor that was retired before this rule may have readings that are logged after its `since`.
-    pub fn is_for_retired(&self, depot: DepotId, sensor: SensorNo) -> bool {
-        self.late_retired.contains(&(depot, sensor))
+        self.terms.ended.is_none()
     }
 
     /// A revived sensor is in every rule. However old its readings are, they may be logged again after any `since`.
-    fn leaves_out(&self, (id, depot): (DepotId, &DepotEntry), sensor: SensorNo) -> bool {
+    fn leaves_out(&self, depot: &DepotEntry, sensor: SensorNo) -> bool {
         depot.retirements.leave_out(&depot.sensors[usize::from(sensor)], self.terms.born, None)
-            && !self.is_for_retired(id, sensor)
             && !depot.revived.contains_key(&sensor)
     }
 
@@ -201,7 +162,7 @@ impl RuleSet {
     }
 
     pub fn in_force(&self) -> impl Iterator<Item = (RuleId, &ExcursionRule)> {
-        self.by_id.iter().map(|(&id, rule)| (id, rule)).filter(|(_, rule)| rule.is_in_force())
+        self.all().filter(|(_, rule)| rule.is_in_force())
     }
 
     /// Of every rule, ended ones included.
@@ -209,65 +170,14 @@ impl RuleSet {
         self.by_id.values().map(|rule| rule.terms)
     }
 
-    /// The same at one depot.
-    pub fn terms_at(&self, depot: DepotId) -> impl Iterator<Item = RuleTerms> {
-        self.by_id.values().map(move |rule| rule.terms_at(depot))
+    /// Ended ones included.
+    pub fn all(&self) -> impl Iterator<Item = (RuleId, &ExcursionRule)> {
+        self.by_id.iter().map(|(&id, rule)| (id, rule))
     }
 
-    /// Call after a change of the rule that had the id `ended`, if there was one, and has the id `begun`. `ahead` is the log time
-    /// of that change at each depot whose log is ahead. What those have logged by then has been judged by the old rule, and
-    /// must not be judged again. A rule with a new name has no such past, and covers all that is logged after its `since`.
-    pub fn place_change(&mut self, ended: Option<RuleId>, begun: Option<RuleId>, ahead: BTreeMap<DepotId, Time>) {
-        if let Some(rule) = ended.and_then(|id| self.by_id.get_mut(&id)) {
-            rule.later_until = rule.later_since.clone();
-            rule.later_until.extend(ahead.iter().filter(|&(depot, time)| rule.later_since.get(depot) < Some(time)));
-        }
-        let Some(begun) = begun else { return };
-        let name = &self.by_id[&begun].name;
-        if let Some((_, earlier)) = self.by_id.range(..begun).rfind(|(_, it)| it.name == *name) {
-            let mut later_since = ahead;
-            for (&depot, &until) in &earlier.later_until {
-                later_since.entry(depot).and_modify(|since| *since = until.max(*since)).or_insert(until);
-            }
-            self.by_id.entry(begun).and_modify(|rule| rule.later_since = later_since);
-        }
-    }
-
-    /// Call for a rule that has just been placed, with the log time at which each retired sensor's depot showed that.
-    pub fn take_in_retired(&mut self, id: RuleId, retired_at: &BTreeMap<(DepotId, SensorNo), Time>) {
-        let Some(rule) = self.by_id.get_mut(&id) else { return };
-        let late = retired_at.iter().filter(|&(&(depot, _), &time)| rule.terms_at(depot).since < Some(time));
-        rule.late_retired = late.map(|(&sensor, _)| sensor).collect();
-    }
-
-    /// The rules that end in the wrong place in a depot's log, past what is `covered`, each with the right one. The log has had
-    /// the times of `run` since the last of its `starts`, and is ahead of the time that dated a rule's end by something within `lead`.
-    /// That also gives the likeliest lead, which is used only where the least proves that an end is too early.
-    pub fn misplaced_ends(
-        &self,
-        depot: DepotId,
-        covered: Time,
-        (starts, run): (&Starts, RangeInclusive<Time>),
-        lead: impl Fn(RuleId) -> (RangeInclusive<Millis>, Millis),
-    ) -> Vec<(RuleId, Time)> {
-        let right_end = |(&id, rule): (&RuleId, &ExcursionRule)| {
-            let (ended_at, until) = rule.terms.until.zip(rule.terms_at(depot).until)?;
-            let (lead, likeliest) = lead(id);
-            let taken = if ended_at + lead.start() > until { likeliest.max(*lead.start()) } else { *lead.start() };
-            // Of a rule that ended before this run, it is known only that it had ended by then.
-            let latest = (ended_at + lead.end()).max(*run.start()).max(ended_at).max(covered + 1);
-            let earliest = match ended_at + taken {
-                time if time >= *run.start() => time,
-                time => starts.place(until, time).min(*run.start()),
-            };
-            let end = match until {
-                _ if until <= covered || !rule.is_for(depot) || rule.moved_by.contains(&depot) => until,
-                _ if until >= earliest => until.min(latest),
-                _ => earliest.min(*run.end()).max(until),
-            };
-            (end != until).then_some((id, end))
-        };
-        self.by_id.iter().filter_map(right_end).collect()
+    /// Call for a rule that has just been put, with how far each depot is covered.
+    pub fn start(&mut self, id: RuleId, covered_to: Vec<Time>) {
+        self.by_id.entry(id).and_modify(|rule| rule.starts = covered_to.into());
     }
 
     pub fn named(&self, name: &str) -> Option<(RuleId, &ExcursionRule)> {
@@ -285,7 +195,7 @@ impl RuleSet {
             return Err(Flaw { key: "name", message: format!("there are already {MAX_RULES} rules; delete some") });
         }
         if let Some(old) = replaced.and_then(|id| self.by_id.get_mut(&id)) {
-            old.terms.until = rule.terms.since;
+            old.end(rule.terms.born, rule.terms.since);
         }
         self.by_id.insert(self.next, rule);
         self.next += 1;
@@ -328,50 +238,25 @@ impl Catalog {
 
     pub fn delete_rule(&mut self, name: &str, now: Time) -> Option<RuleId> {
         let (id, _) = self.rules.named(name)?;
-        self.rules.by_id.entry(id).and_modify(|rule| rule.terms.until = Some(now));
         self.version += 1;
+        self.rules.by_id.entry(id).and_modify(|rule| rule.end(self.version, Some(now)));
         Some(id)
     }
 
-    /// Forgets the ended rules that no depot has anything more to say about. `is_reported` speaks for the depots in the fleet.
-    /// Those that have `left` it may yet come back with what they logged, and each is given with its covered time and version.
-    /// Layouts must be compiled again afterwards.
-    pub fn retire_rules(&mut self, is_reported: impl Fn(RuleTerms) -> bool, left: &BTreeMap<DepotId, (Time, Version)>) {
+    /// Forgets the ended rules that no depot has anything more to say about. One that `has_left` the fleet is not waited for, but may yet
+    /// come back with what it `owes`. Layouts must be compiled again afterwards.
+    pub fn retire_rules(&mut self, owes: impl Fn(DepotId, RuleTerms) -> bool, has_left: impl Fn(DepotId) -> bool) {
         let depots = &self.depots;
         self.rules.by_id.retain(|_, rule| {
-            if rule.is_in_force() || !is_reported(rule.terms) {
+            let owing = (0..depots.len() as DepotId).filter(|&id| rule.is_for(id) && owes(id, rule.terms));
+            if rule.is_in_force() || !owing.clone().all(&has_left) {
                 return true;
             }
-            let owes = |(&id, &(time, version)): (&DepotId, &(Time, Version))| {
-                let (depot, born) = (&depots[id as usize], rule.terms.born);
-                let is_owed = rule.is_for(id)
-                    && (rule.terms_at(id).until > Some(time) || version < born)
-                    && (0..depot.sensors.len()).any(|no| !rule.leaves_out((id, depot), no as SensorNo));
-                is_owed.then_some(id)
-            };
-            rule.kept_for = left.iter().filter_map(owes).collect();
+            let has_sensors =
+                |depot: &DepotEntry| (0..depot.sensors.len()).any(|no| !rule.leaves_out(depot, no as SensorNo));
+            rule.kept_for = owing.filter(|&id| has_sensors(&depots[id as usize])).collect();
             !rule.kept_for.is_empty()
         });
-    }
-
-    /// Takes [`RuleSet::misplaced_ends`]. A rule that began where one of them ended begins where that now does, if that is
-    /// earlier. It is promised every reading after its `since`, so otherwise the two overlap.
-    pub fn move_ends(&mut self, depot: DepotId, ends: Vec<(RuleId, Time)>) {
-        self.version += 1;
-        for (id, end) in ends {
-            let mut rules = self.rules.by_id.range_mut(id..).map(|it| it.1);
-            let Some(rule) = rules.next() else { continue };
-            let old = rule.terms_at(depot);
-            let end = old.since.map_or(end, |since| since.max(end));
-            rule.later_until.insert(depot, end);
-            rule.moved_by.insert(depot);
-            let next = rules
-                .find(|it| it.name == rule.name)
-                .filter(|it| it.terms_at(depot).since == old.until && Some(end) < old.until);
-            if let Some(next) = next {
-                next.later_since.insert(depot, end);
-            }
-        }
     }
 
     /// The rules as they apply to one depot, in order of id.
@@ -383,7 +268,7 @@ impl Catalog {
     pub fn applies_at(&self, rule: &ExcursionRule, id: DepotId) -> bool {
         let depot = &self.depots[id as usize];
         let mut sensors = (0..depot.sensors.len()).map(|no| no as SensorNo);
-        sensors.any(|no| !rule.leaves_out((id, depot), no) && self.predicate_of(rule, id, no).can_hold())
+        sensors.any(|no| !rule.leaves_out(depot, no) && self.predicate_of(rule, id, no).can_hold())
     }
 
     /// What a rule's condition comes to for one sensor.
@@ -414,7 +299,7 @@ impl<'a> MonitorCompiler<'a> {
             let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
             for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
                 let entry = &depot.sensors[usize::from(sensor)];
-                if whole.leaves_out((id, depot), sensor) {
+                if whole.leaves_out(depot, sensor) {
                     continue;
                 }
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);

@@ -326,7 +326,10 @@ impl ControlRoom {
 
     /// The time that answers are given at.
     pub fn time(&mut self, at: Instant) -> Time {
-        self.answering_root().time(at)
+        let recorded = self.state.recorded_time().filter(|_| self.leader.is_none());
+        let root = self.answering_root();
+        // Rebooted roots that have no leader know only when they last ran.
+        recorded.filter(|_| root.keeper.kept().is_none()).unwrap_or_else(|| root.time(at))
     }
 
     /// The leader, or else a root that has kept the time.
@@ -351,8 +354,7 @@ impl ControlRoom {
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
-        let root = self.answering_root();
-        let (now, time) = (root.now(at), root.time(at));
+        let (now, time) = (self.answering_root().now(at), self.time(at));
         let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
         Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::Cursor;
-use tiertrack_query::{DepotId, Millis, Profile, RuleText, Time, Version};
+use tiertrack_query::{DepotId, Millis, Profile, RuleId, RuleTerms, RuleText, Time, Version};
 use tiertrack_root::{Excursion, State};
 
 use super::action::Action;
@@ -18,10 +18,12 @@ use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
 use super::roster::{Depot, KINDS, LIMITS, Labels, REGIONS, Roster, Sensor};
+use super::rule_times::RuleEnd;
 use super::truth::{DepotTruth, Fact, Logged};
 
-/// A rule's notice, and the time between two ticks.
-const PLACING_ERROR: Millis = 2000;
+/// How long after a rule is made its `since` comes, and the contract's tolerance of that.
+const NOTICE: Millis = 1500;
+const TOLERANCE: Millis = 2000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rule {
@@ -77,8 +79,12 @@ struct Run {
     readings: Vec<Logged>,
     /// The version of the fleet that the reading which ended it was logged under.
     ended_under: Option<Version>,
+    /// And when it was logged.
+    ended_at: Option<Time>,
     /// With whether it was cut.
     end: Option<(Time, bool)>,
+    /// When its rule was changed, if that has cut it.
+    rule_ended_at: Option<Time>,
     /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
     /// depot heard of a retirement.
     has_stood: Option<bool>,
@@ -90,6 +96,8 @@ struct Trail {
     /// How many of the depot's covered readings and resets have been followed.
     facts: usize,
     resets: usize,
+    /// How far it was covered at the last check.
+    covered_to: Time,
     /// How far it was covered when the rule was made.
     made_at: Option<Time>,
     /// How far it was covered when it first reported under the rule, or had to have.
@@ -98,24 +106,16 @@ struct Trail {
     /// The excursions that have ended.
     ended: Vec<Run>,
     retired: BTreeMap<usize, Time>,
-    /// The sensors that were retired before the rule was made, but after its `since` in this log, with when that was shown.
-    late_retired: BTreeMap<usize, Time>,
     /// The rule was made and ended while the depot was out of the fleet, so it never was for its sensors.
     was_left_out: bool,
     /// The depot has heard of the rule, and says that it is still looking back. Its runs are listed when it has.
     is_looking_back: bool,
-    /// Where the rule begins and ends in this depot's log, which is later if that was ahead at a change of the rule.
+    /// Where the rule begins and ends in this depot's log.
     since: Option<Time>,
     until: Option<Time>,
-    /// When the rule really ended.
-    ended_at: Instant,
-    /// All clocks were true then, so no start excuses a move.
-    had_true_clocks: bool,
-    /// What the depot's log time really was when the rule ended, if it was running.
-    log_time_at_end: Option<Time>,
-    /// When it had last logged a reading then, and on which disk. A restart can take its clock back as far as that, and
-    /// another disk knows nothing of it.
-    logged_by_end: Option<(Time, usize)>,
+    end: Option<RuleEnd>,
+    /// The rule has ended, and the root does not give it to this depot. So it must be for none of the sensors that there were.
+    is_dropped: bool,
 }
 
 #[derive(Clone)]
@@ -123,16 +123,21 @@ struct Ruling {
     name: String,
     rule: Rule,
     born: Version,
+    /// The place in the log of the depot in hand.
     since: Option<Time>,
     until: Option<Time>,
-    /// The `since` that clients are told.
+    /// The `since` that clients are told, and when that really was.
     shown_since: Option<Time>,
+    began_at: Option<Instant>,
+    /// The version that ended it, and the root's time.
+    ended: Option<(Version, Time)>,
     /// By depot.
     trails: Vec<Trail>,
 }
 
 /// What the rest of the oracle knows, once it has followed a snapshot.
 pub struct Scene<'a> {
+    pub now: Instant,
     pub roster: &'a Roster,
     pub truths: &'a [DepotTruth],
     /// Bits by depot: those that have left the fleet, and are no longer waited for.
@@ -147,10 +152,7 @@ pub struct Excursions {
     rulings: Vec<Ruling>,
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
-    /// By depot and sensor, the first covered time at which it was retired.
-    retired_at: BTreeMap<(usize, usize), Time>,
     changes: u64,
-    catalog_version: Version,
     /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
     tallies: Vec<[u64; 3]>,
     pub gaps: Gaps,
@@ -165,11 +167,11 @@ impl Excursions {
 
     /// Adds, changes or deletes a rule.
     pub fn put(&mut self, name: &str, rule: Option<Rule>, time: Option<Time>, born: Version) {
-        if let Some(old) = self.rulings.iter_mut().find(|it| it.name == name && it.until.is_none()) {
+        if let Some(old) = self.rulings.iter_mut().find(|it| it.name == name && it.ended.is_none()) {
             if Some(&old.rule) == rule.as_ref() {
                 return;
             }
-            old.until = time;
+            old.ended = time.map(|time| (born, time));
         }
         let ruling = |rule| Ruling {
             name: name.into(),
@@ -178,6 +180,8 @@ impl Excursions {
             since: time,
             until: None,
             shown_since: time,
+            began_at: None,
+            ended: None,
             trails: Vec::new(),
         };
         self.rulings.extend(rule.map(ruling));
@@ -192,94 +196,39 @@ impl Excursions {
         let Some((old, id)) = earlier.iter_mut().zip(0..).filter(|(old, _)| old.name == new.name).last() else {
             return;
         };
-        if state.catalog().rules.get(id).is_some_and(|rule| rule.terms.until.is_none()) && old.rule.means(&new.rule) {
-            old.until = None;
+        if state.catalog().rules.get(id).is_some_and(|rule| rule.is_in_force()) && old.rule.means(&new.rule) {
+            old.ended = None;
             self.rulings.pop();
         }
     }
 
-    /// Call after each edit. The root says where a change of rule falls in each log. That may
-    /// be later than the change only as far as the log is ahead, and not at all with `true_clocks`.
-    pub fn place_changes(
-        &mut self,
-        now: Instant,
-        state: &State,
-        truths: &[DepotTruth],
-        log_times: &[Option<Time>],
-        true_clocks: bool,
-    ) -> Result<()> {
+    /// Call after each edit, with the log time of each depot that is running.
+    pub fn place_changes(&mut self, now: Instant, state: &State, truths: &[DepotTruth], log_times: &[Option<Time>]) {
         self.undo_rewording(state);
-        let mut latest = BTreeMap::<(String, usize), Option<Time>>::new();
-        for (id, ruling) in (0..).zip(&mut self.rulings) {
+        let newest = self.rulings.last().map(|ruling| ruling.born);
+        for ruling in &mut self.rulings {
+            if ruling.shown_since.is_some() && ruling.began_at.is_none() {
+                ruling.began_at = Some(now + NOTICE);
+                let trail = |truth: &DepotTruth| Trail { since: Some(truth.covered_to), ..Trail::default() };
+                ruling.trails = truths.iter().map(trail).collect();
+            }
             ruling.trails.resize_with(truths.len(), Trail::default);
+            let Some((version, _)) = ruling.ended else { continue };
+            let at = if newest == Some(version) { now + NOTICE } else { now };
             for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
-                let earlier = latest.get(&(ruling.name.clone(), depot)).copied();
-                let reached_at = truth.reached_at.filter(|_| !true_clocks);
-                let log_time = reached_at.map(|at| truth.covered_to + (now - at) + PLACING_ERROR);
-                let terms = state.catalog().rules.get(id).map(|rule| rule.terms_at(depot as DepotId));
-                if trail.since.is_none() {
-                    trail.since = terms.map_or(ruling.since, |terms| terms.since);
-                    let most = ruling.since.max(earlier.and_then(|until| until.max(log_time)));
-                    ensure!((ruling.since..=most).contains(&trail.since), "a rule begins wrongly: d{depot}, {terms:?}");
-                }
-                if trail.until.is_none() {
-                    trail.until = terms.map_or(ruling.until, |terms| terms.until);
-                    (trail.ended_at, trail.had_true_clocks) = (now, true_clocks);
-                    trail.logged_by_end = truth.last_logged_at().zip(truth.only_disk());
-                    trail.log_time_at_end = log_times.get(depot).copied().flatten().filter(|_| !true_clocks);
-                    let most = ruling.until.max(trail.since).max(log_time);
-                    ensure!((ruling.until..=most).contains(&trail.until), "a rule ends wrongly: d{depot}, {terms:?}");
-                }
-                latest.insert((ruling.name.clone(), depot), trail.until);
+                trail.end.get_or_insert_with(|| RuleEnd::new(at, truth, log_times.get(depot).copied().flatten()));
             }
         }
-        Ok(())
     }
 
-    /// A depot that has started again may have a change of rule moved, where it is not yet covered. That may be only
-    /// towards where its log really was, and never to before the change. After two starts it may go too far, but not past the last.
-    fn follow_moves(&mut self, state: &State, truths: &[DepotTruth]) -> Result<()> {
-        for (id, ruling) in (0..).zip(&mut self.rulings) {
-            let Some(rule) = state.catalog().rules.get(id) else { continue };
-            for (depot, (trail, truth)) in (0..).zip(ruling.trails.iter_mut().zip(truths)) {
-                let (terms, covered_to) = (rule.terms_at(depot), Some(truth.covered_to));
-                // A change has notice, and a depot may start before that is over.
-                let in_notice = truth.starts.iter().filter(|it| (0..=PLACING_ERROR).contains(&(it.0 - trail.ended_at)));
-                let at_end = trail.log_time_at_end.max(in_notice.map(|it| it.1).max());
-                let latest = trail.until.max(at_end.map(|time| time + PLACING_ERROR));
-                let furthest = latest.max(truth.second_start_after(trail.ended_at));
-                let furthest = if trail.had_true_clocks { trail.until } else { furthest };
-                let unruled = truth.first_logged_after(trail.ended_at + PLACING_ERROR);
-                let is_late =
-                    trail.until.is_some() && terms.until > latest && unruled.is_some() && unruled <= terms.until;
-                self.gaps.extend(is_late.then_some(Gap::RuleOutlastsItsEnd));
-                let logged = trail.logged_by_end.filter(|it| truth.only_disk() == Some(it.1)).map(|it| it.0);
-                let earliest = ruling.until.max(trail.until.min(logged));
-                let moves = [
-                    (&mut trail.until, terms.until, earliest..=furthest),
-                    (&mut trail.since.clone(), terms.since, ruling.since..=trail.since),
-                ];
-                for (old, new, allowed) in moves.into_iter().filter(|(old, new, _)| old.is_some() && **old != *new) {
-                    ensure!(
-                        allowed.contains(&new) && covered_to < new.min(*old),
-                        "a rule moves wrongly: d{depot}, {terms:?}"
-                    );
-                    *old = new;
-                }
-                trail.since = trail.since.and(terms.since);
-            }
-        }
-        Ok(())
-    }
-
-    /// What is listed under the other rules of one rule's name that overlap with it at a depot.
-    fn twins(&self, no: usize, depot: usize, listed: &[Listed]) -> Twins {
-        let terms = |it: &Ruling| it.trails.get(depot).map(|trail| (trail.since, trail.until.unwrap_or(Time::MAX)));
-        let (own, mut twins) = (&self.rulings[no], Twins::new());
-        for (_, (other, listed)) in self.rulings.iter().zip(listed).enumerate().filter(|it| it.0 != no) {
-            let Some((a, b)) = terms(own).zip(terms(other)).filter(|_| other.name == own.name) else { continue };
-            for &key in listed.keys().filter(|_| a.0.max(b.0) < Some(a.1.min(b.1))) {
-                twins.entry(key).and_modify(|until| *until = b.1.max(*until)).or_insert(b.1);
+    /// What is listed under the other rules of one rule's name.
+    fn twins(&self, no: usize, listed: &[Listed]) -> Twins {
+        let (others, mut twins) = (self.rulings.iter().zip(listed).enumerate(), Twins::new());
+        for (_, (_, listed)) in
+            others.filter(|(other, (ruling, _))| *other != no && ruling.name == self.rulings[no].name)
+        {
+            for (&key, excursion) in listed {
+                twins.entry(key).or_default().push(excursion.end.map(|end| (end, excursion.is_cut)));
             }
         }
         twins
@@ -291,9 +240,6 @@ impl Excursions {
     }
 
     pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
-        if std::mem::replace(&mut self.catalog_version, state.catalog().version) != state.catalog().version {
-            self.follow_moves(state, scene.truths)?;
-        }
         let (record, depots) = (state.excursions(), scene.truths.len());
         let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
         self.checked_at.resize(depots, None);
@@ -305,33 +251,19 @@ impl Excursions {
                 continue;
             }
             self.tallies[depot] = [0; 3];
-            for (no, sensor) in scene.roster.depots[depot].sensors.iter().enumerate() {
-                if sensor.retired_in.is_some_and(|version| version <= cursor.fleet) {
-                    self.retired_at.entry((depot, no)).or_insert(cursor.time);
-                }
-            }
             let mut listed = vec![Listed::new(); self.rulings.len()];
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
                 of_rule.insert((id.sensor.into(), id.start), excursion);
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
-            let twins = Vec::from_iter((0..listed.len()).map(|no| self.twins(no, depot, &listed)));
+            let twins = Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed)));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots, Trail::default);
-                if state.catalog().rules.get(id).is_some() {
-                    ruling.shown_since = record.later_since(id).or(ruling.since);
-                }
-                let (everywhere, trail) = ((ruling.since, ruling.until), &ruling.trails[depot]);
-                (ruling.since, ruling.until) = (trail.since.or(ruling.since), trail.until.or(ruling.until));
-                if ruling.trails[depot].made_at.is_none() && ruling.since.is_some() {
-                    let own = self.retired_at.range((depot, 0)..(depot + 1, 0)).map(|(key, &time)| (key.1, time));
-                    ruling.trails[depot].late_retired = own.filter(|it| Some(it.1) > ruling.since).collect();
-                }
-                let outcome = ruling.follow(depot, cursor, scene).and_then(|()| {
+                let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
+                let outcome = outcome.and_then(|()| {
                     ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
                 });
-                (ruling.since, ruling.until) = everywhere;
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)
                 })?;
@@ -343,10 +275,42 @@ impl Excursions {
 
 /// By sensor and start.
 type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
-/// The same, with the end of the rule that each is listed under.
-type Twins = BTreeMap<(usize, Time), Time>;
+/// The same, with how each has ended.
+type Twins = BTreeMap<(usize, Time), Vec<Option<(Time, bool)>>>;
 
 impl Ruling {
+    /// Makes this the depot in hand, and takes its word for where the rule has ended, if that is where it may.
+    fn place(&mut self, id: RuleId, depot: usize, state: &State, scene: &Scene) -> Result<()> {
+        let (trail, truth) = (&mut self.trails[depot], &scene.truths[depot]);
+        if let Some(((ended, _), end)) =
+            self.ended.zip(trail.end.as_mut()).filter(|_| trail.until.is_none() && !trail.is_dropped)
+        {
+            let monitors = state.catalog().monitors(depot as DepotId);
+            let mut own = monitors.iter().filter(|monitor| monitor.rule == id).peekable();
+            trail.is_dropped = own.peek().is_none();
+            let cursor = state.cursor(depot as DepotId);
+            let terms = RuleTerms { born: self.born, ended: Some(ended), ..RuleTerms::default() };
+            if !trail.is_dropped {
+                let until = cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to));
+                // A depot that is still looking back for a rule lists nothing under it, so that is how far it trails.
+                if !(cursor.looked_back() + 1..=cursor.version).contains(&self.born) && !trail.is_looking_back {
+                    end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;
+                }
+                if let Some(until) = until {
+                    end.check_place(truth, until, own.any(|monitor| monitor.is_periodic))?;
+                }
+                trail.until = until;
+            }
+            ensure!(
+                !scene.is_at_rest || trail.is_dropped || trail.until.is_some() || scene.roster.depots[depot].retired,
+                "a rule never ends"
+            );
+        }
+        trail.covered_to = truth.covered_to;
+        (self.since, self.until) = (trail.since.or(self.shown_since), trail.until);
+        Ok(())
+    }
+
     /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
     fn is_excursion(&self, run: &Run, sensor: &Sensor) -> Option<bool> {
         let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
@@ -354,27 +318,41 @@ impl Ruling {
             |version| Some(first.fleet) < version && run.ended_under.is_none_or(|end| version <= Some(end));
         let later = sensor.profiles.iter().filter(|it| is_meanwhile(it.0)).map(|it| it.1);
         let periods = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(|it| it.period.is_some()));
+        // One that was confirmed before the rule began is listed only if it goes on.
+        let is_long = last.reading.time - first.reading.time >= self.rule.held_for;
+        let was_pending =
+            |deadline| !is_long && Some(deadline) > self.since && run.ended_at.is_none_or(|at| Some(at) > self.since);
+        let is_new = |deadline| Some(last.logged_at) > self.since || was_pending(deadline);
+        let are_new = Vec::from_iter(self.deadlines(run, sensor).map(|(deadline, _)| is_new(deadline)));
         match run.has_stood {
-            _ if Some(last.logged_at) <= self.since => Some(false),
-            _ if last.reading.time - first.reading.time >= self.rule.held_for => Some(true),
+            _ if !are_new.contains(&true) => Some(false),
+            _ if is_long => Some(true),
             _ if !periods.contains(&true) => Some(false),
+            _ if are_new.contains(&false) => None,
             Some(true) if periods.contains(&false) => None,
             has_stood => has_stood,
         }
     }
 
-    /// Notes that nothing which was logged by `time` has ended a sensor's run. A depot waits for uploads by the latest profile that
-    /// it has, however old the readings are.
+    /// When a run will have stood for long enough, and whether that waits for an upload. A depot goes by the latest profile that it
+    /// has, however old the readings are, so there is one for each.
+    fn deadlines(&self, run: &Run, sensor: &Sensor) -> impl Iterator<Item = (Time, bool)> {
+        let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
+        let deadline = first.logged_at + self.rule.held_for;
+        let later = sensor.profiles.iter().filter(move |it| it.0 > Some(first.fleet)).map(|it| it.1);
+        later.chain([sensor.profile_in(first.fleet)]).map(move |profile: Profile| match profile.uploads_every {
+            None => (deadline, false),
+            Some(wait) => (deadline.max(last.logged_at) + wait, true),
+        })
+    }
+
+    /// Notes that nothing which was logged by `time` has ended a sensor's run.
     fn wait_until(&self, run: Option<&mut Run>, sensor: &Sensor, time: Time, is_sure: bool) {
         let Some(run) = run.filter(|run| run.has_stood == Some(false)) else { return };
-        let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
-        let (time, deadline) = (self.until.map_or(time, |until| until.min(time)), first.logged_at + self.rule.held_for);
-        let later = sensor.profiles.iter().filter(|it| it.0 > Some(first.fleet)).map(|it| it.1);
-        let is_due = |profile: Profile| match profile.uploads_every {
-            None => deadline <= time,
-            Some(wait) => deadline.max(last.logged_at) + wait <= time && Some(last.logged_at) > self.since,
-        };
-        let verdicts = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(is_due));
+        let time = self.until.map_or(time, |until| until.min(time));
+        let is_due =
+            |(deadline, is_upload): (Time, bool)| deadline <= time && (!is_upload || Some(deadline) > self.since);
+        let verdicts = Vec::from_iter(self.deadlines(run, sensor).map(is_due));
         if verdicts.contains(&true) {
             run.has_stood = (is_sure && !verdicts.contains(&false)).then_some(true);
         }
@@ -412,12 +390,12 @@ impl Ruling {
             };
             ensure!(!unseen.iter().any(is_promised), "a reading after `since` went unjudged with its disk");
         }
-        // A depot whose clock is ahead may have been covered past `since` before there was any such rule. The `since`
-        // that is shown must then allow for that, and the depot must be covered no further without the rule.
+        // Once `since` has come, by its log or in truth, a depot must be covered no further without the rule.
         // And a rule that is made once a depot has left the fleet is not for its sensors.
         let made_at = *trail.made_at.get_or_insert(if *retired { Time::MAX } else { truth.covered_to });
-        let promised_after = self.shown_since.min(self.since.max(Some(made_at)));
-        let is_due = self.since.is_some() && made_at < Time::MAX && promised_after < Some(truth.covered_to);
+        let has_come =
+            self.shown_since < Some(truth.covered_to) || self.began_at.map(|at| at + TOLERANCE) < truth.reached_at;
+        let is_due = self.since.is_some() && made_at < truth.covered_to && has_come;
         if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
             trail.heard_at.get_or_insert(truth.covered_to);
         }
@@ -427,10 +405,9 @@ impl Ruling {
                 // Another disk may have heard of a retirement before this one did.
                 // A rule is still for a sensor that was retired before it, but for what the depot had been covered to then.
                 let is_over = |&shown_at: &Time| logged.logged_at <= shown_at;
-                // Or that was after its `since`, in a log that was ahead.
-                let is_promised = trail.late_retired.get(&sensor).is_some_and(|&time| logged.logged_at <= time);
                 if self.until.is_some_and(|until| logged.logged_at > until)
-                    || trail.retired.get(&sensor).is_some_and(is_over) && !is_promised
+                    || trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended)
+                    || trail.retired.get(&sensor).is_some_and(is_over)
                 {
                     continue;
                 }
@@ -445,10 +422,17 @@ impl Ruling {
                     fact.previous.map(|it| it.value),
                 ) == Some(true)
                 {
-                    let run = Run { readings: Vec::new(), ended_under: None, end: None, has_stood: Some(false) };
+                    let run = Run {
+                        readings: Vec::new(),
+                        ended_under: None,
+                        ended_at: None,
+                        end: None,
+                        rule_ended_at: None,
+                        has_stood: Some(false),
+                    };
                     trail.running.entry(sensor).or_insert(run).readings.push(logged);
                 } else if let Some(run) = trail.running.get_mut(&sensor) {
-                    run.ended_under = Some(logged.fleet);
+                    (run.ended_under, run.ended_at) = (Some(logged.fleet), Some(logged.logged_at));
                     if logged.reading.time - run.readings[0].reading.time >= self.rule.held_for {
                         run.has_stood = Some(true);
                     }
@@ -459,13 +443,7 @@ impl Ruling {
                 }
             }
         }
-        for (sensor, time) in trail.late_retired.clone() {
-            if let Some(run) = trail.running.get_mut(&sensor).filter(|run| run.readings[0].logged_at <= time) {
-                self.wait_until(Some(run), &sensors[sensor], time, false);
-                end(&mut trail, sensor, self.until.map_or(time, |until| until.min(time)), true);
-            }
-        }
-        trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.until.is_some();
+        trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.ended.is_some();
         let is_gone = |sensor: usize| {
             sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet)
                 || scene.released >> depot & 1 == 1
@@ -473,7 +451,11 @@ impl Ruling {
         for (&sensor, run) in &mut trail.running {
             self.wait_until(Some(run), &sensors[sensor], truth.covered_to, !is_gone(sensor));
         }
-        self.until.filter(|&until| until <= truth.covered_to).into_iter().for_each(|until| cut_all(&mut trail, until));
+        if self.until.is_some() {
+            trail.running.values_mut().for_each(|run| run.rule_ended_at = self.ended.map(|(_, time)| time));
+            let working = Vec::from_iter(trail.running.keys().copied().filter(|&sensor| !is_gone(sensor)));
+            working.into_iter().for_each(|sensor| end(&mut trail, sensor, Time::MAX, true));
+        }
         for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {
             end(&mut trail, sensor, truth.covered_to, true);
             let is_retired = sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet);
@@ -548,11 +530,20 @@ impl Ruling {
         let a_day_back = last_before.map(|it| it.reading.time - DAY);
         let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
         let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
+        let twins =
+            Vec::from_iter(starts.clone().filter_map(|(_, it)| twins.get(&(sensor, it.reading.time))).flatten());
         let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
         let Some((skipped, excursion)) = found else {
-            // Where two rules of one name overlap, a run is listed under one of them for as long as that holds.
-            let last = run.readings[run.readings.len() - 1].logged_at;
-            if twins.get(&(sensor, first.reading.time)).is_some_and(|&until| last <= until) {
+            // A run that two rules of one name both find is listed under one of them, for as long as they agree on it.
+            let is_cut = |end: Option<(Time, bool)>| end.is_some_and(|(_, is_cut)| is_cut);
+            // One that was followed only until its rule ended is all there in a twin that went on.
+            let last = run.readings[run.readings.len() - 1].reading.time;
+            let went_on =
+                |twin: Option<(Time, bool)>| run.rule_ended_at.is_some() && twin.is_some_and(|it| it.0 > last);
+            let agrees = |twin: Option<(Time, bool)>| {
+                twin == run.end || is_cut(run.end) && (twin.is_none() || is_cut(twin) || went_on(twin))
+            };
+            if twins.iter().any(|&&twin| agrees(twin)) {
                 return Ok(());
             }
             let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
@@ -564,7 +555,12 @@ impl Ruling {
             return Ok(());
         };
         let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
-        let end = run.end.map(|(end, is_cut)| (end.max(run.readings[skipped].reading.time), is_cut));
+        let start = run.readings[skipped].reading.time;
+        // One that became an excursion only after its rule had been changed is cut when it did.
+        let by_rule = run.rule_ended_at.map_or(Time::MAX, |time| time.max(start + self.rule.held_for));
+        let end = run.end.map(|(end, is_cut)| (end.min(by_rule).max(start), is_cut));
+        let is_twice = !excursion.is_cut && twins.contains(&&end) && skipped == 0 && !is_trimmed;
+        ensure!(!is_twice, "an excursion is listed twice: {}", describe());
         // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
         let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
         let last = run.readings[run.readings.len() - 1].logged_at;

@@ -31,9 +31,6 @@ pub enum Gap {
     /// An excursion is missing or wrong, and damage has taken covered readings of its run or beside it:
     /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
     ExcursionWrongAfterDamage,
-    /// A rule was kept for readings that came after its end, at a depot that had started twice in that outage:
-    /// `known_issue_a_rule_outlasts_its_deletion_if_either_of_two_starts_can_have_had_the_fast_clock`
-    RuleOutlastsItsEnd,
     /// Restored roots heard of a lost disk only after they had counted from the next, and a hub had been away:
     /// `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`
     ResetShownLate,

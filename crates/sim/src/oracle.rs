@@ -230,13 +230,13 @@ impl Oracle {
             self.rows_checked += answer.rows.len() as u64;
             self.rows_held += held as u64;
         }
-        self.check_excursions(state, false)
+        self.check_excursions(now, state, false)
     }
 
     /// Call after [`Oracle::check`].
-    pub fn check_excursions(&mut self, state: &State, is_at_rest: bool) -> Result<()> {
+    pub fn check_excursions(&mut self, now: Instant, state: &State, is_at_rest: bool) -> Result<()> {
         let Oracle { roster, truths, released, .. } = self;
-        self.excursions.check(state, &excursions::Scene { roster, truths, released: *released, is_at_rest })?;
+        self.excursions.check(state, &excursions::Scene { now, roster, truths, released: *released, is_at_rest })?;
         self.gaps.extend(&self.excursions.gaps);
         Ok(())
     }

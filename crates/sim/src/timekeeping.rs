@@ -36,9 +36,9 @@ pub struct Timekeeping {
     /// The errors of the roots' clocks lately.
     recent: VecDeque<(Instant, Vec<Millis>)>,
     was_misled: bool,
-    /// Since when most roots' clocks have been away from the time. And since when they have asked the leader for a step that it must take.
+    /// Since when most roots' clocks have been away from the time. And since when they have asked for a step that must be taken, and to which error.
     astray_since: Option<Instant>,
-    owed_since: Option<Instant>,
+    owed_since: Option<(Instant, Millis)>,
     /// The roots that have kept the time, each with since when it has been in touch, if it is.
     keepers: BTreeMap<usize, Option<Instant>>,
     /// The roots have been founded or restored, and have yet to set a time.
@@ -225,17 +225,20 @@ impl World {
         let is_agreed =
             |error: &Millis| 2 * heard.iter().filter(|it| (*it - error).abs() <= 2000).count() > errors.len();
         let from = used.or(self.control.state.recorded_time().map(|time| time - (EPOCH + now)));
-        let is_owed = heard.iter().copied().find(is_agreed).zip(from).is_some_and(|(agreed, from)| {
+        let owed = heard.iter().copied().find(is_agreed).zip(from).filter(|&(agreed, from)| {
             let (step, is_seconded) = (agreed - from, self.is_seconded(agreed, true));
             let is_clear = [-HEARSAY, HEARSAY].into_iter().all(|slack| is_allowed(step + slack, is_seconded));
             is_clear && (used.is_none() || step.abs() > 2 * TOLERANCE)
         });
-        let since = *self.timekeeping.owed_since.get_or_insert(now);
-        self.timekeeping.owed_since = is_owed.then_some(since);
+        // Clocks that move again ask for another step, which has to last in its turn.
+        let before = self.timekeeping.owed_since;
+        let carry_on =
+            |(agreed, _): (Millis, _)| before.filter(|it| (it.1 - agreed).abs() <= TOLERANCE).unwrap_or((now, agreed));
+        self.timekeeping.owed_since = owed.map(carry_on);
         // Answers show a step half a minute after it is taken. Rebooted roots may wait as long for hubs to link.
         let patience = if used.is_some() { FOLLOWED_WITHIN - 30_000 } else { 30_000 };
         ensure!(
-            !is_owed || now - since <= patience,
+            self.timekeeping.owed_since.is_none_or(|(since, _)| now - since <= patience),
             "a step is not followed: clocks are {errors:?} out, and the time {used:?}"
         );
         Ok(())
@@ -251,7 +254,7 @@ impl World {
             let is_in_reach = match node {
                 Node::Root(root) => self.control.roots[root].is_in_touch(now),
                 Node::Hub(_) => self.reaches_the_roots(node) && !is_throttled,
-                Node::Depot(depot) | Node::Copy(depot) => self.shown.1.fresh >> depot & 1 == 1,
+                Node::Depot(depot) | Node::Copy(depot) => !self.has_own_checker && self.shown.1.fresh >> depot & 1 == 1,
             };
             let error = self.clock_error(node) - used;
             let standings = &mut self.timekeeping.standings;

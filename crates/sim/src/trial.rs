@@ -99,7 +99,9 @@ pub fn come_to_rest(world: &mut World) -> Result<()> {
         world.run_for(4000)?;
         match check_rest(world) {
             Err(why) if world.now < give_up_at => world.note(format_args!("not at rest: {why:#}")),
-            outcome => return outcome.and_then(|()| world.oracle.check_excursions(&world.control.state, true)),
+            outcome => {
+                return outcome.and_then(|()| world.oracle.check_excursions(world.now, &world.control.state, true));
+            }
         }
     }
 }

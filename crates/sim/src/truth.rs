@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tiertrack_depot::Receipt;
 use tiertrack_protocol::answers::Source;
 use tiertrack_protocol::{Cursor, LostRange};
-use tiertrack_query::{Gap, Mark, Millis, Reading, Time, Version};
+use tiertrack_query::{Gap, Mark, Millis, Reading, RuleTerms, Time, Version};
 
 use super::clock::{EPOCH, Instant};
 use super::gap::{self, Gaps};
@@ -107,6 +107,8 @@ pub struct DepotTruth {
     counted: (usize, usize),
     /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
     reports: VecDeque<(Time, Moment, usize, Option<Claim>, Marks)>,
+    /// Every cursor that it has reported under the present roots' versions, and from which disk.
+    cursors: Vec<(Cursor, usize)>,
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
     doubted: HashSet<Key>,
@@ -172,6 +174,7 @@ impl DepotTruth {
             versions,
             counted,
             reports,
+            cursors: Vec::new(),
             confirmed_at: None,
             reached_at: None,
             starts: Vec::new(),
@@ -408,24 +411,20 @@ impl DepotTruth {
         Ok(())
     }
 
-    pub fn reported(&mut self, time: Time, at: Moment, is_of_copy: bool, claim: Option<Claim>, marks: Marks) {
+    pub fn reported(&mut self, cursor: Cursor, at: Moment, is_of_copy: bool, claim: Option<Claim>, marks: Marks) {
         let disk = if is_of_copy { self.rival } else { Some(self.current) };
-        self.reports.extend(disk.map(|disk| (time, at, disk, claim, marks)));
+        self.reports.extend(disk.map(|disk| (cursor.time, at, disk, claim, marks)));
+        self.cursors.extend(disk.map(|disk| (cursor, disk)));
+    }
+
+    /// The first time after `from` that it has reported with a rule at its end. A hub may have merged that report with later ones.
+    pub fn end_of(&self, rule: RuleTerms, from: Time) -> Time {
+        let own = self.cursors.iter().filter(|&&(cursor, disk)| disk == self.counted.0 && cursor.is_past_end_of(rule));
+        own.map(|(cursor, _)| cursor.time).filter(|&time| time > from).fold(self.covered_to, Time::min)
     }
 
     pub fn last_logged_at(&self) -> Option<Time> {
         self.disk().logged.last().map(|last| last.logged_at)
-    }
-
-    /// The log time of the first reading on its disk that was really logged after a moment.
-    pub fn first_logged_after(&self, at: Instant) -> Option<Time> {
-        self.disk().logged.iter().find(|it| it.at > at).map(|it| it.logged_at)
-    }
-
-    /// The log time of its last start, if that was after a moment, and another has come since its last covered reading.
-    pub fn second_start_after(&self, at: Instant) -> Option<Time> {
-        let [.., (earlier, _), (last, began)] = self.starts[..] else { return None };
-        (last >= at && self.facts.last().is_none_or(|fact| fact.logged.at <= earlier)).then_some(began)
     }
 
     pub fn log(&mut self, logged: Logged) {

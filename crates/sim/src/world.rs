@@ -468,7 +468,7 @@ impl World {
                         let at = (now - short.max(0), vouches);
                         let marks = report.cursor.mark.map(|mark| (mark, site.log().of_readings(mark)));
                         self.sites[depot].cursors.push(report.cursor);
-                        self.oracle.truths[depot].reported(report.cursor.time, at, is_copy, claim, marks);
+                        self.oracle.truths[depot].reported(report.cursor, at, is_copy, claim, marks);
                     }
                 }
             }
@@ -514,8 +514,7 @@ impl World {
                 &self.control.state,
                 &self.oracle.truths,
                 &Vec::from_iter(self.sites.iter().map(log_time)),
-                self.plan.true_clocks,
-            )?;
+            );
             self.progress.disturb(self.now);
             if is_fleet {
                 self.follow_fleet()?;

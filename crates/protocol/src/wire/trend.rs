@@ -200,9 +200,13 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(11, 0)[..1], &likely, &mut cursor.copied_to) {
             coder.plain(&mut cursor.copied_to);
         }
-        let mut rare = (*floor, *losses, cursor.looking_back);
-        coder.usually(context!(Field::Cursor), &(last.floor, last.losses, last.looking_back), &mut rare);
-        (*floor, *losses, cursor.looking_back) = rare;
+        let mut rare = (*floor, *losses, cursor.looking_back, cursor.ending, cursor.clock_error);
+        coder.usually(
+            context!(Field::Cursor),
+            &(last.floor, last.losses, last.looking_back, last.ending, last.clock_error),
+            &mut rare,
+        );
+        (*floor, *losses, cursor.looking_back, cursor.ending, cursor.clock_error) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

@@ -79,6 +79,8 @@ fn cursor() -> BoxedStrategy<Cursor> {
         fleet: version / 2,
         rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
         looking_back: (time % 3 == 0).then_some(version / 3),
+        ending: (time % 7 == 0).then_some(version / 4),
+        clock_error: (newest % 4 * time.signum()) as i32,
         time,
         version,
         readings,

@@ -150,7 +150,7 @@ impl ExcursionFinder {
             let monitor = &monitors[track.monitor];
             match earlier.iter().find_map(|earlier| earlier.track_like(monitor, track.sensor)) {
                 Some(known) => (track.run, track.is_in_doubt) = (known.run, known.is_in_doubt),
-                None => unknown.extend(monitor.terms.until.is_none_or(|until| time < until).then_some(place)),
+                None => unknown.push(place),
             }
         }
         let mut search = RunSearch::of_places(log, floor, unknown, finder, false)?;
@@ -265,7 +265,7 @@ impl ExcursionFinder {
     fn track_like(&self, monitor: &Monitor, sensor: SensorNo) -> Option<&Track> {
         self.tracks[self.places_of(sensor)].iter().find(|track| {
             let old = &self.monitors[track.monitor];
-            let terms = crate::RuleTerms { until: old.terms.until.or(monitor.terms.until), ..old.terms };
+            let terms = crate::RuleTerms { ended: monitor.terms.ended, ..old.terms };
             (old.rule, terms, &old.predicate) == (monitor.rule, monitor.terms, &monitor.predicate)
         })
     }
@@ -281,15 +281,24 @@ impl Run {
         Run { first: reading, last: reading, extremes, is_confirmed: false, is_reported: false }
     }
 
+    /// When its value will have stood for long enough, if its sensor has a period and logs nothing more.
+    fn deadline(&self, monitor: &Monitor) -> Time {
+        let deadline = self.first.logged_at + monitor.terms.held_for;
+        monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait)
+    }
+
+    /// Whether it has a reading after the rule's start, or had yet to be confirmed then.
     fn is_covered(&self, monitor: &Monitor) -> bool {
-        monitor.terms.since.is_none_or(|since| self.last.logged_at > since)
+        let is_short = self.last.time - self.first.time < monitor.terms.held_for;
+        monitor
+            .terms
+            .since
+            .is_none_or(|since| self.last.logged_at > since || is_short && self.deadline(monitor) > since)
     }
 
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
-        let (held_for, deadline) = (monitor.terms.held_for, self.first.logged_at + monitor.terms.held_for);
-        let deadline = monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait);
-        let time = monitor.terms.until.map_or(time, |until| until.min(time));
+        let (held_for, deadline) = (monitor.terms.held_for, self.deadline(monitor));
         let at = if self.last.time - self.first.time >= held_for {
             Some(self.last.logged_at)
         } else {
@@ -314,7 +323,8 @@ impl Track {
             (run.last, run.extremes) = (reading, extremes);
             return self.wait_until(monitor, reading.logged_at - 1, events);
         }
-        let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && run.is_covered(monitor);
+        let is_covered = |run: &Run| Some(reading.logged_at) > monitor.terms.since && run.is_covered(monitor);
+        let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && is_covered(run);
         let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
@@ -365,10 +375,8 @@ impl Track {
     }
 
     fn emit(&self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
-        if monitor.terms.until.is_none_or(|until| at <= until) {
-            let extremes = self.run.map(|run| run.extremes);
-            events.push(ExcursionEvent { rule: monitor.rule, sensor: self.sensor, at, stage, extremes });
-        }
+        let extremes = self.run.map(|run| run.extremes);
+        events.push(ExcursionEvent { rule: monitor.rule, sensor: self.sensor, at, stage, extremes });
     }
 }
 

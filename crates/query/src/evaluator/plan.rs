@@ -128,7 +128,7 @@ impl Layout {
     fn has_sound_monitors(&self) -> bool {
         let is_sound = |Monitor { terms, sensors, uploads_every, .. }: &Monitor| {
             uploads_every.iter().chain([&terms.held_for]).all(|length| (0..=LONGEST).contains(length))
-                && terms.since.into_iter().chain(terms.until).all(|time| (-LONGEST..LONGEST << 8).contains(&time))
+                && terms.since.is_none_or(|time| (-LONGEST..LONGEST << 8).contains(&time))
                 && sensors.iter().all(|&sensor| usize::from(sensor) < self.sensors.len())
         };
         let tracks: usize = self.monitors.iter().map(|monitor| monitor.sensors.len()).sum();

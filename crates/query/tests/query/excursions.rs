@@ -36,18 +36,23 @@ fn backfill(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time, aim: 
 
 fn monitor() -> impl Strategy<Value = Monitor> {
     let when = select(&["value > 0", "value <> 1", "previous >= 0", "value BETWEEN -3 AND 8 OR previous > 8"][..]);
-    let times = (proptest::option::of(random::time()), proptest::option::weighted(0.2, random::time()));
-    (when, select(&["5s", "12s", "70s"][..]), any::<bool>(), select(&[None, None, Some(1000), Some(30_000)][..]), times)
-        .prop_map(|(when, held_for, is_periodic, uploads_every, (since, until))| {
+    (
+        when,
+        select(&["5s", "12s", "70s"][..]),
+        any::<bool>(),
+        select(&[None, None, Some(1000), Some(30_000)][..]),
+        proptest::option::of(random::time()),
+    )
+        .prop_map(|(when, held_for, is_periodic, uploads_every, since)| {
             let mut monitor =
                 catalog().with_rules(&[("r".into(), rule(when, held_for))].into()).unwrap().monitors(0).remove(0);
-            (monitor.terms.since, monitor.terms.until) = (since, until.max(since).filter(|_| until.is_some()));
+            monitor.terms.since = since;
             Monitor { is_periodic, uploads_every, sensors: (0..SENSORS_EACH as SensorNo).collect(), ..monitor }
         })
 }
 
 fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time) -> Found {
-    let (time, held_for) = (monitor.terms.until.map_or(time, |until| until.min(time)), monitor.terms.held_for);
+    let held_for = monitor.terms.held_for;
     let mut found = Found::new();
     for &sensor in &monitor.sensors {
         let all = history.0.iter().flat_map(|(logged_at, batch)| batch.iter().map(move |it| (*logged_at, it)));
@@ -58,16 +63,21 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
         for run in places.chunk_by(|a, b| a + 1 == *b) {
             let (first, last, end) = (own[run[0]], own[run[run.len() - 1]], own.get(run[run.len() - 1] + 1));
             let deadline = first.logged_at + held_for;
+            let due = |at: usize| monitor.uploads_every.map_or(deadline, |wait| deadline.max(own[at].logged_at) + wait);
+            let is_covered = |at: usize| {
+                let goes_on = |since| own.get(at + 1).is_none_or(|next| next.logged_at > since);
+                let is_pending = |since| own[at].time - first.time < held_for && due(at) > since && goes_on(since);
+                monitor.terms.since.is_none_or(|since| own[at].logged_at > since || is_pending(since))
+            };
             // After one of its readings, nothing more is logged until it has stood for long enough.
             let is_left_standing = |&at: &usize| {
-                let due = monitor.uploads_every.map_or(deadline, |wait| deadline.max(own[at].logged_at) + wait);
-                let is_covered = monitor.terms.since.is_none_or(|since| own[at].logged_at > since);
-                own.get(at + 1).map_or(time >= due, |next| next.logged_at > due) && is_covered
+                own.get(at + 1).map_or(time >= due(at), |next| next.logged_at > due(at)) && is_covered(at)
             };
             let has_stood =
                 end.is_some_and(|end| end.time - first.time >= held_for) || run.iter().any(is_left_standing);
-            let is_covered = monitor.terms.since.is_none_or(|since| last.logged_at > since);
-            if is_covered && (last.time - first.time >= held_for || (monitor.is_periodic && has_stood)) {
+            if is_covered(run[run.len() - 1])
+                && (last.time - first.time >= held_for || (monitor.is_periodic && has_stood))
+            {
                 let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
                 found.insert((sensor, first.time), (end.map(|end| end.time), extremes));
             }
@@ -215,10 +225,10 @@ fn a_changed_rule_ends_and_stays_until_it_has_been_reported() {
     assert_eq!(catalog.put_rule("r", &with_unit, 150), Ok(first));
     catalog.put_rule("r", &rule("kind = 'door' AND value = 1", "5s"), 200).unwrap();
     let spans = |catalog: &Catalog| -> Vec<_> {
-        catalog.monitors(0).into_iter().map(|it| (it.terms.since, it.terms.until, it.sensors)).collect()
+        catalog.monitors(0).into_iter().map(|it| (it.terms.since, it.terms.ended, it.sensors)).collect()
     };
-    assert_eq!(spans(&catalog), [(Some(100), Some(200), vec![0, 1]), (Some(200), None, vec![1])]);
-    catalog.retire_rules(|_| true, &Default::default());
+    assert_eq!(spans(&catalog), [(Some(100), Some(catalog.version), vec![0, 1]), (Some(200), None, vec![1])]);
+    catalog.retire_rules(|_, _| false, |_| false);
     assert_eq!(spans(&catalog), [(Some(200), None, vec![1])]);
 }
 

@@ -55,11 +55,6 @@ impl State {
             self.catalog.pin_ended_rules(&before);
         }
         self.revise(&before, is_new_fleet);
-        if let Outcome::Rule { id, .. } = outcome
-            && before.rules.get(id).is_none()
-        {
-            self.start_rule(id);
-        }
         if self.catalog.version != version {
             (0..self.depots.len() as DepotId).for_each(|depot| self.hold_forgotten_windows(depot, version + 1));
             self.backlog.follow(&self.catalog, time);
@@ -105,8 +100,10 @@ impl State {
                 let kept = self.catalog.reword_rule(&name, &text);
                 let put = || self.catalog.put_rule(&name, &text, time + RULE_NOTICE);
                 let id = kept.map_or_else(put, Ok).map_err(Outcome::Refused)?;
+                if old != Some(id) {
+                    self.catalog.rules.start(id, self.depots.iter().map(|it| it.reported.cursor.time).collect());
+                }
                 if self.catalog.version != version {
-                    self.place_rule_change(old, Some(id), time, RULE_NOTICE);
                     self.follow_rules();
                 }
                 let since = self.catalog.rules.get(id).and_then(|rule| rule.terms.since);
@@ -114,8 +111,7 @@ impl State {
                 return Ok((format!("put rule {name}: {text}"), Outcome::Rule { id, since }));
             }
             Change::DeleteRule { name } => {
-                let id = self.catalog.delete_rule(&name, time).ok_or(Outcome::NotFound)?;
-                self.place_rule_change(Some(id), None, time, Duration::ZERO);
+                self.catalog.delete_rule(&name, time).ok_or(Outcome::NotFound)?;
                 self.follow_rules();
                 format!("deleted rule {name}")
             }

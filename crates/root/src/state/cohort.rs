@@ -44,8 +44,6 @@ pub(crate) struct Depot {
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
     /// that passes it puts an end to that, since a depot that is brought back may never report.
     pub uncounted: Option<(Time, Time)>,
-    /// The boot and the round of the last [log times](tiertrack_protocol::message::LogTimes) that were acted on.
-    pub log_times_heard: Option<(u64, u32)>,
     /// The tick from which it may again be reset without having been adopted.
     pub next_floor_at: u64,
 }
@@ -68,7 +66,6 @@ impl Default for Depot {
             staged: None,
             may_claim_sensors: false,
             uncounted: None,
-            log_times_heard: None,
             next_floor_at: 0,
         }
     }

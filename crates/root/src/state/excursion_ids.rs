@@ -162,7 +162,7 @@ mod tests {
         let sensor = state.catalog.depots[0].sensors.iter().rposition(|it| it.name == sensor).unwrap() as SensorNo;
         let rule = state.catalog.rules.in_force().find(|it| it.1.name == rule).map_or(0, |it| it.0);
         let id = ExcursionId { start: 5, depot: 0, sensor, rule };
-        state.list_excursion(id, Extremes::of(9), 10_000);
+        state.list_excursion(id, Extremes::of(9));
         let text = state.excursions.text_of(&state.catalog, id);
         assert_eq!(state.excursions.ids_of(&state.catalog, std::slice::from_ref(&text)), Ok(vec![id]));
         text

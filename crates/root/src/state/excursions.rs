@@ -6,7 +6,7 @@
 
 mod acknowledgements;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
 use std::sync::Arc;
 
@@ -18,14 +18,10 @@ use tiertrack_query::{
 
 pub use self::acknowledgements::Acknowledgement;
 use super::fair_shares::Excess;
-use super::offers::ClocksAtEnd;
-use super::overlaps::Repeat;
+use super::overlaps::{EndedRepeat, Repeat};
 use super::paging::Outbox;
-use super::rule_starts::LateStart;
 use crate::State;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::CLOCKS_AGREE;
 
 /// The newest this many are kept, and so is each depot's fair share of this many. They take about 150 MB, or at worst twice that.
 const MOST_KEPT: usize = 1_000_000;
@@ -81,9 +77,6 @@ pub struct ExcursionRecord {
     count: usize,
     /// Counts every change, so that a reader can tell that there has been none.
     changes: u64,
-    pub(super) late_starts: BTreeMap<RuleId, LateStart>,
-    /// For each ended rule that the catalog still has.
-    pub(super) clocks_at_end: BTreeMap<RuleId, ClocksAtEnd>,
     /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
     pub(super) numbered_to: Version,
     /// The rules that were in force in that version, or else at the founding.
@@ -189,14 +182,26 @@ impl State {
 
     /// Applies the events of a report that has just moved a depot's cursor on from `before`.
     pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
-        events.iter().for_each(|&event| self.take_event(depot, before, event));
-        self.review_repeats(depot);
+        let mut ended_repeats = Vec::new();
+        events.iter().for_each(|&event| self.take_event(depot, before, event, &mut ended_repeats));
+        self.cut_as_of_report(depot, before, events);
+        if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
+            self.review_repeats(depot, ended_repeats);
+            self.cut_as_of_report(depot, before, events);
+        }
+        self.note_retirements_shown(depot, before);
+    }
+
+    fn cut_as_of_report(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
         let cut_at = |id: ExcursionId| Some((id, self.retirement_under_new_rule(id, before)?));
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
         self.cut_outlasting(depot, events);
         self.cut_overtaken(depot);
+    }
+
+    fn note_retirements_shown(&mut self, depot: DepotId, before: Cursor) {
         let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
         if cursor.fleet > before.fleet {
             let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
@@ -206,14 +211,29 @@ impl State {
         }
     }
 
-    /// Where a run ends, if its rule is new to a depot at `before` and looks back to its sensor's retirement on this disk.
+    /// Where a run ends, if its depot was looking back for its rule at `before`, and has shown its sensor's retirement on this disk.
     fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
-        let rule = self.catalog.rules.get(id.rule).filter(|it| it.terms.born > before.looked_back())?;
-        let retired_at = *self.excursions.retired_at.get(&(id.depot, id.sensor))?;
-        let end = rule.terms_at(id.depot).until.map_or(retired_at, |until| until.min(retired_at));
-        let was_meanwhile = rule.terms.born <= before.version;
-        ((was_meanwhile || rule.is_for_retired(id.depot, id.sensor)) && retired_at > before.floor.logged_at)
-            .then_some(end)
+        self.catalog
+            .rules
+            .get(id.rule)
+            .filter(|it| (before.looked_back() + 1..=before.version).contains(&it.terms.born))?;
+        self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| at > before.floor.logged_at)
+    }
+
+    /// Where a run ends, if its depot is covered past the end of its rule. That is when the rule was changed, unless the run became an
+    /// excursion only afterwards, before the depot heard.
+    fn cut_by_rule(&self, id: ExcursionId) -> Option<Time> {
+        let cursor = self.cursor(id.depot);
+        let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(cursor.time) };
+        rule.ended_at.filter(|_| cursor.is_past_end_of(rule.terms)).map(|at| at.max(id.start + rule.terms.held_for))
+    }
+
+    /// Where a run ends, if its depot is covered past the end of its rule or of its sensor.
+    pub(super) fn cut_at(&self, id: ExcursionId) -> Option<Time> {
+        let (cursor, entry) = (self.cursor(id.depot), &self.catalog.depots[id.depot as usize]);
+        let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+        let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
+        self.cut_by_rule(id).into_iter().chain(ended.or(is_retired.then_some(cursor.time))).min()
     }
 
     /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
@@ -222,38 +242,30 @@ impl State {
         let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
         for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
             let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
-            let until = self.catalog.rules.get(event.rule).and_then(|rule| rule.terms_at(depot).until);
-            let end = until.map_or(time, |until| until.min(time));
             let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
+            let end = self.cut_by_rule(id).map_or(time, |end| end.min(time));
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
     }
 
-    /// Ends the excursions at a depot that is covered past the end of their rule or of their sensor.
     fn cut_overtaken(&mut self, depot: DepotId) {
-        let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
-        let cut_at = |id: ExcursionId| {
-            let until = self.catalog.rules.get(id.rule).map_or(Some(cursor.time), |rule| rule.terms_at(depot).until);
-            let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
-            let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
-            let first = until.filter(|&until| until <= cursor.time).into_iter().chain(ended).min();
-            Some((id, first.or(is_retired.then_some(cursor.time))?))
-        };
+        let cut_at = |id: ExcursionId| Some((id, self.cut_at(id)?));
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
     }
 
-    fn take_event(&mut self, depot: DepotId, before: Cursor, event: ExcursionEvent) {
+    fn take_event(
+        &mut self,
+        depot: DepotId,
+        before: Cursor,
+        event: ExcursionEvent,
+        ended_repeats: &mut Vec<EndedRepeat>,
+    ) {
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
-        // A depot carries on under a rule until it hears that the rule has ended.
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
-        let terms = rule.terms_at(depot);
-        if terms.until.is_some_and(|until| at > until) {
-            return;
-        }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = terms.born <= before.looked_back() && terms.until.is_some_and(|until| until <= before.time);
+        let was_over = before.is_past_end_of(rule.terms);
         let entry = &self.catalog.depots[depot as usize];
         let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
@@ -264,7 +276,7 @@ impl State {
         if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
             return;
         }
-        if self.follow_repeat(depot, event) {
+        if self.follow_repeat(depot, event, ended_repeats) {
             return;
         }
         let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
@@ -276,18 +288,26 @@ impl State {
                     record.end(id, end, stage == Stage::Cut(end), now);
                 }
             }
-            (None, Stage::Confirmed(start), Some(extremes)) => self.list_excursion(id(start), extremes, at),
+            (None, Stage::Confirmed(start), Some(extremes)) => self.list_or_hold(id(start), extremes),
             (None, _, _) => {}
         }
     }
 
-    /// Lists a run that is an excursion at the log time `at`, unless it is listed already.
-    pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes, at: Time) {
-        if self.excursions.get(id).is_some() || self.hold_if_repeat(id, extremes, at) {
-            return;
+    /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.
+    pub(super) fn list_ended_excursion(&mut self, id: ExcursionId, extremes: Extremes, end: Time, is_cut: bool) {
+        let key = (id.depot, id.sensor, id.rule);
+        let later = self.excursions.open.get(&key).copied();
+        self.list_excursion(id, extremes);
+        if self.excursions.open.get(&key) == Some(&id.start) {
+            self.excursions.end(id, end, is_cut, self.ticked_at.unwrap_or(end));
+            self.excursions.open.extend(later.filter(|&start| start != id.start).map(|start| (key, start)));
         }
-        let Some(rule) = self.catalog.rules.get(id.rule) else { return };
-        let (listed_at, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
+    }
+
+    /// Lists a run, unless it is listed already.
+    pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes) {
+        let Some(rule) = self.catalog.rules.get(id.rule).filter(|_| self.excursions.get(id).is_none()) else { return };
+        let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
         let stem = record.stem_for(rule);
@@ -300,63 +320,23 @@ impl State {
 
     /// Ends every excursion at a depot that has lost its disk or left the fleet.
     pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
-        self.excursions.take_repeats(depot, |_, _| true);
+        self.excursions.take_repeats(depot);
         for id in Vec::from_iter(self.excursions.open_at(depot)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
     }
 
-    /// Call when a rule that had the id `ended` has been changed at `time`, to take effect after `notice`.
-    pub(super) fn place_rule_change(
-        &mut self,
-        ended: Option<RuleId>,
-        begun: Option<RuleId>,
-        time: Time,
-        notice: Duration,
-    ) {
-        if ended == begun {
-            return;
-        }
-        let ahead = (0..).zip(&self.depots).filter_map(|(id, depot)| {
-            let covered = depot.reported.cursor.covered_to()?;
-            let log_time = depot.liveness.log_time(covered, self.now, time);
-            (covered > time + notice || log_time > time + CLOCKS_AGREE).then_some((id, log_time + notice))
-        });
-        let ahead = ahead.collect();
-        self.catalog.rules.place_change(ended, begun, ahead);
-        if let Some(begun) = begun {
-            self.catalog.rules.take_in_retired(begun, &self.excursions.retired_at);
-        }
-        if let Some(ended) = ended {
-            self.note_clocks_at_end(ended, time);
-        }
-    }
-
     /// Call after a change of rules, and before layouts are revised, since they lose the rules that this forgets.
     pub(super) fn follow_rules(&mut self) {
-        let (mut covered_to, mut heard_of) = (Time::MAX, self.catalog.version - 1);
-        let (mut awaited, mut left) = (BTreeSet::new(), BTreeMap::new());
-        for id in 0..self.depots.len() as DepotId {
-            self.cut_overtaken(id);
-            let cursor = self.cursor(id);
-            if self.depots[id as usize].released {
-                left.insert(id, (cursor.time, cursor.looked_back()));
-            } else {
-                covered_to = covered_to.min(cursor.time);
-                let at_depot = self.catalog.rules.terms().zip(self.catalog.rules.terms_at(id));
-                let is_later = |(all, own): &(RuleTerms, RuleTerms)| own.until > all.until.max(Some(cursor.time));
-                awaited.extend(at_depot.filter(is_later).map(|(all, _)| (all.born, all.until)));
-                heard_of = heard_of.min(if cursor.looked_back() < self.index.outline(id).version {
-                    cursor.looked_back()
-                } else {
-                    heard_of
-                });
-            }
-        }
-        let is_reported = |terms: RuleTerms| {
-            terms.until <= Some(covered_to) && terms.born <= heard_of && !awaited.contains(&(terms.born, terms.until))
+        let (depots, index, version) = (&self.depots, &self.index, self.catalog.version);
+        let has_left = |id: DepotId| depots[id as usize].released;
+        // A layout that has an ended rule has its version, once it has been revised.
+        let may_have =
+            |id, terms: RuleTerms| terms.version() == version || terms.version() <= index.outline(id).version;
+        let owes = |id: DepotId, terms| {
+            !depots[id as usize].reported.cursor.is_past_end_of(terms) && (has_left(id) || may_have(id, terms))
         };
-        self.catalog.retire_rules(is_reported, &left);
+        self.catalog.retire_rules(owes, has_left);
         for (id, rule) in self.catalog.rules.in_force() {
             self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
         }

@@ -51,7 +51,6 @@ mod report;
 mod review_queue;
 pub(super) mod revisions;
 pub(super) mod rows;
-mod rule_starts;
 mod staged;
 pub(super) mod timeline;
 mod vetting;
@@ -87,7 +86,7 @@ use super::{Applied, Command, LeaderClock, Outcome, RootId};
 use tiertrack_protocol::message::CohortId;
 use tiertrack_protocol::rebalance::RebalanceBudget;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{ANSWER, CLOCK_GRAIN, TICK};
+use tiertrack_protocol::timing::{ANSWER, TICK};
 use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
@@ -324,10 +323,7 @@ impl State {
         self.is_behind = is_behind || self.late_at.is_some_and(|at| self.now - at <= ANSWER);
         self.applied.ticked = Some(clock);
         self.applied.hubs = self.index.working_hubs as usize;
-        let step = self.ticked_at.replace(time).map_or(Duration::ZERO, |last| Duration::between(last, time) - elapsed);
-        if !is_new && step.abs() > CLOCK_GRAIN {
-            self.depots.iter_mut().for_each(|depot| depot.liveness.follow_step(step, clock.epoch));
-        }
+        self.ticked_at = Some(time);
         self.horizon.advance(elapsed.max(TICK), time);
         self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
         self.meter.tick(self.ticks, self.catalog.version);
@@ -336,7 +332,6 @@ impl State {
         self.send_moves();
         self.release_departing();
         self.review_allowances();
-        self.review_rule_starts();
         self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);

@@ -4,7 +4,8 @@
 //! twice. It is therefore taken only as the very next of its cohort's current generation. Anything that changes a cohort
 //! behind its hub's back starts a new generation.
 
-use tiertrack_query::{Cell, DepotId, Key, MeasureNo, Query, QueryId, RuleTerms, Span, Time};
+use tiertrack_protocol::timing::RULE_NOTICE;
+use tiertrack_query::{Cell, DepotId, ExcursionRule, Key, MeasureNo, Query, QueryId, Span, Time};
 
 use super::cohort::Cohort;
 use crate::command::Mail;
@@ -102,15 +103,6 @@ impl State {
             depot.may_claim_sensors &= !has_moved;
             depot.turns_since_restore = depot.turns_since_restore.saturating_add(has_moved.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
-            // A new leader may commit a report before its first tick, when the time is not known.
-            let is_timed = has_moved && clock.epoch == self.leader.clock.epoch;
-            if let Some(time) = self.ticked_at.filter(|_| is_timed) {
-                depot.liveness.note_lead(
-                    member.cursor.time,
-                    time + clock.mono.saturating_since(self.leader.clock.mono),
-                    clock.epoch,
-                );
-            }
             if member.age < u8::MAX {
                 depot.ownership.weigh_holder(member.cursor);
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
@@ -192,15 +184,22 @@ impl State {
         new.version < outline.version && unheard.any(is_outrun)
     }
 
-    /// Whether a depot would be covered past a new rule's `since` without having heard of that rule, so that an excursion
-    /// could be covered and not listed. A rule is given notice, so here too only a hub that was slow or away meets this,
-    /// or one with a log that is ahead.
+    /// Whether a depot would be covered further without having heard that a rule has begun or ended, once the notice of that is over.
+    /// An excursion could then be covered and not listed, or be listed long after its rule. Only a hub that was slow or away meets
+    /// this, or one with a log that is ahead.
     fn outruns_a_rule(&self, member: &MemberReport) -> bool {
         let (depot, new) = (member.depot, member.cursor);
-        let is_outrun = |terms: RuleTerms| new.outruns(terms, self.cursor(depot));
+        let is_due = |rule: &ExcursionRule| {
+            let in_notice =
+                |at: Time| (at - 2 * RULE_NOTICE..=at + RULE_NOTICE).contains(&self.ticked_at.unwrap_or(at));
+            let is_begun =
+                rule.terms.born > new.version && rule.terms.since.is_some_and(|at| at < new.time || !in_notice(at));
+            is_begun || rule.ended_at.is_some_and(|at| !in_notice(at))
+        };
+        let is_outrun = |rule: &ExcursionRule| new.outruns(rule.terms, self.cursor(depot)) && is_due(rule);
         new.version < self.index.outline(depot).version
-            && self.catalog.rules.terms_at(depot).any(is_outrun)
-            && self.catalog.monitors(depot).iter().any(|monitor| is_outrun(monitor.terms))
+            && self.catalog.rules.all().any(|(_, rule)| is_outrun(rule))
+            && self.catalog.monitors(depot).iter().filter_map(|it| self.catalog.rules.get(it.rule)).any(is_outrun)
     }
 
     /// Hubs are trusted to tell the truth, but a confused one must not be able to break the root's own arithmetic.

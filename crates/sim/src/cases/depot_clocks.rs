@@ -163,7 +163,7 @@ fn listed_after(story: impl FnOnce(&mut World)) -> usize {
     after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
     story(&mut world);
     after(&mut world, Action::Mend { node: DEPOT }, 40_000);
-    world.control.state.excursions().newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0)).count()
+    listed_at_first_sensor(&world)
 }
 
 #[test]
@@ -180,69 +180,59 @@ fn a_change_of_rule_neither_repeats_nor_loses_an_excursion_in_a_log_that_is_ahea
     }
 }
 
-#[test]
-fn a_new_rule_is_awaited_until_a_log_that_is_ahead_has_its_excursions_listed() {
-    let mut world = network();
-    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-    have_excursion(&mut world);
-    change_rule(&mut world, Some(5000));
-    let began = world.now;
-    while world.control.state.awaits_excursions_of(0) && world.now < began + 7000 {
-        world.run_for(100).unwrap();
-    }
-    assert!(world.now > began && !world.control.state.awaits_excursions_of(0));
-    assert!(world.control.state.excursions().newest_first(None, false).any(|(id, _)| id.depot == 0));
-    assert_eq!(world.control.state.excursions().later_since(0), None);
+/// Whether the rule that was put last has a `since` of 1.5 s after `asked`, by the root's time.
+fn has_usual_since(world: &World, asked: Time) -> bool {
+    world.control.state.catalog().rules.all().last().unwrap().1.terms.since == Some(asked + 1500)
 }
 
-/// The oracle demands every excursion that is covered and after the `since` that is shown.
+fn listed_at_first_sensor(world: &World) -> usize {
+    world.control.state.excursions().newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0)).count()
+}
+
+/// The log times of both runs are after the rule's `since`, or both are before.
 #[test]
-fn a_new_rules_since_is_past_what_a_log_that_is_ahead_cannot_be_asked_about() {
-    let (cut, wipe) = (Action::cut(DEPOT, None), Action::Wipe { depot: 0 });
-    for faults in [&[cut][..], &[cut, wipe]] {
+fn a_new_rule_lists_what_follows_it_and_not_what_was_covered_whatever_a_depots_clock_says() {
+    for (error, is_cut_off) in [(600_000, false), (600_000, true), (-50_000, true)] {
+        let mut world = network();
+        after(&mut world, Action::Reboot { depot: 0, error: error.max(0) }, 10_000);
+        have_excursion(&mut world);
+        is_cut_off.then(|| after(&mut world, Action::cut(DEPOT, None), 1000));
+        if error < 0 {
+            after(&mut world, Action::Unplug { node: DEPOT }, -error);
+            after(&mut world, Action::Reboot { depot: 0, error }, 2000);
+        }
+        change_rule(&mut world, Some(5000));
+        world.run_for(2000).unwrap();
+        assert_eq!(listed_at_first_sensor(&world), 0);
+        have_excursion(&mut world);
+        after(&mut world, Action::Mend { node: DEPOT }, 40_000);
+        assert_eq!(listed_at_first_sensor(&world), 1, "{error} {is_cut_off}");
+    }
+}
+
+#[test]
+fn a_new_rules_since_is_not_late_while_a_log_that_is_ahead_is_away_or_lost() {
+    let (cut, wipe, start) = (Action::cut(DEPOT, None), Action::Wipe { depot: 0 }, Action::Start { node: DEPOT });
+    for faults in [&[cut][..], &[cut, wipe], &[wipe, start], &[wipe, start, cut]] {
         let mut world = network();
         after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
         have_excursion(&mut world);
-        let covered_to = world.shown.0.sources[0].covered_to;
         faults.iter().for_each(|&fault| after(&mut world, fault, if fault == cut { 1000 } else { 30_000 }));
+        let asked = world.control.time(world.now);
         change_rule(&mut world, Some(5000));
-        world.run_for(8000).unwrap();
-        let since = world.control.state.excursions().later_since(0);
-        assert!(since >= covered_to && !world.control.state.awaits_excursions_of(0));
-
-        world.run_for(10_000).unwrap();
+        world.run_for(18_000).unwrap();
         let is_listed_elsewhere = world.control.state.excursions().open().any(|id| id.depot == 1);
         assert!(is_listed_elsewhere, "one wrong clock keeps the rule from another depot");
         after(&mut world, Action::Heal, 60_000);
-        assert_eq!(world.control.state.excursions().later_since(0), since);
+        assert!(has_usual_since(&world, asked), "its since is late");
     }
 }
 
 #[test]
-fn a_disk_that_was_lost_before_a_rule_was_made_does_not_move_its_since() {
+fn a_new_rule_lists_no_run_of_a_sensor_that_had_been_retired_though_a_fast_log_dates_that_after_its_since() {
     for is_cut_off in [false, true] {
         let mut world = network();
         after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-        have_excursion(&mut world);
-        after(&mut world, Action::Wipe { depot: 0 }, 1000);
-        after(&mut world, Action::Start { node: DEPOT }, 0);
-        while world.shown.0.sources[0].reset_at.is_none() {
-            world.run_for(10).unwrap();
-        }
-        after(&mut world, if is_cut_off { Action::cut(DEPOT, None) } else { Action::Heal }, 30_000);
-        change_rule(&mut world, Some(5000));
-        world.run_for(8000).unwrap();
-        assert_eq!(world.control.state.excursions().later_since(0), None, "{is_cut_off}");
-        after(&mut world, Action::Heal, 60_000);
-    }
-}
-
-#[test]
-fn a_new_rule_lists_the_runs_of_a_sensor_whose_retirement_a_fast_log_dates_after_its_since() {
-    for is_cut_off in [false, true] {
-        let mut world = network();
-        after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-        let began = EPOCH + world.now;
         have_excursion(&mut world);
         for _ in 0..2 {
             let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
@@ -254,37 +244,20 @@ fn a_new_rule_lists_the_runs_of_a_sensor_whose_retirement_a_fast_log_dates_after
         change_rule(&mut world, Some(5000));
         world.run_for(20_000).unwrap();
         after(&mut world, Action::Mend { node: DEPOT }, 40_000);
-        let record = world.control.state.excursions();
-        let own =
-            record.newest_first(None, false).filter(|(id, _)| (id.depot, id.sensor) == (0, 0) && id.start > began);
-        assert_eq!(Vec::from_iter(own.map(|(_, it)| it.is_cut)), [true, false], "{is_cut_off}");
+        assert_eq!(listed_at_first_sensor(&world), 0, "{is_cut_off}");
     }
 }
 
-/// The second depot is waited for, and meanwhile another rule gives the first a new layout.
 #[test]
 fn a_log_that_is_ahead_does_not_move_the_since_of_a_rule_that_does_not_apply_there() {
     let mut world = network();
     (0..2).for_each(|depot| after(&mut world, Action::Reboot { depot, error: 600_000 }, 10_000));
     after(&mut world, Action::cut(DEPOT, None), 1000);
+    change_rule(&mut world, Some(5000));
+    let asked = world.control.time(world.now);
     put_rule(&mut world, "elsewhere", Some(Rule { condition: Condition::Is(Column::Depot, "d1"), held_for: 5000 }));
-    change_rule(&mut world, Some(5000));
-    assert!(world.control.state.awaits_excursions_of(0));
-    world.run_for(8000).unwrap();
-    assert_eq!(world.control.state.excursions().later_since(0), None);
     after(&mut world, Action::Heal, 60_000);
-}
-
-/// Known issue: release 0.2.0 promised that a rule's `since` is 1.5 s after its request.
-#[test]
-#[should_panic(expected = "its since is late")]
-fn known_issue_a_new_rules_since_is_late_while_a_log_that_is_ahead_is_away() {
-    let mut world = network();
-    after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
-    after(&mut world, Action::cut(DEPOT, None), 1000);
-    change_rule(&mut world, Some(5000));
-    world.run_for(8000).unwrap();
-    assert!(world.control.state.excursions().later_since(0) <= Some(EPOCH + world.now), "its since is late");
+    assert!(has_usual_since(&world, asked));
 }
 
 #[test]

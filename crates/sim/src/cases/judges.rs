@@ -97,7 +97,7 @@ fn a_report_that_does_not_confirm_in_keeps_no_depot_fresh() {
     let (source, cursor) = (&world.shown.0.sources[0], world.control.state.cursor(0));
     let confirmed_at = |vouches| {
         let mut truth = world.oracle.truths[0].clone();
-        truth.reported(cursor.time, (world.now + 1, vouches), false, None, None);
+        truth.reported(cursor, (world.now + 1, vouches), false, None, None);
         truth.follow(source, cursor).unwrap();
         truth.confirmed_at
     };

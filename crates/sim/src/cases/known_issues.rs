@@ -29,7 +29,7 @@ const RESTORE: Action = Action::Restore { depot: 1 };
 const WIPE: Action = Action::Wipe { depot: 1 };
 /// These satisfy the rule of [`put_rule`], and do not.
 pub(super) const WARM: i64 = 0;
-const COLD: i64 = -900_000;
+pub(super) const COLD: i64 = -900_000;
 
 /// One hub and two depots, which count their readings each minute.
 pub(super) fn plan() -> Plan {
@@ -103,7 +103,7 @@ pub(super) fn put_rule(world: &mut World, held_for: Millis) {
     change(world, time, Change::PutRule { name: "x".into(), text: rule.text() }, Edit::Rule("x".into(), Some(rule)));
 }
 
-fn delete_rule(world: &mut World) {
+pub(super) fn delete_rule(world: &mut World) {
     let time = world.control.time(world.now);
     change(world, time, Change::DeleteRule { name: "x".into() }, Edit::Rule("x".into(), None));
 }
@@ -235,7 +235,7 @@ fn a_thousand_changes_of_rule_drop_no_excursion_of_an_offline_depot() {
 }
 
 #[test]
-fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted() {
+fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_where_it_hears() {
     let mut world = cut_off_under_a_rule();
     after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
     let start = now(&world) + 10_000;
@@ -243,12 +243,14 @@ fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_when_it_was_deleted() {
     delete_rule(&mut world);
     have_excursion(&mut world);
     after(&mut world, MEND, 30_000);
-    assert_eq!((source(&mut world).readings, excursion_starts(&world)), (8, vec![start]));
+    have_excursion(&mut world);
+    let starts = excursion_starts(&world);
+    assert!(source(&mut world).readings == 12 && starts.len() == 2 && starts.contains(&start), "{starts:?}");
 }
 
-/// The hub's words take longer than it waits for an answer, so the depot makes its offer twice, and a rule ends in between.
+/// One rule ends as its depot restarts fast, and another while the hub's words are slow.
 #[test]
-fn a_rules_end_is_not_moved_by_an_offer_that_comes_after_its_depot_has_reported() {
+fn rules_may_end_while_the_reports_of_a_log_that_has_leapt_are_slow() {
     let slow = |delay| Action::Cut { node: HOME, other: Some(ROOT), delay: Some(delay), deaf: false, mute: true };
     for delay in (6000..12_000).step_by(250) {
         let mut world = hushed(plan());
@@ -266,7 +268,7 @@ fn a_rules_end_is_not_moved_by_an_offer_that_comes_after_its_depot_has_reported(
 }
 
 /// A depot boots so fast, and confirms an excursion just before its rule is deleted. Its hub's words then take so long.
-fn offer_log_times_slowly(error: Millis, delay: Millis) {
+fn report_slowly_after_a_leap(error: Millis, delay: Millis) {
     let mut world = cut_off_under_a_rule();
     after(&mut world, Action::Reboot { depot: 1, error }, 15_000);
     [6000, 500].into_iter().for_each(|millis| read(&mut world, 0, WARM, millis));
@@ -279,23 +281,9 @@ fn offer_log_times_slowly(error: Millis, delay: Millis) {
 
 #[test]
 fn a_rule_ends_on_time_in_a_log_that_leapt_ahead_though_word_of_that_is_slow() {
-    for (error, delay) in [(600_000, 2000), (600_000, 4000), (600_000, 7000), (8000, 4000)] {
-        offer_log_times_slowly(error, delay);
+    for (error, delay) in [(600_000, 2000), (600_000, 4000), (600_000, 7000), (8000, 4000), (6000, 7000), (4000, 0)] {
+        report_slowly_after_a_leap(error, delay);
     }
-}
-
-/// The root sees just the same from a true clock that has heard the time slowly.
-#[test]
-#[should_panic(expected = "the excursion is not listed")]
-fn known_issue_a_rule_ends_early_if_word_of_a_leap_takes_longer_than_the_leap() {
-    offer_log_times_slowly(6000, 7000);
-}
-
-/// A depot tells of no lead of under 5 s.
-#[test]
-#[should_panic(expected = "the excursion is not listed")]
-fn known_issue_a_rule_ends_early_by_a_small_leap_however_quick_the_link() {
-    offer_log_times_slowly(4000, 0);
 }
 
 /// Lends a sensor to a depot that keeps no tally. Returns whether its own depot is then free to take what is older than its first
@@ -328,10 +316,9 @@ fn known_issue_a_lent_sensors_queue_is_shut_out_if_a_hub_merges_its_first_report
     assert!(may_take_its_queue_after_a_loan(true), "its queue is shut out");
 }
 
-/// The root sees just the same from a clock that is faster by as much, and whose offer is slow.
+/// The oracle checks where it ends.
 #[test]
-#[should_panic(expected = "a rule moves wrongly")]
-fn known_issue_a_rule_ends_late_in_a_log_that_leapt_ahead_if_the_time_is_slow_to_reach_it() {
+fn a_rule_ends_where_it_should_in_a_log_that_leapt_ahead_if_the_time_is_slow_to_reach_it() {
     for delay in (3000..8000).step_by(500) {
         let mut world = cut_off_under_a_rule();
         after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 15_000);
@@ -373,9 +360,9 @@ fn a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change
         let start = now(&world);
         [WARM, WARM, WARM, COLD, WARM, WARM, WARM].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
         put_rule(&mut world, new);
-        world.run_for(10_000).unwrap();
+        play(&mut world, &[(MEND, 10_000)]);
         [WARM, COLD].into_iter().for_each(|value| read(&mut world, 0, value, 10_000));
-        after(&mut world, MEND, 60_000);
+        world.run_for(60_000).unwrap();
         let record = world.control.state.excursions();
         let listed = Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (id.start - start, it.is_cut)));
         let cut = (old < new).then_some((40_000, true));
@@ -386,15 +373,20 @@ fn a_run_in_a_log_that_leapt_ahead_is_listed_anew_only_if_it_outlasts_the_change
 #[test]
 fn a_log_that_leaps_ahead_within_the_notice_of_a_change_keeps_the_old_rule_until_that_is_over() {
     let mut world = cut_off_under_a_rule();
-    put_rule(&mut world, 6000);
-    let end = now(&world) + 600_000;
-    play(&mut world, &[(Action::Reboot { depot: 1, error: 600_000 }, 15_000), (MEND, 30_000)]);
-    let until = world.control.state.catalog().rules.get(0).unwrap().terms_at(1).until.unwrap();
-    assert!((end..=end + 1500).contains(&until), "{}", until - end);
+    read(&mut world, 0, WARM, 5000);
+    put_rule(&mut world, HOUR);
+    after(&mut world, Action::Reboot { depot: 1, error: 600_000 }, 500);
+    read(&mut world, 0, WARM, 15_000);
+    after(&mut world, MEND, 30_000);
+    assert_eq!(rules_of_excursions(&world), [0]);
+}
+
+fn rules_of_excursions(world: &World) -> Vec<u32> {
+    world.control.state.excursions().newest_first(None, false).map(|(id, _)| id.rule).collect()
 }
 
 #[test]
-fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
+fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_once_it_has_heard_of_its_end() {
     for is_replaced in [false, true] {
         let mut world = hushed(plan());
         put_rule(&mut world, 5000);
@@ -405,11 +397,13 @@ fn a_log_that_is_ahead_and_switched_off_does_not_keep_a_rule_that_has_ended() {
         } else {
             delete_rule(&mut world)
         }
-        play(&mut world, &[(Action::Reboot { depot: 1, error: 300_000 }, 10_000)]);
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 300_000 }, 10_000), (MEND, 10_000)]);
         have_excursion(&mut world);
-        after(&mut world, MEND, 30_000);
-        let rules = Vec::from_iter(world.control.state.excursions().newest_first(None, false).map(|(id, _)| id.rule));
-        assert_eq!((source(&mut world).readings, rules), (4, Vec::from_iter(is_replaced.then_some(1))));
+        world.run_for(30_000).unwrap();
+        assert_eq!(
+            (source(&mut world).readings, rules_of_excursions(&world)),
+            (4, Vec::from_iter(is_replaced.then_some(1)))
+        );
     }
 }
 
@@ -418,10 +412,9 @@ fn a_lead_that_a_new_disk_took_on_later_does_not_move_the_end_of_a_rule() {
     let mut world = cut_off_under_a_rule();
     after(&mut world, WIPE, 1000);
     delete_rule(&mut world);
-    let end = |world: &World| world.control.state.catalog().rules.get(0).unwrap().terms_at(1).until;
-    let before = end(&world);
     play(&mut world, &[(CUT, 20_000), (Action::Reboot { depot: 1, error: 20_000 }, 1000), (MEND, 60_000)]);
-    assert_eq!(end(&world), before);
+    have_excursion(&mut world);
+    assert_eq!((source(&mut world).readings, rules_of_excursions(&world)), (4, vec![]));
 }
 
 /// How many excursions are listed of one before a rule's deletion and one after. The depot is cut off, and starts before them and after
@@ -446,31 +439,20 @@ fn listed_between_starts(first: &[(Millis, Millis)], second: &[(Millis, Millis)]
     excursion_starts(&world).len()
 }
 
+/// The last two have just the logs of other stories, in which the rule ends elsewhere. So both runs are listed, always.
 #[test]
-fn a_log_that_leaps_ahead_and_starts_again_in_one_outage_ends_a_rule_when_it_was_deleted() {
+fn no_starts_or_clocks_in_an_outage_end_a_rule_before_its_depot_hears() {
     const FAST: Millis = 600_000;
     for off in [0, 100_000, 1_000_000] {
-        assert_eq!(listed_between_starts(&[(off, FAST)], &[(0, FAST)]), 1, "off for {off} before the leap");
-        assert_eq!(listed_between_starts(&[(0, FAST)], &[(off, FAST), (0, FAST)]), 1, "off for {off} after it");
+        assert_eq!(listed_between_starts(&[(off, FAST)], &[(0, FAST)]), 2, "off for {off} before the leap");
+        assert_eq!(listed_between_starts(&[(0, FAST)], &[(off, FAST), (0, FAST)]), 2, "off for {off} after it");
     }
-    assert_eq!(listed_between_starts(&[(100_000, 0)], &[(0, FAST)]), 1, "it leapt after the deletion");
-    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(1_000_000, 0)]), 1, "it never leapt");
-    assert_ne!(listed_between_starts(&[(0, FAST)], &[(0, 2 * FAST)]), 0, "it leapt twice");
-    assert_ne!(listed_between_starts(&[(0, FAST)], &[(100_000, 0)]), 0, "its clock was put right");
-}
-
-/// It has the log and the lead of a depot that was off for 400 s, started fast, and was then off for 600 s.
-#[test]
-#[should_panic(expected = "a rule has outlasted its deletion")]
-fn known_issue_a_rule_outlasts_its_deletion_if_either_of_two_starts_can_have_had_the_fast_clock() {
-    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(0, 600_000)]), 1, "a rule has outlasted its deletion");
-}
-
-/// It has the log of a depot with a true clock that was off for 600 s, and then for 100 s.
-#[test]
-#[should_panic(expected = "an excursion is never listed")]
-fn known_issue_a_rule_ends_too_early_if_a_fast_clock_is_put_right_while_its_depot_is_off() {
-    assert_eq!(listed_between_starts(&[(0, 600_000)], &[(700_000, 0)]), 1, "an excursion is never listed");
+    assert_eq!(listed_between_starts(&[(100_000, 0)], &[(0, FAST)]), 2, "it leapt after the deletion");
+    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(1_000_000, 0)]), 2, "it never leapt");
+    assert_eq!(listed_between_starts(&[(0, FAST)], &[(0, 2 * FAST)]), 2, "it leapt twice");
+    assert_eq!(listed_between_starts(&[(0, FAST)], &[(100_000, 0)]), 2, "its clock was put right");
+    assert_eq!(listed_between_starts(&[(1_000_000, 0)], &[(0, FAST)]), 2, "either start can have had the fast clock");
+    assert_eq!(listed_between_starts(&[(0, FAST)], &[(700_000, 0)]), 2, "it was put right while it was off");
 }
 
 /// Damage in the simulation takes the mirror too. It comes once the depot has been quiet for so much longer.

@@ -24,6 +24,7 @@ mod restarts;
 mod restores;
 mod richer_queries;
 mod root_clocks;
+mod rule_times;
 mod short_marks;
 mod slow_copies;
 mod storage;

@@ -123,10 +123,8 @@ fn sensors_after_a_false_offer(depot: usize) -> usize {
         if matches!(message, HubToRoot::Report(report) if report.seq == 3) {
             let labels = vec![("kind".into(), "made up".into())];
             let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
-            *message = HubToRoot::Offers(vec![(
-                format!("d{depot}"),
-                Offer { restore_id: EPOCH as u64, basis, claims, log_times: None },
-            )]);
+            *message =
+                HubToRoot::Offers(vec![(format!("d{depot}"), Offer { restore_id: EPOCH as u64, basis, claims })]);
         }
     };
     under_attack(THIEF_HUB, ToRoot(lie)).control.state.catalog().depots[depot].sensors.len()

@@ -89,11 +89,11 @@ fn a_hub_that_boots_years_out_carries_on() {
 #[test]
 fn the_alarm_names_each_machine_whose_clock_is_wrong_until_it_is_right() {
     let mut network = Network::start_with(crate::common::write_fleet, &["--no-sensors", "--roots", "3"]);
-    for (node, error) in [("r2", 8000), ("h1", -8000), ("h2", 3000)] {
+    for (node, error) in [("r2", 8000), ("h1", -8000), ("h2", 3000), ("d1", -8000), ("d2", 8000), ("d3", 3000)] {
         network.restart_with_clock(node, error);
     }
-    await_named(&network, &["h1", "r2"]);
-    ["r2", "h1"].into_iter().for_each(|node| network.restart(node));
+    await_named(&network, &["d1", "d2", "h1", "r2"]);
+    ["r2", "h1", "d1", "d2"].into_iter().for_each(|node| network.restart(node));
     await_named(&network, &[]);
 }
 

@@ -1,15 +1,15 @@
 //! Managing excursion rules while the network runs.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::timing::{RULE_NOTICE, RULE_START_WAIT};
+use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_query::{Catalog, ExcursionRule, RuleId, RuleText};
-use tiertrack_root::{Change, ExcursionRecord, Outcome};
+use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
 use super::preconditions::{ETag, Precondition, etag, revision};
@@ -18,9 +18,6 @@ use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
 
-/// The wait in the replicated state, and time for the tick that ends it.
-const LONGEST_WAIT: Duration = Duration::from_millis(RULE_START_WAIT.as_millis() as u64 + 1500);
-
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct StandingRule {
     pub name: String,
@@ -28,7 +25,7 @@ pub(crate) struct StandingRule {
     pub id: u32,
     /// Changes with any of its words. It is also the `ETag`.
     pub revision: String,
-    /// If it was added later: it covers every run that has a reading logged after this.
+    /// If it was added later: it lists every run that is confirmed from this time on, and any that is still going on then.
     pub since: Option<i64>,
     #[serde(flatten)]
     pub text: RuleText,
@@ -41,9 +38,9 @@ pub(crate) struct RuleList {
     pub rules: Vec<StandingRule>,
 }
 
-fn describe(catalog: &Catalog, record: &ExcursionRecord, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
+fn describe(catalog: &Catalog, (id, rule): (RuleId, &ExcursionRule)) -> StandingRule {
     let (text, warnings) = (rule.text.clone(), catalog.rule_warnings(&rule.text));
-    let since = record.later_since(id).or(rule.terms.since);
+    let since = rule.terms.since;
     StandingRule { name: rule.name.clone(), id, revision: revision(&text), since, text, warnings }
 }
 
@@ -51,10 +48,9 @@ fn describe(catalog: &Catalog, record: &ExcursionRecord, (id, rule): (RuleId, &E
 #[utoipa::path(get, path = "/api/v1/rules", operation_id = "list_rules",
     responses((status = 200, body = RuleList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, viewer: Viewer) -> Result<Json<RuleList>, ApiError> {
-    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    let mut rules: Vec<_> = viewer
-        .scan(&root, move || catalog.rules.in_force().map(|it| describe(&catalog, &record, it)).collect())
-        .await?;
+    let catalog = root.glance(|state| state.shared_catalog()).await;
+    let mut rules: Vec<_> =
+        viewer.scan(&root, move || catalog.rules.in_force().map(|it| describe(&catalog, it)).collect()).await?;
     rules.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Json(RuleList { rules }))
 }
@@ -68,9 +64,9 @@ pub(super) async fn get(
     Path(name): Path<String>,
 ) -> Result<(ETag, Json<StandingRule>), ApiError> {
     let missing = ApiError::not_found(format!("there is no rule named {name}"));
-    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+    let catalog = root.glance(|state| state.shared_catalog()).await;
     viewer
-        .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, &record, it)))
+        .scan(&root, move || catalog.rules.named(&name).map(|it| describe(&catalog, it)))
         .await?
         .map(|it| (etag(&it.revision), Json(it)))
         .ok_or(missing)
@@ -92,21 +88,15 @@ pub(super) async fn put(
 ) -> Result<(ETag, Json<StandingRule>), ApiError> {
     check_addressable(&name).map_err(ApiError::bad_request)?;
     let (text, catalog): (RuleText, _) = (parse(&body)?, root.glance(|state| state.shared_catalog()).await);
-    let asked = Instant::now();
     match root.change_if(&who, Change::PutRule { name: name.clone(), text: text.clone() }, only_if).await? {
         Outcome::Rule { id, since } => {
             let (warnings, text) = blocking(move || (catalog.rule_warnings(&text), text)).await;
             // So the rule covers whatever is logged after the reply.
             let wait = since.map_or(0, |since| since + 1 - root.time()).clamp(0, RULE_NOTICE.as_millis());
             tokio::time::sleep(Duration::from_millis(wait as u64)).await;
-            // And what it finds in logs that are ahead is listed by then, or is before `since`.
-            while asked.elapsed() < LONGEST_WAIT && root.glance(move |state| state.awaits_excursions_of(id)).await {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
             if !root.glance(move |state| state.catalog().rules.has_had(id)).await {
                 root.be_sure().await?;
             }
-            let since = root.glance(move |state| state.excursions().later_since(id)).await.or(since);
             let rule = StandingRule { name, id, revision: revision(&text), since, text, warnings };
             Ok((etag(&rule.revision), Json(rule)))
         }

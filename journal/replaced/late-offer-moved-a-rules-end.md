@@ -1,11 +1,13 @@
 # A late offer moved a rule's end after its depot had reported
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** The simulator found it, with seed 99317500. A depot booted an hour fast while its hub was short of credit, and a rule was replaced. An excursion that had ended was listed as cut, an hour later.
 
 **Cause.** Such a depot [offers its log times](log-leaps-past-a-rules-end.md), and reports only when the root has answered. It repeats the offer after 5 s, and any answer would do. Here the answer was to the first
 offer, from before the change. The depot reported under the old end, and so left out the run's end. Those reports were still at the hub when the second offer moved the rule's end past it.
 
-**Fix.** Offers have *rounds*, and a new config begins a new round ([`rule_ends.rs`](../../crates/depot/src/rule_ends.rs)). The depot waits for the answer to its last round. The root acts on
+**Fix.** Offers have *rounds*, and a new config begins a new round (`rule_ends.rs`). The depot waits for the answer to its last round. The root acts on
 the first offer of each round, and on none of an earlier one. Waiting for the very last offer would not do: on a link that takes over 5 s, there is always a later one.
 
 **Tests.** `a_rules_end_is_not_moved_by_an_offer_that_comes_after_its_depot_has_reported` and `a_rules_end_is_moved_only_by_the_first_offer_of_a_round`.

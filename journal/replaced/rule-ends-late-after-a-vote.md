@@ -1,5 +1,7 @@
 # A rule ended late after a root had booted in 1970
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** In simulated seed 52003017, a rule that was replaced ended 2 s late at one depot, whose clock was true.
 
 **Cause.** The root guesses a depot's log time in two ways, and takes the earlier. One goes by the age of its last report, which a new leader knows only

@@ -1,5 +1,7 @@
 # A restart that the root had not heard of misplaced the end of a rule
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** A depot that was cut off booted ten minutes fast and had an excursion. Its rule was then deleted, and the excursion was never listed.
 A depot whose log was ahead, and which was switched off for five minutes, kept a deleted rule for five minutes too long.
 

@@ -1,5 +1,7 @@
 # A new rule misses a sensor whose retirement is dated after its `since`
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** The simulator found it, with seed 5516879. A depot boots five minutes fast, one of its sensors is retired, and it is cut off. A rule that the sensor's last run satisfies is then put.
 That run ends after the rule's `since`, by the depot's log time, and is not listed.
 

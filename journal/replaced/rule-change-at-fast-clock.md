@@ -1,5 +1,7 @@
 # A change of rule doubled or lost excursions in a log that was ahead
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** A depot's log was ten minutes ahead. When a rule was changed, an excursion that was long over was listed again under the new
 rule. When a rule was deleted while the depot was cut off, an excursion that had ended before then was never listed.
 

@@ -1,5 +1,7 @@
 # A new rule began in time that was covered already
 
+> **Replaced.** Last present at f9d8a73c. [A rule now starts at the root's cursor, and ends where the depot hears](../rule-times.md).
+
 **How it showed.** A depot's log was ten minutes ahead, and a rule was added while it was cut off. The depot was covered past the rule's `since`,
 and past what confirmed an excursion, but that was listed only when it came back. If its disk was lost first, it never was. A rule that replaced
 another showed a `since` that was not true of that depot either.

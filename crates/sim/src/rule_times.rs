@@ -1,0 +1,56 @@
+//! Where a rule may begin and end in a depot's log, by true time.
+//!
+//! "A rule lists every run that is confirmed from its `since` to its end, in true time, to 2 s, whatever any depot's clock says. It may
+//! also list runs from outside that, by as far as their depot's coverage then trailed."
+//!
+//! [`super::excursions`] demands exactly the runs of one stretch of each log. That stretch begins at the depot's coverage when the rule
+//! was made, which is before all that is promised and no further back than is allowed. The depot says where it ends, and that is checked here.
+
+use anyhow::{Result, ensure};
+use tiertrack_query::{Millis, Time};
+
+use super::clock::Instant;
+use super::truth::DepotTruth;
+
+const TOLERANCE: Millis = 2000;
+
+/// What was true at one depot when a rule ended.
+#[derive(Clone, Copy)]
+pub struct RuleEnd {
+    at: Instant,
+    /// Its log time then, if it was running.
+    log_time: Option<Time>,
+    /// When it had last logged a reading, and on which disk. Another disk knows nothing of that.
+    logged_by: Option<(Time, usize)>,
+    /// When it was first covered past that moment with the rule still in force.
+    overran_at: Option<Instant>,
+}
+
+impl RuleEnd {
+    /// It ends `at` an instant that is no earlier than the present.
+    pub fn new(at: Instant, truth: &DepotTruth, log_time: Option<Time>) -> RuleEnd {
+        RuleEnd { at, log_time, logged_by: truth.last_logged_at().zip(truth.only_disk()), overran_at: None }
+    }
+
+    /// Call whenever the depot has been covered `to` a later time under the rule.
+    pub fn check_step(&mut self, now: Instant, truth: &DepotTruth, to: Time) -> Result<()> {
+        let Some(last) = truth.facts.iter().map(|fact| fact.logged).rfind(|it| it.logged_at <= to) else {
+            return Ok(());
+        };
+        let is_trailing = self.overran_at.is_none_or(|at| last.at <= at + TOLERANCE);
+        ensure!(is_trailing, "a rule outlasts its end: {last:?} is under it, and it ended at {}", self.at);
+        self.overran_at = self.overran_at.or((last.at > self.at + TOLERANCE).then_some(now));
+        Ok(())
+    }
+
+    /// Call when the rule has ended at `until` in the depot's log.
+    pub fn check_place(&self, truth: &DepotTruth, until: Time, has_periods: bool) -> Result<()> {
+        let Some((logged_by, _)) = self.logged_by.filter(|it| truth.only_disk() == Some(it.1)) else { return Ok(()) };
+        // A period confirms a run by log time alone. A restart can take that back as far as the last reading.
+        let has_restarted = truth.starts.last().is_some_and(|start| start.0 > self.at - TOLERANCE);
+        let reached = self.log_time.filter(|_| !has_restarted && has_periods).map(|time| time - TOLERANCE);
+        let least = reached.map_or(logged_by, |time| time.max(logged_by));
+        ensure!(until >= least, "a rule ends too early: at {until}, and not {least}");
+        Ok(())
+    }
+}
