@@ -178,13 +178,15 @@ impl<L: Log> Depot<L> {
     }
 
     /// Records the rejection of a reading that had been kept until the depot's clock was confirmed.
-    pub fn note_early(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
+    pub fn note_early(&mut self, now: Now, incoming @ Incoming { sensor: name, time, value }: Incoming) {
+        self.count_rejected(Reason::WrongClock, incoming);
         let sample = || format!("{name:.100} read {} at {time}", decimal(value));
         self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
     }
 
     /// Records the rejection of a reading that is within [`tiertrack_query::Layout::read_elsewhere`].
-    pub fn note_read_elsewhere(&mut self, now: Now, Incoming { sensor: name, time, value }: Incoming) {
+    pub fn note_read_elsewhere(&mut self, now: Now, incoming @ Incoming { sensor: name, time, value }: Incoming) {
+        self.count_rejected(Reason::OutOfOrder, incoming);
         let sample = || format!("{name:.100} read {} at {time}", decimal(value));
         self.rejections.note(self.clock.at(now), Reason::OutOfOrder, None, READ_ELSEWHERE, sample);
     }
@@ -229,7 +231,8 @@ impl<L: Log> Depot<L> {
                     receipt.rejected.push((index, why));
                     self.note_malformed(now, malformed.clone());
                 }
-                (Verdict::Rejected(reason, why), &Ok(Incoming { sensor: name, time, value })) => {
+                (Verdict::Rejected(reason, why), &Ok(incoming @ Incoming { sensor: name, time, value })) => {
+                    self.count_rejected(reason, incoming);
                     if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
                         self.rejections.note_unknown_sensor(clock, name);
                     }

@@ -21,6 +21,7 @@ mod parents;
 mod recall;
 mod reclaiming;
 mod recount;
+mod rejected;
 mod rejection_log;
 mod resent;
 mod reset;
@@ -59,6 +60,7 @@ use self::numbering::Numbering;
 use self::parents::Parents;
 use self::recall::Recall;
 use self::recount::Recount;
+use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::settled::Settled;
@@ -224,6 +226,7 @@ pub struct Depot<L> {
     snapshots: Snapshots,
     looking_back: LookingBack,
     rejections: RejectionLog,
+    unnoted: Unnoted,
     /// A cursor from which it cannot report, because that would need readings that are gone.
     dead_end: Option<Cursor>,
     fault: Option<String>,
@@ -290,6 +293,7 @@ impl<L: Log> Depot<L> {
             snapshots: Snapshots::load(&log),
             looking_back: LookingBack::new(config.look_back),
             rejections: RejectionLog::default(),
+            unnoted: Unnoted::default(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),
@@ -372,6 +376,9 @@ impl<L: Log> Depot<L> {
         let archive_at = self.archive_if_due(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
+        }
+        if let Err(error) = self.log_rejected_if_due(now) {
+            tracing::warn!(%error, "cannot note rejected readings in the log");
         }
         self.trim_if_due(now);
         let config = self.digest();

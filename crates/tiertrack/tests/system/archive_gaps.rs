@@ -52,6 +52,28 @@ fn a_report_counts_the_reading_that_stood_as_its_period_began() {
 }
 
 #[test]
+fn a_report_names_the_readings_that_the_depot_rejected() {
+    let fleet = |folder: &std::path::Path| {
+        write_fleet(folder);
+        let sensors = fs::read_to_string(folder.join("sensors.csv")).unwrap();
+        let limited =
+            sensors.lines().zip(0..).map(|(line, no)| format!("{line},{}\n", if no == 0 { "valid_max" } else { "10" }));
+        fs::write(folder.join("sensors.csv"), String::from_iter(limited)).unwrap();
+    };
+    let (network, start) = (Network::start_with(fleet, &QUICK), now() - 180 * MINUTE);
+    send(&network, "d1", "t1", start, 4.0);
+    let warm = (1..=15).map(|no| json!({"sensor": "t1", "time": start + no * 5 * MINUTE, "value": 13 + no % 2}));
+    let receipt = network.api("d1").post("/api/v1/readings", &Value::from_iter(warm)).unwrap();
+    assert_eq!(receipt["rejected"].as_array().unwrap().len(), 15);
+    send(&network, "d1", "t1", start + 120 * MINUTE, 4.0);
+    await_past(&network, "d1", "archived_to", now() + 5000);
+    let text = report(&network, "t1", start, start + 120 * MINUTE);
+    for expected in ["The depot rejected readings of that time", "no figure above: 15", "15 13 to 14 values outside"] {
+        assert!(text.contains(expected), "{expected} is not in {text}");
+    }
+}
+
+#[test]
 fn what_a_lost_disk_logged_during_an_outage_is_shown_as_lost() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let relays = network.relay("d1", ["h1", "h2"]);

@@ -6,6 +6,7 @@ use tiertrack_query::{Millis, Time};
 
 use super::chart::chart;
 use super::figures::{Figures, Outside};
+use super::rejected::Spell;
 use super::{Cause, Excursion, Report, Section};
 use crate::daemon::depot::parse::Thousandths;
 use crate::utc::rfc3339;
@@ -42,11 +43,11 @@ fn summary(sections: &[Section]) -> Markup {
     html! {
         table.figures {
             thead { tr {
-                @for heading in ["Sensor", "Readings", "Least", "Greatest", "Mean", "MKT, °C", "Out of range", "In gaps", "Excursions"] {
+                @for heading in ["Sensor", "Readings", "Least", "Greatest", "Mean", "MKT, °C", "Out of range", "In gaps", "Excursions", "Rejected"] {
                     th { (heading) }
                 }
             } }
-            @for section @ Section { sensor, figures, excursions, .. } in sections {
+            @for section @ Section { sensor, figures, rejected, excursions, .. } in sections {
                 tr {
                     td { (sensor.name) }
                     td.flag[figures.readings == 0] { (grouped(figures.readings)) }
@@ -63,6 +64,7 @@ fn summary(sections: &[Section]) -> Markup {
                             None => "not asked",
                         }
                     }
+                    td.flag[!rejected.is_empty()] { (grouped(count_of(rejected))) }
                 }
             }
         }
@@ -70,7 +72,7 @@ fn summary(sections: &[Section]) -> Markup {
 }
 
 fn section(section: &Section) -> Markup {
-    let Section { sensor, depots, figures, causes, excursions } = section;
+    let Section { sensor, depots, figures, causes, rejected, excursions } = section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -100,6 +102,7 @@ fn section(section: &Section) -> Markup {
                             td.time { (span(gap.end - gap.start)) }
                             td { @match cause {
                                 Cause::NothingLogged => "The depot logged nothing from it at that time.",
+                                Cause::Rejected => "The depot rejected readings of that time. They are listed below.",
                                 Cause::Lost => "The depot's log was lost for some or all of it.",
                                 Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
                                 Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
@@ -108,6 +111,7 @@ fn section(section: &Section) -> Markup {
                     }
                 }
             }
+            @if !rejected.is_empty() { (rejected_list(rejected)) }
             @match excursions {
                 Some(found) if found.is_empty() && figures.readings == 0 => h3 { "Excursions: unknown" },
                 Some(found) => (excursion_list(found, figures)),
@@ -160,6 +164,28 @@ fn facts(section: &Section) -> Markup {
     }
 }
 
+fn rejected_list(spells: &[Spell]) -> Markup {
+    html! {
+        h3.flag { "Rejected readings, which are in no figure above: " (grouped(count_of(spells))) }
+        table {
+            thead { tr { th { "From" } th { "To" } th { "Readings" } th { "Values" } th { "The depot refuses" } } }
+            @for spell @ Spell { count, dates, values, .. } in spells {
+                tr {
+                    td.time { (when(dates.0)) }
+                    td.time { (when(dates.1)) }
+                    td { (grouped(*count)) }
+                    td.time { (Thousandths(values.0)) " to " (Thousandths(values.1)) }
+                    td { (spell.why()) }
+                }
+            }
+        }
+    }
+}
+
+fn count_of(spells: &[Spell]) -> u64 {
+    spells.iter().map(|spell| spell.count).sum()
+}
+
 fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
     html! {
         h3 { "Excursions: " (excursions.len()) }
@@ -198,7 +224,8 @@ fn method() -> Markup {
                 "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Labels are as the fleet has "
                 "them now. Excursions are those of the control room's rules, whose limits may differ from the chart's. "
                 "An excursion lasts until a reading ends it, across any gap, so it may be longer than the time out of range. "
-                "It keeps them for 400 days, so older ones are not listed."
+                "It keeps them for 400 days, so older ones are not listed. A rejected reading counts each time that it was "
+                "sent, and is dated by the depot if its own time is impossible. Releases before 0.4 kept no note of any."
             }
             p.signature { span { "Reviewed by" } span { "Date" } span { "Signature" } }
         }

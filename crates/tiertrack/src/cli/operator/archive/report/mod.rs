@@ -1,11 +1,12 @@
 //! `tiertrack report`: one printable HTML file for an auditor, made from the archive.
 //!
-//! It must never make missing data look like compliance. So a sensor with no readings is listed, every gap is listed, and
-//! where excursions were not looked up it says so.
+//! It must never make missing data look like compliance. So a sensor with no readings is listed, so is every gap and every
+//! reading that was rejected, and where excursions were not looked up it says so.
 
 mod chart;
 mod figures;
 mod html;
+mod rejected;
 mod subject;
 
 use std::fs;
@@ -22,6 +23,7 @@ use tiertrack_archive::{Archive, Doubts, Ranges, Selection};
 use tiertrack_query::{Millis, Time};
 
 use self::figures::{Figures, longest_wait, usual_wait};
+use self::rejected::{Spell, spells};
 use self::subject::{Sensor, Subject};
 use super::{ArchiveArgs, Period, block_on, homes};
 use crate::cli::operator::text::spinner;
@@ -65,6 +67,7 @@ struct Section {
     figures: Figures,
     /// One for each of the gaps.
     causes: Vec<Cause>,
+    rejected: Vec<Spell>,
     /// `None` if no root was asked.
     excursions: Option<Vec<Excursion>>,
 }
@@ -73,6 +76,7 @@ struct Section {
 #[derive(Clone, Copy)]
 enum Cause {
     NothingLogged,
+    Rejected,
     Lost,
     LostIfLate,
     NotArchived,
@@ -150,15 +154,18 @@ async fn section(
         points.into_iter().for_each(|point| figures.add(point));
     }
     let figures = figures.finish();
+    let rejected = spells(selection.rejections(&name).await?, &figures.period, figures.longest_wait);
 
-    let cause = |gap: &Range<Time>| match Ranges::of(gap.start, gap.end) {
+    let cause = |times: &Range<Time>| match Ranges::of(times.start, times.end) {
         gap if !gap.within(&lost).is_empty() => Cause::Lost,
+        _ if rejected.iter().any(|spell| spell.touches(times)) => Cause::Rejected,
         gap if !gap.within(&missing).is_empty() => Cause::NotArchived,
         gap if !gap.within(&lost_if_late).is_empty() => Cause::LostIfLate,
         _ => Cause::NothingLogged,
     };
     let depots = selection.depots_of(&name).into_iter().map(String::from).collect();
-    Ok(Section { sensor, depots, causes: figures.gaps.iter().map(cause).collect(), figures, excursions: None })
+    let causes = figures.gaps.iter().map(cause).collect();
+    Ok(Section { sensor, depots, causes, figures, rejected, excursions: None })
 }
 
 /// Oldest first.
