@@ -263,8 +263,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the archive lacks a reading")]
-    fn known_issue_a_seed_with_damage_and_a_backup_leaves_a_reading_out_of_the_archive() {
+    fn the_seed_that_left_a_reading_out_of_the_archive_passes() {
         assert_passes(102_007_809);
     }
 
