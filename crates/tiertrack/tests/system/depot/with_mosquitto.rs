@@ -1,5 +1,6 @@
 //! A depot subscribed to a real broker.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -16,9 +17,9 @@ use serde_json::json;
 use tiertrack::client::Client;
 use tokio_util::bytes::BytesMut;
 
-use super::{logged, reading};
+use super::{export, logged, reading};
 use crate::common::wrong_clock::unset;
-use crate::common::{Network, eventually, now, succeeded, tiertrack, until};
+use crate::common::{Network, SENSORS, eventually, now, succeeded, tiertrack, until, write_fleet};
 use crate::corrections::await_fleet;
 use crate::mappings::{chirpstack, write_mapped_fleet};
 
@@ -129,8 +130,14 @@ fn a_message_that_could_not_be_synced_is_not_acknowledged() {
 
 #[test]
 fn a_backlog_that_is_too_wide_for_one_batch_is_logged_in_parts() {
-    let mut network = Network::start();
-    let sql = "SELECT sensor, percentile_disc(value, 0.5) FROM readings WHERE value BETWEEN 0 AND 100 GROUP BY sensor";
+    // Each sensor may make an entry for each of the 2,500 windows, and a batch may make a million.
+    let write = |folder: &std::path::Path| {
+        write_fleet(folder);
+        let others = String::from_iter((0..500).map(|no| format!("other{no},d1,temperature\n")));
+        fs::write(folder.join("sensors.csv"), SENSORS.to_owned() + &others).unwrap();
+    };
+    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let sql = "SELECT sensor, max(value) FROM readings GROUP BY sensor";
     network.api("r1").put("/api/v1/queries/p", &json!({"sql": sql, "every": "15m", "within": 0.1})).unwrap();
     let mut broker = Mosquitto::start(&mut network, false);
     // A token that was made after the query comes in the same config as it, or a later one.
@@ -141,6 +148,9 @@ fn a_backlog_that_is_too_wide_for_one_batch_is_logged_in_parts() {
     broker.publish("readings/t1", json!(readings));
     until("it is dealt with", || network.metrics("d1").contains("mqtt_messages_total 1"));
     assert_eq!(logged(&network).len(), 2500);
+    let log = export(&network, "");
+    let log_times = BTreeSet::from_iter(log.lines().skip(1).map(|row| row.split(',').next()));
+    assert!(log_times.len() > 1, "it was logged as one batch");
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
 }
 
