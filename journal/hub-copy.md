@@ -48,9 +48,34 @@ Two bugs are planted in `crates/sim/planted`. A journal that is not synced is ca
 The new packets redraw every seed. Four seeds no longer showed their known issues. Three cases turned out to have held by a lucky draw: a "slow" hub whose delay was sometimes under the limit,
 totals that happened to be saved past the damage, and an attack that happened to reach the first depot. One more needed other latencies to show its known issue.
 
+## What it costs
+
+`bench --hubs 3 --cellular --no-rules`, which has 113 depots, in release builds. Release 0.3.0 and this ran side by side, on a shared machine of 32 cores at a load of 60 to 110.
+The other changes since 0.3.0 are in these figures too. Depots still sent their readings a second time for the archive.
+
+| | 0.3.0 | With the copy |
+|---|---|---|
+| `calm`, 90 s, seeds 1 to 3: lag p99, ms | 2,570; 2,612; 2,575 | 2,640; 2,570; 2,613 |
+| Steady ingress, % of raw | 0.267; 0.270; 0.267 | 0.280; 0.273; 0.259 |
+| Steady uplink, B/s | 107.6; 107.5; 106.3 | 124.8; 120.0; 120.8 |
+| The busiest hub's cores | 0.013; 0.014; 0.015 | 0.022; 0.022; 0.024 |
+| Its memory, MB | 43; 43; 43 | 53; 52; 52 |
+| `reparent`, 130 s, seeds 1 and 2: recovery, ms | 1,251; 1,036 | 1,128; 1,398 |
+| Steady ingress, % of raw | 0.479; 0.488 | 0.491; 0.492 |
+| Steady uplink, B/s | 169; 176 | 188; 195 |
+
+Lag and ingress are within the noise. `copied_to` differed from `covered_to` in none of the calm runs' states of a current depot, and in about 1 in 7,000 in one of the others.
+
+**A hub takes 60% more processor.** I did not profile that. Each push, acknowledgement and reply from the store is one more event, and every event still walks all of a hub's links in the older code. The copy itself walks none.
+Taking waiting events together should therefore help the copy too.
+
+`chaos --hubs 3 --seconds 200` passed with seed 1. With seed 2 my own closing check failed for one depot that had been given an old disk. Such a depot shows some readings at the log times at which they count,
+and hubs have them at those at which they were logged. The check now leaves out log times for a depot that was reset.
+
 ## Next
 
 - A hub refills a lost disk from its depots, over cellular links. Its watchers have the same records, and the link to them already has the messages, in the other direction.
 - For the same reason a depot that goes home after a failover sends that stretch twice, unless its home watches the fallback.
+- `scale` and `traffic` run their hubs without a store, so 3,000 depots have been tried on the store alone, and not on a whole hub.
 - A hub that nobody watches has the only copy, and no alarm says so.
 - After damage to the end of a log, a boot can give one mark to other records. The store keeps both, and may give either. That ends when every such cut starts a new boot.

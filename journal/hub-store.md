@@ -27,6 +27,9 @@ Commit 13fa6c68 has the two on redb. They have no shares, expiry or search. The 
 | Reading a depot's last minute | 143 µs | 114 µs | 84 µs |
 | Peak memory, with the load's own | 89 MB | 151 MB | 96 MB |
 
+Over 100 minutes, with merges, our files came to 2.86 B a record in 10 files, and 102 MB of memory. That is 40 GB for a week of the largest hub. That run shared a machine at a load of 60 to 110,
+where opening took 0.6 s, the p99 of a write 45 ms, and one step of upkeep 0.9 s. A whole week has not been run at this size.
+
 **I had guessed that redb would lose on speed, and with an inbox it does not.** It commits faster than our files do, probably because it writes into room that it already has,
 while each of our syncs must also record a new length. Its size is not its fault either: it lacks our merges, which join a small depot's minutes into one block, and could have them.
 
