@@ -15,7 +15,6 @@ mod evaluator;
 mod facts;
 mod fleet;
 mod folder;
-pub mod format;
 mod histogram;
 mod history;
 mod layout;

@@ -156,10 +156,6 @@ pub struct State {
     edit: Edit,
     #[serde(skip)]
     applied: Applied,
-    /// Whether the command in hand was committed by release 0.2.0. It must then have the effect that it had there, because
-    /// that was served, and because each root replays its own part of that log after the upgrade.
-    #[serde(skip)]
-    is_replaying_older: bool,
 }
 
 /// The leader, as of its last tick.

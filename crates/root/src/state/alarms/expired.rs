@@ -24,7 +24,7 @@ pub(in crate::state) struct Expired {
 
 impl State {
     pub(in crate::state) fn judge_if_expired(&self, key: Key<Cell>, span: Span, found: &mut Expired) {
-        let Some(query) = self.catalog.queries.get(&key.id.query).filter(|_| !self.is_replaying_older) else { return };
+        let Some(query) = self.catalog.queries.get(&key.id.query) else { return };
         let Some((alarm, times)) = query.alarm.zip(self.expired_window(query, key)) else { return };
         let seen = (query.cells_per_group() == 1).then(|| query.estimate(&[Some(span)])).flatten();
         // The limit that it is past for good, and whether nothing that is gone could have put it past one.
