@@ -7,7 +7,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 ## Read these ten first
 
-1. [Foundations](foundations.md): why hubs keep nothing on disk, and why we use TCP and Raft.
+1. [Foundations](foundations.md): why no answer rests on a hub's disk, and why we use TCP and Raft.
 2. [Send intervals, and name places in the log](intervals-and-cursors.md): how answers stay within their bounds, and
    readings count once, on 2% of the traffic.
 3. [Moving depots between hubs](reparenting.md): why a dead hub's last report cannot count twice.
@@ -46,6 +46,11 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [`for` and `previous` are rebuilt from the log](held-for.md)
 - [Rankings, percentiles and sliding rows are made from ordinary cells](richer-queries.md)
 - [What a change of queries costs a depot](changing-queries.md)
+- [Fleet files as spreadsheets save them](fleet-files.md)
+- [Evaluating readings that come late](late-readings.md)
+- [Looking back without stopping](looking-back.md)
+- [A rule starts at the root's cursor, and ends where the depot hears](rule-times.md)
+- [Loggers that upload in batches](uploads-every.md)
 
 **Depots**
 - [The log](depot-log.md)
@@ -53,9 +58,20 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Compressing the log](log-compression.md)
 - [Clients cannot hold up reports](depot-daemon.md)
 - [Reading gateways' messages, and showing what was refused](mappings-and-rejections.md)
-- [Readings that arrive out of order](back-fill.md): a design that is not built
+- [Readings that arrive out of order](back-fill.md): an earlier design, which was not built
 - [A second copy of every reading](archive.md)
 - [A depot's memory is mostly code](footprint.md)
+- [Choices that must come out the same when a request is sent again](dating-before-intake.md)
+- [Telling a broker's copies from messages](mqtt-copies.md)
+- [What Telegraf and Mosquitto really do](telegraf-and-mosquitto.md)
+- [What a mapping passes over, and what it rejects](what-a-mapping-passes-over.md)
+
+**Copies of the logs**
+- [One form for a depot's records](records.md)
+- [Hubs archive from their own copy](archive-from-the-copy.md)
+- [The archive keeps the log's order, without keeping the readings twice](archive-log-order.md)
+- [How a hub waits for its disk, and finds what it lacks](hub-copy.md)
+- [A hub's store: our own files, or redb](hub-store.md)
 
 **Roots and their disks**
 - [A root whose disk went back in time](old-disks.md)
@@ -65,6 +81,10 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A root with a full disk](full-disk.md)
 - [Snapshots by replay time](timed-snapshots.md)
 - [Reading earlier releases](upgrades.md)
+- [Installing a depot's package early](installing-early.md)
+- [Migrating a root's folder](migrating-a-folder.md)
+- [Only the roots' clocks decide the time](network-time.md)
+- [Reading old formats by recorded shapes](reading-old-formats.md)
 
 **The control room**
 - [Serving answers to many screens](serving-answers.md)
@@ -73,6 +93,11 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Excursions travel as events between cursors](excursions.md)
 - [Missing data must not clear an alarm](alarms.md)
 - [Judging every window, however late](late-windows.md)
+- [Three ways in which an alarm was missed, or never ended](alarms-that-were-missed.md)
+- [Charts and figures that claim no more than is known](charts-that-claim-no-more.md)
+- [Edits of queries and rules that cannot undo a colleague's](conditional-edits.md)
+- [Knowing that an alert has paged](knowing-that-an-alert-paged.md)
+- [Every note on an excursion is kept](notes-on-excursions.md)
 
 **Security**
 - [Connection caps that strangers cannot turn against us](strangers-and-caps.md)
@@ -97,10 +122,12 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Cellular links on one machine](cellular-links.md)
 - [Starting 1,541 processes](starting-a-network.md)
 - [One library for each job](libraries.md)
+- [A crate for each role, and where a seed's time goes](crates-and-the-test-loop.md)
+- [A judge that knows only the set of distinct readings](distinct-readings.md)
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one entry for each bug that was found in release 0.2.0. Where one disagrees with an entry above, it is the newer.
+[bugs/](bugs/README.md) has one entry for each bug that was found in a release. Where one disagrees with an entry above, it is the newer.
 
 ## Replaced
 
@@ -117,6 +144,21 @@ well.
 - [Shortening the waits in a depot's search for a hub](replaced/recovery.md)
 - [The time that a move had to spare](replaced/margin-of-a-move.md)
 - [Chasing depots that were stale although they had a path](replaced/stale-with-a-path.md)
+
+These went with the redesign of clocks and rules in 0.4, and were last present at f9d8a73c.
+
+- [The first hub to answer could set a root's time days ahead](replaced/first-hub-sets-the-time.md)
+- [One hub whose clock stood still overruled a true root and its depots](replaced/hub-whose-clock-stood-still.md)
+- [A late offer moved a rule's end after its depot had reported](replaced/late-offer-moved-a-rules-end.md)
+- [A restart that the root had not heard of misplaced the end of a rule](replaced/log-leaps-past-a-rules-end.md)
+- [A new rule misses a sensor whose retirement is dated after its `since`](replaced/new-rule-misses-a-retired-sensor.md)
+- [One root's wrong clock showed in answers, spread, and dated changes](replaced/one-roots-wrong-clock.md)
+- [A new rule began in time that was covered already](replaced/rule-begins-in-covered-time.md)
+- [A change of rule doubled or lost excursions in a log that was ahead](replaced/rule-change-at-fast-clock.md)
+- [A rule ended late after a root had booted in 1970](replaced/rule-ends-late-after-a-vote.md)
+- [A small correction of the root's clock made a depot stale](replaced/small-correction-of-the-roots-clock.md)
+- [A new leader and one hub took the network three years back](replaced/two-wrong-clocks-after-an-election.md)
+- [Putting a root's clock to a vote](replaced/votes-on-the-time.md)
 
 ## Logs of runs
 
@@ -143,6 +185,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [Reviews of the protocol](runs/review.md)
 - [A second outside client, and a review of the changed tests](runs/outside-client.md)
 - [The last independent check of release 0.2.0](runs/final-check.md)
+- [The harsh run with seed 931208](runs/harsh-931208.md)
 
 ## Terms
 

@@ -31,7 +31,7 @@ Of seeds 0 to 299, with the new worlds in which gateways back-fill, shuffle and 
 
 In worlds with no lost disk and no correction it agreed with the product from its first run. The two share no evaluator, so that is some evidence for both.
 
-**`Once` is never breached, and that is the simulator's fault.** A moved sensor's readings do count twice in the product. But each simulated depot makes up its own readings, so two depots
+**`Once` is hardly ever breached, and that is the simulator's fault.** It was in one of 500 further seeds. A moved sensor's readings do count twice in the product. But each simulated depot makes up its own readings, so two depots
 are hardly ever sent the same one.
 
 ## Next steps
@@ -40,4 +40,6 @@ are hardly ever sent the same one.
 2. Take the covered readings from the records that trace back from the root's mark, in place of `DepotTruth::facts`, which rests on the depot's claims. Then check that each was sent.
 3. Add holes, which end a stay, and pending readings, which satisfy `Counted`. The plan must decide whether every copy was destroyed.
 4. Allow a min or max that says `superseded`.
-5. Give `rows.rs` take-backs, so that late readings are checked at every command too.
+5. Close what a second reader found that `--all-terms` would let through: the first value must stand, a relabel that a rule does not read must cut no run, readings that survive only on an image or a hub must count, a row must
+   not be missing, `moved_at` must divide the readings, and a late reading must never split or remove an excursion.
+6. Give `rows.rs` take-backs, so that late readings are checked at every command too.

@@ -791,7 +791,7 @@ impl<L: Log> Depot<L> {
             session.await_beat(now.mono);
             return Ok(());
         }
-        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().period).max();
+        let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().longest_wait()).max();
         self.rejections.inherit(from.rejecting, longest_period);
         let rejecting = self.rejections.report(to, self.confirmed);
         let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);

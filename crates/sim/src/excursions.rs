@@ -478,6 +478,9 @@ impl Ruling {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         if trail.is_looking_back {
             ensure!(listed.is_empty(), "an excursion is listed before its depot has looked back");
+            let sensors = &scene.roster.depots[depot].sensors;
+            let is_due = |(&sensor, run): (&usize, &Run)| self.is_excursion(run, &sensors[sensor]) == Some(true);
+            gaps.extend((!trail.ended.is_empty() || trail.running.iter().any(is_due)).then_some(Gap::ListedLate));
             return Ok(());
         }
         for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {

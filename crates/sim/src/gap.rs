@@ -1,7 +1,7 @@
 //! Where the product is known to fall short of the contract's letter.
 //!
 //! These are not violations, so that new bugs stand out. Nor are they hidden: the last line says how many seeds met each,
-//! and each names the test of its known issue in the README.
+//! and each names the test of its known issue.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +28,9 @@ pub enum Gap {
     /// A depot was reset for damage to covered readings that its saved totals did not stand in for:
     /// `known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot`
     ResetForDamage,
+    /// A depot was covered past what confirms an excursion, and had yet to look back for its rule:
+    /// `known_issue_a_depot_that_looks_back_is_covered_past_an_excursion_that_is_not_listed`
+    ListedLate,
     /// An excursion is missing or wrong, and damage has taken covered readings of its run or beside it:
     /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
     ExcursionWrongAfterDamage,
