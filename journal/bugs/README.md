@@ -1,11 +1,11 @@
 # Bugs
 
-One file for each bug that was found in release 0.2.0, or in the fixes that followed it: how it showed, what caused it, how it was fixed,
+One file for each bug that was found in release 0.2.0 or later: how it showed, what caused it, how it was fixed,
 which test shows it, and what the fix costs. The [known issues](../../docs/known-issues/README.md) are those that are still open.
 
 Where an entry does not say who found its bug, that was the audit of release 0.2.0, or someone who was fixing or reviewing what the audit had found.
 
-## What the fixes cost in formats
+## What the fixes of 0.3.0 cost in formats
 
 Many fixes need a new field or message. So the wire went from version 17 to 18, the roots' snapshot from 12 to 13, their log and protocol from 11 to 12, and a depot's note
 from 6 to 7 and its totals from 4 to 5. Segments and archived objects are as they were.
