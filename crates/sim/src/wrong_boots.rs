@@ -71,7 +71,8 @@ impl Plan {
 impl World {
     /// Fails unless the new process has met the wrong clock.
     pub fn boot_years_out(&mut self, node: Node, error: Millis) -> Result<()> {
-        if matches!(node, Node::Root(_)) && self.timekeeping.is_unbounded {
+        if matches!(node, Node::Root(root) if self.timekeeping.is_unbounded && !self.most_roots_have_the_year(Some(root)))
+        {
             return Ok(());
         }
         self.stop(node, Host::Off);
@@ -91,10 +92,19 @@ impl World {
         Ok(())
     }
 
-    /// Founding and restoring accept the roots' clocks, so the operator who does either first looks at the date.
+    /// Founding and restoring accept the roots' clocks, so the operator who does either first looks at the date. A few may be left wrong.
     pub fn check_the_year_at_roots(&mut self) {
+        if self.most_roots_have_the_year(None) {
+            return;
+        }
         let clocks = self.control.roots.iter_mut().map(|root| &mut root.clock);
         clocks.filter(|clock| clock.wall_error.abs() > MOST_ERROR).for_each(|clock| clock.wall_error = 0);
+    }
+
+    fn most_roots_have_the_year(&self, without: Option<usize>) -> bool {
+        let roots = &self.control.roots;
+        let has_it = |&root: &usize| Some(root) != without && roots[root].clock.wall_error.abs() <= MOST_ERROR;
+        2 * (0..roots.len()).filter(has_it).count() > roots.len()
     }
 }
 
