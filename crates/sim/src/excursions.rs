@@ -291,7 +291,8 @@ impl Ruling {
             let cursor = state.cursor(depot as DepotId);
             let terms = RuleTerms { born: self.born, ended: Some(ended), ..RuleTerms::default() };
             if !trail.is_dropped {
-                let until = cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to));
+                let until =
+                    cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to, end.cursors_reported));
                 // A depot that is still looking back for a rule lists nothing under it, so that is how far it trails.
                 if !(cursor.looked_back() + 1..=cursor.version).contains(&self.born) && !trail.is_looking_back {
                     end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;

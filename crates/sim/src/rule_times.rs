@@ -22,6 +22,7 @@ pub struct RuleEnd {
     log_time: Option<Time>,
     /// When it had last logged a reading, and on which disk. Another disk knows nothing of that.
     logged_by: Option<(Time, usize)>,
+    pub cursors_reported: usize,
     /// When it was first covered past that moment with the rule still in force.
     overran_at: Option<Instant>,
 }
@@ -29,7 +30,8 @@ pub struct RuleEnd {
 impl RuleEnd {
     /// It ends `at` an instant that is no earlier than the present.
     pub fn new(at: Instant, truth: &DepotTruth, log_time: Option<Time>) -> RuleEnd {
-        RuleEnd { at, log_time, logged_by: truth.last_logged_at().zip(truth.only_disk()), overran_at: None }
+        let logged_by = truth.last_logged_at().zip(truth.only_disk());
+        RuleEnd { at, log_time, logged_by, cursors_reported: truth.cursors_reported(), overran_at: None }
     }
 
     /// Call whenever the depot has been covered `to` a later time under the rule.

@@ -107,7 +107,7 @@ pub struct DepotTruth {
     counted: (usize, usize),
     /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
     reports: VecDeque<(Time, Moment, usize, Option<Claim>, Marks)>,
-    /// Every cursor that it has reported under the present roots' versions, and from which disk.
+    /// Every cursor that it has reported, and from which disk.
     cursors: Vec<(Cursor, usize)>,
     /// The keys of the readings that count, and of those that have been listed as in doubt.
     counted_keys: HashSet<Key>,
@@ -417,9 +417,18 @@ impl DepotTruth {
         self.cursors.extend(disk.map(|disk| (cursor, disk)));
     }
 
+    pub fn cursors_reported(&self) -> usize {
+        self.cursors.len()
+    }
+
     /// The first time after `from` that it has reported with a rule at its end. A hub may have merged that report with later ones.
-    pub fn end_of(&self, rule: RuleTerms, from: Time) -> Time {
-        let own = self.cursors.iter().filter(|&&(cursor, disk)| disk == self.counted.0 && cursor.is_past_end_of(rule));
+    /// It had reported `earlier` cursors when the rule ended. Their versions may be those of former roots.
+    pub fn end_of(&self, rule: RuleTerms, from: Time, earlier: usize) -> Time {
+        let own = self
+            .cursors
+            .iter()
+            .skip(earlier)
+            .filter(|&&(cursor, disk)| disk == self.counted.0 && cursor.is_past_end_of(rule));
         own.map(|(cursor, _)| cursor.time).filter(|&time| time > from).fold(self.covered_to, Time::min)
     }
 
