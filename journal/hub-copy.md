@@ -70,12 +70,14 @@ Lag and ingress are within the noise. `copied_to` differed from `covered_to` in 
 Taking waiting events together should therefore help the copy too.
 
 `chaos --hubs 3 --seconds 200` passed with seed 1. With seed 2 my own closing check failed for one depot that had been given an old disk. Such a depot shows some readings at the log times at which they count,
-and hubs have them at those at which they were logged. The check now leaves out log times for a depot that was reset.
+and hubs have them at those at which they were logged. The check now leaves out log times for a depot that was reset, and that seed then passed.
 
 ## Next
 
 - A hub refills a lost disk from its depots, over cellular links. Its watchers have the same records, and the link to them already has the messages, in the other direction.
 - For the same reason a depot that goes home after a failover sends that stretch twice, unless its home watches the fallback.
 - `scale` and `traffic` run their hubs without a store, so 3,000 depots have been tried on the store alone, and not on a whole hub.
+- With 200 ms each way, adoptions can be refused several times in a row because the old hub's reports keep moving the cursor. Seed 755 showed that, until another change redrew it. A held report may make it likelier,
+  since it goes up after its depot has left. Dropping it when the link's next message ends the session is untried.
 - A hub that nobody watches has the only copy, and no alarm says so.
 - After damage to the end of a log, a boot can give one mark to other records. The store keeps both, and may give either. That ends when every such cut starts a new boot.
