@@ -38,3 +38,20 @@ it about 10 bytes for each depot of a storm.
 
 `unarchived` used to be raised by the new disk's first report, for all that only the old disk had. That would now nearly always be false, so it waits
 for the hub to say that it had to do without. The alarm for the lost disk itself is as prompt as before.
+
+## What it gained
+
+With `bench calm --cellular --hubs 1 --seconds 180`, a depot's steady uplink was 106.0 B/s with an archive and 102.5 without. The archive had cost
+11.2 B/s, and now costs 3.5. That is one run of each, of a development build on a busy machine. It was at worst 64 s behind, and 71 s in a minute of chaos.
+
+## What the simulator corrected
+
+- A depot holds `archived_to` back while it owes the archive readings, but the hub asked only at the next round minute. The legend now says so.
+- Each lost range was a piece of its own, and each waited 5 s for a copy that would never fill it. Six ranges and a few moves broke promise 8.
+  Doubts in one stretch are now one ask, the hub waits only for what the copy means to fetch, and the depot echoes a supplied piece's exact end.
+- We left the millisecond of a reset out of `unarchived`, since nothing counts there. It is how the alarm knows that a depot which was brought back has lost its disk.
+
+## Left for rebases
+
+A hub knows which of a lost disk's records had counted only from its memory. If it restarts first, or that minute is only at a watcher, the archive lists it
+as lost although a copy has it. Nothing gives a piece its `totals` yet, and only tests call `Archive::tail`.

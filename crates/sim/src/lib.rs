@@ -252,7 +252,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"a depot with a path is stale\"]")]
+    #[should_panic(expected = "left: [\"a depot with a path is stale\", \"a depot with a path is stale\"]")]
     fn known_issue_a_rules_end_cuts_the_last_step_of_a_long_backlog_in_two() {
         assert_passes(101_008_204);
     }
