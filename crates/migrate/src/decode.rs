@@ -8,8 +8,8 @@ use crate::shape::{Shape, Shapes};
 use crate::value::{Record, Value, Variant};
 use crate::{Error, SHAPES};
 
-/// Far deeper than any release has nested a condition, and far shallower than the stack.
-const DEEPEST: usize = 250;
+/// Twice as deep as the SQL parser lets a condition nest, and shallow enough for the stack of an unoptimised build.
+const DEEPEST: usize = 100;
 
 /// A value is twenty times the size of its bytes, and a state may have a million excursions. So these are kept as bytes.
 const BULKY: [&str; 2] = ["excursions_Page", "Notice"];
