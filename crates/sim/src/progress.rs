@@ -56,7 +56,10 @@ impl World {
         if (0..self.relays.len()).any(is_away) {
             self.oracle.truths.iter_mut().for_each(|truth| truth.has_missed_a_hub = true);
         }
-        let leader = self.control.leader.filter(|_| self.control.has_time()).map(Node::Root);
+        // Roots whose clocks are all true have no excuse for having no time.
+        let is_in_doubt =
+            self.timekeeping.was_misled || self.control.roots.iter().any(|root| root.clock.wall_error.abs() >= 2000);
+        let leader = self.control.leader.filter(|_| self.control.has_time() || !is_in_doubt).map(Node::Root);
         for depot in 0..self.sites.len() {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !self.oracle.roster.depots[depot].retired;

@@ -35,7 +35,7 @@ pub struct Timekeeping {
     last: Option<(Millis, Instant)>,
     /// The errors of the roots' clocks lately.
     recent: VecDeque<(Instant, Vec<Millis>)>,
-    was_misled: bool,
+    pub was_misled: bool,
     /// Since when most roots' clocks have been away from the time. And since when they have asked for a step that must be taken, and to which error.
     astray_since: Option<Instant>,
     owed_since: Option<(Instant, Millis)>,
