@@ -133,6 +133,22 @@ fn all_that_was_covered_of_a_lost_disk_is_archived_from_the_copy() {
 }
 
 #[test]
+#[should_panic(expected = "covered readings are not archived")]
+fn known_issue_a_lost_disks_last_minute_is_not_archived_if_its_depot_is_reset_through_another_hub() {
+    for wait in [100_000, 80_000, 130_000] {
+        let mut world = World::new(Plan { has_archive: true, ..calm(2, 1) }, false).unwrap();
+        world.run_for(wait).unwrap();
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        after(&mut world, Action::Pause { node: Node::Hub(0) }, 0);
+        after(&mut world, Action::Start { node: Node::Depot(0) }, 20_000);
+        after(&mut world, Action::Start { node: Node::Hub(0) }, 180_000);
+        world.feeding = false;
+        world.run_for(180_000).unwrap();
+        assert_eq!(world.unstored(0), 0, "covered readings are not archived");
+    }
+}
+
+#[test]
 fn so_is_all_of_a_depot_that_never_comes_back() {
     let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
     world.run_for(100_000).unwrap();
