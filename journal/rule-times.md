@@ -32,6 +32,9 @@ A quiet depot seals its log up to the present before it logs that it has heard. 
 
 A hub that cannot hear the root could keep a deleted rule in force with its coverage fresh. So the root takes no step without the end once 1.5 s have passed, as it already did for a start.
 
+A depot that has heard of its retirement seals no further, so a rule that ends while it is out ends there at the retirement. Seeds 1483 and 1674 called that too early, since the judge
+wanted the log time of the rule's end from any depot with a period. The judge was wrong: the retirement had cut every run. Of such a depot it now wants the log time of the last edit before it heard.
+
 ## Overlaps
 
 A rule and its replacement now always overlap, and for a whole outage if there is one. A run that both found used to be listed under the first to confirm it, if they had one start. Over hours that hides too much:

@@ -18,7 +18,7 @@ use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::{Condition, LONGEST_FOR};
 use super::roster::{Depot, KINDS, LIMITS, Labels, REGIONS, Roster, Sensor};
-use super::rule_times::RuleEnd;
+use super::rule_times::{Reached, RuleEnd};
 use super::truth::{DepotTruth, Fact, Logged};
 
 /// How long after a rule is made its `since` comes, and the contract's tolerance of that.
@@ -153,6 +153,8 @@ pub struct Excursions {
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
     changes: u64,
+    /// By depot, as of the last edit before it heard of its retirement, if it has.
+    reached: Vec<Reached>,
     /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
     tallies: Vec<[u64; 3]>,
     pub gaps: Gaps,
@@ -202,8 +204,19 @@ impl Excursions {
         }
     }
 
-    /// Call after each edit, with the log time of each depot that is running.
-    pub fn place_changes(&mut self, now: Instant, state: &State, truths: &[DepotTruth], log_times: &[Option<Time>]) {
+    /// Call after each edit, with the log time of each depot that is running, and whether it has heard that it is retired.
+    pub fn place_changes(
+        &mut self,
+        now: Instant,
+        state: &State,
+        truths: &[DepotTruth],
+        depots: &[Option<(Time, bool)>],
+    ) {
+        let is_retired = |depot: usize| matches!(depots.get(depot), Some(Some((_, true))));
+        self.reached.resize_with(truths.len(), Reached::default);
+        for (depot, reached) in self.reached.iter_mut().enumerate().filter(|(depot, _)| !is_retired(*depot)) {
+            *reached = Reached { at: now, log_time: depots.get(depot).copied().flatten().map(|it| it.0) };
+        }
         self.undo_rewording(state);
         let newest = self.rulings.last().map(|ruling| ruling.born);
         for ruling in &mut self.rulings {
@@ -216,7 +229,9 @@ impl Excursions {
             let Some((version, _)) = ruling.ended else { continue };
             let at = if newest == Some(version) { now + NOTICE } else { now };
             for (depot, (trail, truth)) in ruling.trails.iter_mut().zip(truths).enumerate() {
-                trail.end.get_or_insert_with(|| RuleEnd::new(at, truth, log_times.get(depot).copied().flatten()));
+                let reached = self.reached[depot];
+                let reached = if is_retired(depot) { reached } else { Reached { at, ..reached } };
+                trail.end.get_or_insert_with(|| RuleEnd::new(at, truth, reached));
             }
         }
     }

@@ -14,12 +14,19 @@ use super::truth::DepotTruth;
 
 const TOLERANCE: Millis = 2000;
 
+/// How far a depot's periods had run at an edit. They stop when it hears of its retirement, which cuts every run.
+#[derive(Clone, Copy, Default)]
+pub struct Reached {
+    pub at: Instant,
+    /// Its log time then, if it was running.
+    pub log_time: Option<Time>,
+}
+
 /// What was true at one depot when a rule ended.
 #[derive(Clone, Copy)]
 pub struct RuleEnd {
     at: Instant,
-    /// Its log time then, if it was running.
-    log_time: Option<Time>,
+    reached: Reached,
     /// When it had last logged a reading, and on which disk. Another disk knows nothing of that.
     logged_by: Option<(Time, usize)>,
     pub cursors_reported: usize,
@@ -29,9 +36,9 @@ pub struct RuleEnd {
 
 impl RuleEnd {
     /// It ends `at` an instant that is no earlier than the present.
-    pub fn new(at: Instant, truth: &DepotTruth, log_time: Option<Time>) -> RuleEnd {
+    pub fn new(at: Instant, truth: &DepotTruth, reached: Reached) -> RuleEnd {
         let logged_by = truth.last_logged_at().zip(truth.only_disk());
-        RuleEnd { at, log_time, logged_by, cursors_reported: truth.cursors_reported(), overran_at: None }
+        RuleEnd { at, reached, logged_by, cursors_reported: truth.cursors_reported(), overran_at: None }
     }
 
     /// Call whenever the depot has been covered `to` a later time under the rule.
@@ -49,8 +56,8 @@ impl RuleEnd {
     pub fn check_place(&self, truth: &DepotTruth, until: Time, has_periods: bool) -> Result<()> {
         let Some((logged_by, _)) = self.logged_by.filter(|it| truth.only_disk() == Some(it.1)) else { return Ok(()) };
         // A period confirms a run by log time alone. A restart can take that back as far as the last reading.
-        let has_restarted = truth.starts.last().is_some_and(|start| start.0 > self.at - TOLERANCE);
-        let reached = self.log_time.filter(|_| !has_restarted && has_periods).map(|time| time - TOLERANCE);
+        let has_restarted = truth.starts.last().is_some_and(|start| start.0 > self.reached.at - TOLERANCE);
+        let reached = self.reached.log_time.filter(|_| !has_restarted && has_periods).map(|time| time - TOLERANCE);
         let least = reached.map_or(logged_by, |time| time.max(logged_by));
         ensure!(until >= least, "a rule ends too early: at {until}, and not {least}");
         Ok(())

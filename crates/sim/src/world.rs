@@ -508,12 +508,18 @@ impl World {
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
             self.oracle.edited(edit, asked_at, &self.control.state);
-            let log_time = |site: &Site| Some(site.process.as_ref()?.status(site.clock.now(self.now)).log_time);
+            let standing = |site: &Site| {
+                let depot = site.process.as_ref()?;
+                Some((
+                    depot.status(site.clock.now(self.now)).log_time,
+                    depot.config().is_some_and(|it| it.is_retired()),
+                ))
+            };
             self.oracle.excursions.place_changes(
                 self.now,
                 &self.control.state,
                 &self.oracle.truths,
-                &Vec::from_iter(self.sites.iter().map(log_time)),
+                &Vec::from_iter(self.sites.iter().map(standing)),
             );
             self.progress.disturb(self.now);
             if is_fleet {

@@ -46,6 +46,21 @@ fn a_period_confirms_a_run_before_its_rule_ends_though_nothing_more_is_logged_in
     assert_eq!(listed(&world, opened), [(0, Some(30_000), true)]);
 }
 
+/// The retirement has cut the run, so no period is left to confirm anything between that and the rule's end.
+#[test]
+fn a_rule_that_is_deleted_while_a_depot_is_retired_ends_there_at_the_retirement() {
+    let mut world = with_a_door();
+    put_rule(&mut world, 20_000);
+    play(&mut world, &[(MEND, 10_000)]);
+    let opened = EPOCH + world.now;
+    read(&mut world, 0, WARM, 30_000);
+    after(&mut world, Action::Retire { node: DEPOT }, 10_000);
+    delete_rule(&mut world);
+    play(&mut world, &[(MEND, 10_000), (Action::BringBack { node: DEPOT }, 30_000)]);
+    let all = listed(&world, opened);
+    assert!(matches!(all[..], [(0, Some(28_000..=32_000), true)]), "{all:?}");
+}
+
 #[test]
 fn a_new_rule_lists_a_run_that_its_period_confirms_after_since_and_not_one_that_it_had_confirmed_before() {
     for (open_for, expected) in [(10_000, &[(0, Some(60_000), false)][..]), (30_000, &[])] {
