@@ -52,6 +52,10 @@ A note of 0.3.0 is owed in the same way, as one `Inherited`, so converting a fol
 I first deleted the saved totals too, and 105 of 400 seeds differed. Values were equal and *events* were not: an evaluator that starts from nothing repeats runs that the root may have, and its extremes go back only as far as it looks.
 So events are compared with the totals kept, and values without them as well. A rebuilt depot will give the same events only from the same totals.
 
+Seed 488 then found a real dependence. Its disk was full to the end, so each new process had to log the new fleet itself. A depot with periods first [seals to the present](rule-times.md#how-the-root-learns-of-the-end), but it asked the
+note whether there was news and whether it had periods. Without one it dated the change by its last seal, and a door that had been left open since was never listed. It now asks the log.
+One difference is left, and is harmless: if the note was saved and the record is still owed, only the note shows that the depot heard earlier. Without it the rule ends later, which errs by listing too much. The test would report that too.
+
 **What is still in the note.** Settlements, losses before a cursor's last four, and the matching of sensors after a restore. They could go in the log as opaque bytes, but would then be in every head, at every hub and in the archive for good, and
 rebases are about to delete them. So `Lost` and `Break` have their shapes and no writer, and the test leaves out reset depots and restored roots. The copy is of the log as written, and a reset is a fork in it.
 

@@ -39,8 +39,7 @@ impl<L: Log> Depot<L> {
         let (mut records, facts, layout) = (self.owed_of_the_past(), self.facts(), &self.numbering.layout);
         let periods = changed_periods(&facts, layout);
         records.extend((!periods.is_empty()).then_some(Record::Periods(periods)));
-        let is_known = |last: Heard| last.fleet == layout.fleet && last.version >= layout.last_to_be_heard();
-        if !records.is_empty() || !facts.last_heard().is_some_and(is_known) {
+        if !records.is_empty() || !facts.last_heard().is_some_and(|last| is_known(layout, last)) {
             let sensors = layout.sensors.len() as u32;
             records.push(Record::Heard(Heard {
                 version: layout.version.max(layout.fleet),
@@ -103,11 +102,28 @@ impl<L: Log> Depot<L> {
         times.filter(|&time| cursor.time < time && Some(time) < self.log.last_time()).min()
     }
 
+    /// Whether `layout` is news to the log, and a period may be confirming a run under what the log last heard.
+    pub(super) fn ends_a_period_in_log(&self, layout: &Layout, cursor: Cursor) -> bool {
+        let facts = &self.log.tip().facts;
+        let Some(last) = facts.last_heard().filter(|&last| !is_known(layout, last)) else { return false };
+        let was_working = |no| layout.sensors.get(usize::from(no)).is_none_or(|it| !it.is_retired_by(last.fleet));
+        sensors_in(&facts.periods).into_iter().any(was_working) && !self.has_left_behind(last.fleet, cursor)
+    }
+
+    /// Another disk has reported the change from `fleet`, so an old copy that has read nothing since has no run left to confirm.
+    pub(super) fn has_left_behind(&self, fleet: Version, cursor: Cursor) -> bool {
+        cursor.fleet > fleet && !self.log.tip().last.iter().flatten().any(|last| last.logged_at > cursor.time)
+    }
+
     /// Whether some sensor is to gain or lose its period.
     pub(super) fn changes_periods(&self, layout: &Layout) -> bool {
         let facts = self.facts();
         !facts.among_known(&changed_periods(&facts, layout)).is_empty()
     }
+}
+
+fn is_known(layout: &Layout, last: Heard) -> bool {
+    last.fleet == layout.fleet && last.version >= layout.last_to_be_heard()
 }
 
 /// The versions that have ended the rules which `cursor` is not yet past.

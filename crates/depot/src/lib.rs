@@ -611,6 +611,9 @@ impl<L: Log> Depot<L> {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_old_fleet(now, Some(cursor));
+        } else if self.note.is_none() && self.ends_a_period_in_log(&config.layout, cursor) {
+            self.set_clock(now, conn, welcome.heartbeat);
+            self.seal_to_present(now);
         }
         let was_declined = self.declined_by.take() == Some(welcome.restore_id);
         if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
@@ -875,14 +878,16 @@ impl<L: Log> Depot<L> {
     fn seal_old_fleet(&mut self, now: Now, cursor: Option<Cursor>) {
         let layout = &self.numbering.layout;
         let has_period = layout.sensors.iter().any(|it| it.retired.is_none() && it.profile().period.is_some());
-        // Another disk has reported the change, so an old copy that has read nothing since has no run left to confirm.
-        let has_read = |time| self.log.tip().last.iter().flatten().any(|last| last.logged_at > time);
-        let is_over = cursor.is_some_and(|cursor| cursor.fleet > layout.fleet && !has_read(cursor.time));
+        let is_over = cursor.is_some_and(|cursor| self.has_left_behind(layout.fleet, cursor));
         // The fleet of a depot that is being brought back ended when it heard of its retirement.
         let is_retired = self.config().is_some_and(|config| config.is_retired());
         if !has_period || is_over || is_retired || self.log.last_time().is_none() {
             return;
         }
+        self.seal_to_present(now);
+    }
+
+    fn seal_to_present(&mut self, now: Now) {
         // The welcome is about to commit it to this clock anyway.
         self.clock.commit();
         let time = self.clock.at(now) - 1;

@@ -14,6 +14,8 @@ mod depot_clocks;
 mod hub_disks;
 mod judges;
 mod known_issues;
+mod looking_back;
+mod lost_notes;
 mod moves;
 mod old_labels;
 mod overloads;
