@@ -340,7 +340,7 @@ impl World {
                     self.lose_leader();
                 }
             }
-            Action::SetClock { node, error } => self.clock(node).wall_error = error,
+            Action::SetClock { node, error } => self.set_clock(node, error),
             Action::AcceptClock { root } => self.control.accept_clock(now, root),
             Action::Reboot { depot, error } => {
                 self.stop(Node::Depot(depot), Host::Off);

@@ -102,6 +102,16 @@ impl World {
         self.clock(node).now(now).wall.to_time() - (EPOCH + now)
     }
 
+    /// Clocks are judged at ticks, but one that is wrong only between two of them has still been wrong, and may have said so.
+    pub fn set_clock(&mut self, node: Node, error: Millis) {
+        self.clock(node).wall_error = error;
+        let Some((used, _)) = self.timekeeping.last else { return };
+        let is_wrong = (self.clock_error(node) - used).abs() > TOLERANCE;
+        if let Some(standing) = self.timekeeping.standings.get_mut(&node).filter(|it| it.0 != is_wrong) {
+            *standing = (is_wrong, self.now);
+        }
+    }
+
     /// Call once each command has been applied.
     pub fn check_time(&mut self, occasion: Occasion) -> Result<()> {
         let outcome = self.judge_time(occasion);

@@ -89,3 +89,39 @@ fn a_hub_that_has_restarted_tells_restored_roots_what_its_last_run_had_used() {
     after(&mut world, Action::Start { node: HOME }, 1000);
     (0..30).for_each(|_| after(&mut world, Action::Reset { node: HOME }, 700));
 }
+
+/// A rule ends while it is off. If it logs a reading between hearing of that and its first report, the report stops at the
+/// rule's end, and does not confirm in. It restarts again before its second.
+fn restart_a_depot_as_a_rule_ends(has_election: bool) {
+    let node = Node::Depot(1);
+    for seed in 0..20 {
+        let mut world = World::new(Plan { seed, roots: 3, ..calm(1, 2) }, false).unwrap();
+        world.run_for(20_000).unwrap();
+        after(&mut world, Action::PutRule { number: 0, seed: 1 }, 20_000 + 100 * seed as i64);
+        after(&mut world, Action::Unplug { node }, 0);
+        after(&mut world, Action::PutRule { number: 0, seed: 2 }, 300);
+        if has_election {
+            after(&mut world, Action::Depose, 0);
+        }
+        let reports = world.sites[1].cursors.len();
+        after(&mut world, Action::Start { node }, 0);
+        while world.sites[1].cursors.len() == reports {
+            world.run_for(1).unwrap();
+        }
+        after(&mut world, Action::Pause { node }, 300);
+        after(&mut world, Action::Kill { node }, 0);
+        after(&mut world, Action::Start { node }, 20_000);
+        assert_all_fresh_through(&world, HOME);
+    }
+}
+
+#[test]
+fn a_depot_that_restarts_as_a_rule_ends_is_not_stale() {
+    restart_a_depot_as_a_rule_ends(false);
+}
+
+#[test]
+#[should_panic(expected = "a depot is stale too soon")]
+fn known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment() {
+    restart_a_depot_as_a_rule_ends(true);
+}

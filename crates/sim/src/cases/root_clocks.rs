@@ -237,6 +237,22 @@ fn a_depot_that_took_a_roots_slow_time_hears_of_its_correction_before_answers_sh
     assert_true_time(&mut world);
 }
 
+/// A report made in that moment says so, and the next takes it back. The oracle allows for that, though no tick saw the wrong clock.
+#[test]
+fn a_depot_whose_clock_is_wrong_between_two_ticks_is_named_only_until_its_next_report() {
+    let (node, mut was_named) = (Node::Depot(0), false);
+    let mut world = network(1, 1);
+    for _ in 0..20 {
+        world.run_for(50_000).unwrap();
+        after(&mut world, Action::SetClock { node, error: HOUR }, 100);
+        after(&mut world, Action::SetClock { node, error: 0 }, 1000);
+        was_named |= named(&world) == ["d0"];
+        world.run_for(3000).unwrap();
+        assert!(named(&world).is_empty());
+    }
+    assert!(was_named);
+}
+
 /// The root's clock is an hour ahead, and that of one of its two hubs an hour behind. The oracle has depots current in time.
 #[test]
 fn depots_follow_a_root_that_boots_ahead_where_no_two_clocks_agree() {
