@@ -36,8 +36,9 @@ fn bands(page: &mut Browser) -> Option<String> {
         const [canvas, area] = ['canvas', '.u-over'].map((part) => document.querySelector(`.focus ${part}`));
         [...Array(10).keys()].map((tenth) => {
           const x = area.offsetLeft + ((tenth + 0.5) * area.offsetWidth) / 10;
-          const { data } = canvas.getContext('2d').getImageData(x, area.offsetTop, 1, area.offsetHeight);
-          const count = (test) => data.filter((red, at) => at % 4 === 0 && test(red, data[at + 2])).length;
+          // A line of the grid dulls the colour of its column, and where those fall depends on the time of day.
+          const columns = [x - 4, x + 4].map((at) => canvas.getContext('2d').getImageData(at, area.offsetTop, 1, area.offsetHeight).data);
+          const count = (test) => Math.max(...columns.map((data) => data.filter((red, at) => at % 4 === 0 && test(red, data[at + 2])).length));
           return count((red, blue) => red > blue + 100) > 20 ? 'd' : count((red, blue) => blue > red + 100) > 20 ? 'c' : '.';
         }).join('') }";
     page.evaluate(script).as_str().map(Into::into)
