@@ -187,6 +187,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The last independent check of release 0.2.0](runs/final-check.md)
 - [The harsh run with seed 931208](runs/harsh-931208.md)
 - [A second reading of the tests that the redesign changed](runs/review-of-the-redesigns-tests.md)
+- [An outside check of the first redesigns](runs/outside-check-of-the-first-redesigns.md)
 
 ## Terms
 

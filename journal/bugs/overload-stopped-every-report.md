@@ -44,13 +44,15 @@ The fourth showed only later, when the third was narrowed to lone hubs.
 
 ## On real processes
 
-`tiertrack-lab bench flood --variant overload --hubs 2`, one run each, on a busy machine. The new build had the first versions of cures 1 to 3.
+`tiertrack-lab bench flood --variant overload --hubs 2`, one run each, on a busy machine. The new build is d34a6f06.
 
 | | 0.3.0 | With the cures |
 |---|---|---|
 | Violations | 722 | 0 |
 | Mean share of raw volume, of a limit of 2% | 0.91% | 1.75% |
-| Readings archived, of 1,349,694 | 80,578 | 1,261,593 |
+| Readings archived, of 1,349,694 | 80,578 | 1,179,110 |
+
+With the six exact queries, and with the thaw, reports went on for the whole of a run of ten minutes.
 
 ## What it shows of the design
 
