@@ -69,3 +69,13 @@ It demands nothing that the contract denies, but for one corner: `came_in_order`
 | A `superseded` row's interval | Rows that are missing, held or not settled are passed over. The running judge sees to those only for readings in order |
 
 So deleting `Plan::outruns` is not enough to show that the redesign is done. And `Windows` and `Runs` have hardly met a late reading, since intake still rejects those.
+
+## A further reading, of the last six changes
+
+Another model read 85688e2b, d8fc292a, 027f537e, fbedc840, 2cd272fe and 678a5013. It accepted all but one.
+
+- **027f537e is an open failure, and was not approved.** The test was right, and one of its timings is now expected to fail. A hub that is short of credit sends a request that the depot has since
+  taken back, and the root moves the depot there. Fix that, and put 6500 back in the sweep.
+- **fbedc840 is a little looser than it need be.** It holds a retired depot to the last edit before it heard, and not to the moment that it heard. A restart since that edit drops the bound, and the
+  judge takes the depot's word that it is retired.
+- **d8fc292a** still excuses roots that have no time if only one clock of three is wrong.
