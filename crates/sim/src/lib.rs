@@ -20,6 +20,7 @@ mod disk;
 mod distinct;
 mod excursions;
 mod expected;
+mod families;
 mod gap;
 pub mod hostile;
 mod hub_copies;
@@ -60,6 +61,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde_json::json;
 
+use self::families::Family;
 use self::gap::Gap;
 use self::plan::Plan;
 use self::trial::{Counts, Summary, Violation};
@@ -93,6 +95,11 @@ pub struct Args {
     /// Hold the product to every term about distinct readings, under every fault.
     #[arg(long)]
     pub all_terms: bool,
+    // Shows which faults a failure needs. Off because it tests less. Turn it on to sort many failures by cause. See
+    // journal/distinct-readings.md.
+    /// Leave these families of faults out of every world.
+    #[arg(long, value_name = "FAMILY", value_delimiter = ',')]
+    pub without: Vec<Family>,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
@@ -123,7 +130,7 @@ pub fn run(args: Args) -> Result<bool> {
         println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
     let first = outcome.violations.first().map(|violation| violation.0);
-    let never_met = storage::never_met(args.seeds, &outcome.exercised);
+    let never_met = storage::never_met(args.seeds, &outcome.exercised).filter(|_| args.without.is_empty());
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
     let Outcome { exercised, excused, unmet, expected_failures, .. } = outcome;
@@ -175,11 +182,14 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others = others.chain(plan.with_overload()).chain(plan.with_disorder());
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
-    let mut outcome = plans.map(|plan| run_plan(args, plan)).fold(rewind(args, seed), Outcome::and);
-    outcome = outcome.and(rewind_with_lost_disks(args, seed));
+    let mut outcome =
+        plans.map(|plan| run_plan(args, plan.without(&args.without))).fold(Outcome::default(), Outcome::and);
+    if args.without.is_empty() {
+        outcome = outcome.and(rewind(args, seed)).and(rewind_with_lost_disks(args, seed));
+    }
     outcome.excused.values_mut().chain(outcome.unmet.values_mut()).for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
-    if args.tune.is_empty() && args.forbid.is_empty() && !args.all_terms {
+    if args.tune.is_empty() && args.forbid.is_empty() && args.without.is_empty() && !args.all_terms {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
@@ -235,8 +245,9 @@ mod tests {
     use super::*;
 
     fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, all_terms, tune, cores) = Default::default();
-        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, all_terms, tune, cores }, first);
+        let (trace, shrink, forbid, all_terms, without, tune, cores) = Default::default();
+        let outcome =
+            run_seed(&Args { seeds: 1, first, trace, shrink, forbid, all_terms, without, tune, cores }, first);
         assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0], "seed {first}");
     }
 

@@ -191,17 +191,6 @@ impl Oracle {
             }
         }
 
-        for (depot, entry) in state.catalog().depots.iter().enumerate() {
-            for (&sensor, &newest) in &entry.revived {
-                let sensor = usize::from(sensor);
-                ensure!(
-                    self.truths[depot].has_logged(sensor, newest),
-                    "a sensor is revived for nothing: d{depot} {sensor}"
-                );
-                self.watches.values_mut().for_each(|watch| watch.revive(&self.roster, (depot, sensor), newest));
-            }
-        }
-
         let scene = Scene {
             time: answers.time,
             is_complete: all,

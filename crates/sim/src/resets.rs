@@ -1,84 +1,19 @@
 //! Faults around a reset: a copy that takes the place of a depot that is cut off, an old copy whose log had run ahead, gateways
 //! that send everything again, and a second fault while the first is being settled.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
-use tiertrack_depot::Settlement;
-use tiertrack_protocol::Cursor;
-use tiertrack_query::{Millis, SensorNo, Time};
+use tiertrack_query::Millis;
 
 use super::action::Action;
 use super::net::Host;
 use super::pick;
 use super::plan::{Ending, Plan};
-use super::roster::{self, Node};
-use super::site::Site;
-use super::truth::Logged;
+use super::roster::Node;
 use super::world::World;
 
 /// So many seeds must between them meet each of these outcomes.
 pub const OUTCOMES: [&str; 3] = ["readings_logged_again", "readings_in_doubt", "depots_displaced"];
-
-/// What a depot says that it counts after a reset. The oracle needs it to know when, and checks the rest.
-#[derive(Clone, Debug)]
-pub struct Claim {
-    settlement: Settlement,
-    /// By device.
-    floors: Vec<Time>,
-    numbers: Vec<Vec<SensorNo>>,
-}
-
-impl Claim {
-    pub fn of(site: &Site, entry: &roster::Depot, cursor: Cursor) -> Option<Claim> {
-        let depot = site.process.as_ref()?;
-        let (settlement, layout) = (depot.settlement(cursor.floor)?.clone(), depot.layout()?);
-        let numbers = |device: &roster::Sensor| {
-            Vec::from_iter((0..).zip(&layout.sensors).filter(|(_, sensor)| sensor.name == device.name).map(|it| it.0))
-        };
-        let numbers = Vec::from_iter(entry.sensors.iter().map(numbers));
-        let floor = |own: &Vec<SensorNo>| own.iter().map(|&no| settlement.floor_of(no)).max().unwrap_or(-1);
-        Some(Claim { floors: numbers.iter().map(floor).collect(), numbers, settlement })
-    }
-
-    pub fn counted_at(claim: Option<&Claim>, logged_at: Time) -> Time {
-        claim.map_or(logged_at, |claim| claim.settlement.counted_at(logged_at))
-    }
-
-    pub fn leaves_out(&self, logged: &Logged) -> bool {
-        self.floors.get(logged.device).is_some_and(|&floor| logged.reading.time <= floor)
-    }
-
-    pub fn is_early(&self, logged: &Logged) -> bool {
-        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
-        numbers.any(|&no| self.settlement.is_early(no, logged.reading.time))
-    }
-
-    /// Whether another disk may have counted a reading between these.
-    pub fn parts(&self, earlier: Time, later: &Logged) -> bool {
-        let mut numbers = self.numbers.get(later.device).into_iter().flatten();
-        numbers.any(|&no| !self.settlement.can_precede(no, earlier, later.reading.time))
-    }
-
-    /// Whether it is the last of its sensor's that another disk may have counted a newer one than.
-    pub fn is_overtaken(&self, logged: &Logged) -> bool {
-        let mut numbers = self.numbers.get(logged.device).into_iter().flatten();
-        numbers.any(|&no| {
-            self.settlement.is_early(no, logged.reading.time)
-                && self.settlement.overtaken().contains(&(no, logged.reading.time))
-        })
-    }
-
-    /// Whether a backup has brought it back, and a newer one may have counted before that.
-    pub fn is_outdated(&self, logged: &Logged) -> bool {
-        let is_own = |no| self.numbers.get(logged.device).is_some_and(|numbers| numbers.contains(&no));
-        self.is_early(logged)
-            && self.settlement.outdated_before().into_iter().any(|(no, time)| is_own(no) && logged.reading.time < time)
-    }
-
-    pub fn in_doubt(&self) -> Option<(Time, Time)> {
-        self.settlement.in_doubt()
-    }
-}
 
 impl Plan {
     /// One seed in four has another world, which is its first with these faults added.
@@ -150,19 +85,6 @@ impl World {
             self.stop(Node::Copy(depot), Host::Off);
         }
         self.oracle.truths[depot].rival = None;
-    }
-
-    /// A bound that is too low would let a reading count twice, if the depot lost its disk now.
-    pub fn check_last_times(&self) -> Result<()> {
-        for ((entry, truth), depot) in self.oracle.roster.depots.iter().zip(&self.oracle.truths).zip(0..) {
-            for (sensor, bound) in self.control.state.last_times(depot) {
-                let name = &entry.sensors[usize::from(sensor)].name;
-                let numbers = (0..entry.sensors.len()).filter(|&no| entry.sensors[no].name == *name);
-                let last = numbers.filter_map(|no| Some(truth.chain(no, Time::MAX).next()?.logged.reading.time)).max();
-                ensure!(last <= Some(bound), "a sensor's bound is too low: {name} has {last:?}, but {bound}");
-            }
-        }
-        Ok(())
     }
 
     pub fn reset_outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {

@@ -2,7 +2,7 @@
 
 mod ranking;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
@@ -78,8 +78,6 @@ pub struct Watch {
     whole: Group,
     /// By depot, the version of the fleet up to which its retired sensors are left out.
     forgotten: Vec<Version>,
-    /// The depots and numbers of those that are in it all the same, since an old copy has logged for them.
-    revived: HashSet<(usize, usize)>,
     /// By depot and sensor.
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
@@ -106,7 +104,6 @@ impl Watch {
             groups,
             numbers: HashMap::default(),
             forgotten,
-            revived: HashSet::new(),
             whole,
             group_of,
             folded,
@@ -132,9 +129,7 @@ impl Watch {
             self.group_of[depot].resize(entry.sensors.len(), None);
             for (number, sensor) in entry.sensors.iter().enumerate() {
                 let is_forgotten = sensor.retired_in.is_some_and(|version| Some(&version) <= self.forgotten.get(depot));
-                let is_due = (!is_forgotten || self.revived.contains(&(depot, number)))
-                    && !entry.retired
-                    && self.group_of[depot][number].is_none();
+                let is_due = !is_forgotten && !entry.retired && self.group_of[depot][number].is_none();
                 if let Some(values) = self.question.group_of(&sensor.labels).filter(|_| is_due) {
                     self.group_of[depot][number] = Some(self.join(values, depot, number));
                     // A depot that was retired when the query came may be back, with readings that were passed over.
@@ -143,13 +138,6 @@ impl Watch {
                     }
                 }
             }
-        }
-    }
-
-    /// Takes in a retired sensor that has a reading at `newest` which is yet to be covered, if that may be in its windows.
-    pub fn revive(&mut self, roster: &Roster, (depot, sensor): (usize, usize), newest: Time) {
-        if self.since.is_some_and(|(_, since)| since <= newest) && self.revived.insert((depot, sensor)) {
-            self.enrol(roster);
         }
     }
 

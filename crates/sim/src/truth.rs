@@ -12,14 +12,13 @@ use std::collections::{HashSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiertrack_depot::Receipt;
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::Source;
-use tiertrack_protocol::{Cursor, LostRange};
 use tiertrack_query::{Gap, Mark, Millis, Reading, RuleTerms, Time, Version};
 
 use super::clock::{EPOCH, Instant};
 use super::gap::{self, Gaps};
 use super::receipts::{Key, Receipts};
-use super::resets::Claim;
 
 /// The moment that a report reaches, and whether its depot confirms in with it.
 type Moment = (Instant, bool);
@@ -65,8 +64,6 @@ type Marks = Option<(Mark, Mark)>;
 /// A reading that the root has covered.
 #[derive(Clone, Copy, Debug)]
 pub struct Fact {
-    /// It counted after newer readings of its sensor had, from another disk.
-    is_early: bool,
     pub is_logged_again: bool,
     /// The sensor's next reading is another disk's, or may be.
     pub is_overtaken: bool,
@@ -106,7 +103,7 @@ pub struct DepotTruth {
     /// The disk that was last counted from, and how far.
     counted: (usize, usize),
     /// The cursor times that it has reported, each with when it really did, from which disk, and what that counts.
-    reports: VecDeque<(Time, Moment, usize, Option<Claim>, Marks)>,
+    reports: VecDeque<(Time, Moment, usize, Marks)>,
     /// Every cursor that it has reported, and from which disk.
     cursors: Vec<(Cursor, usize)>,
     /// The keys of the readings that count, and of those that have been listed as in doubt.
@@ -124,7 +121,7 @@ pub struct DepotTruth {
     pub reached_at: Option<Instant>,
     /// When each of its processes started, and at which log time.
     pub starts: Vec<(Instant, Time)>,
-    lost: Vec<LostRange>,
+    lost: Vec<(Time, Time)>,
     /// Those that were listed only after their time was covered.
     missed: Vec<(Time, Time)>,
     /// The roots have been restored, so they may ask for what it had every right to forget.
@@ -341,24 +338,10 @@ impl DepotTruth {
         !self.resets.is_empty() || self.disks.iter().any(is_short)
     }
 
-    /// Whether a disk lacks some of what is covered, or may be unable to show that it does not.
-    fn may_doubt(&self, disk: &History) -> bool {
-        let own: HashSet<_> = disk.logged.iter().map(|it| (it.key(), it.boot)).collect();
-        let lacks_some = self.facts.iter().any(|fact| !own.contains(&(fact.logged.key(), fact.logged.boot)));
-        // An empty disk takes no reading until it knows what is covered.
-        let may_be_unaware = disk.is_copy || self.rivals > 0 || self.has_gone_back;
-        may_be_unaware && lacks_some || disk.trimmed.is_some() && self.has_gone_back
-    }
-
     /// The newest time that a device's reading may have and still be in doubt, if these are the newest that are covered.
     fn doubt_ends(newest_of: &[Time], device: usize) -> Time {
         let own = newest_of.get(device).map_or(-1, |newest| newest + DOUBT);
         own.min(newest_of.iter().copied().fold(-1, Time::max))
-    }
-
-    /// Whether damage has destroyed this reading on any disk.
-    fn was_damaged(&self, logged: &Logged) -> bool {
-        self.disks_that_lost(logged).next().is_some()
     }
 
     /// And a backup that has it need not bring it back.
@@ -393,14 +376,9 @@ impl DepotTruth {
         let new = lost.strip_prefix(&self.lost[..]).with_context(|| format!("a loss was forgotten: {source:?}"))?;
         for &(from, to) in new {
             ensure!(from > self.covered_to && Some(to) <= source.covered_to, "covered time was lost: {source:?}");
-            let is_gone = |(_, _, disk, claim, _): &(Time, Moment, usize, Option<Claim>, Marks)| {
-                let (disk, at) = (&self.disks[*disk], |time| Claim::counted_at(claim.as_ref(), time));
-                let doubt = claim.as_ref().and_then(Claim::in_doubt).filter(|_| self.may_doubt(disk));
-                let gaps = || {
-                    let gone = disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| self.has_gone_back));
-                    let gone = gone.map(|gap| (if gap.after < 0 { 0 } else { at(gap.after + 1) }, at(gap.to)));
-                    gone.chain(doubt).map(|(from, to)| Gap { after: from - 1, to, newest: -1 })
-                };
+            let is_gone = |(_, _, disk, _): &(Time, Moment, usize, Marks)| {
+                let disk = &self.disks[*disk];
+                let gaps = || disk.damaged.iter().map(|it| it.0).chain(disk.trimmed.filter(|_| self.has_gone_back));
                 let mut ends =
                     std::iter::successors(Some(from - 1), |end| Some(gaps().find(|gap| gap.holds(end + 1))?.to));
                 ends.any(|end| end >= to)
@@ -411,9 +389,9 @@ impl DepotTruth {
         Ok(())
     }
 
-    pub fn reported(&mut self, cursor: Cursor, at: Moment, is_of_copy: bool, claim: Option<Claim>, marks: Marks) {
+    pub fn reported(&mut self, cursor: Cursor, at: Moment, is_of_copy: bool, marks: Marks) {
         let disk = if is_of_copy { self.rival } else { Some(self.current) };
-        self.reports.extend(disk.map(|disk| (cursor.time, at, disk, claim, marks)));
+        self.reports.extend(disk.map(|disk| (cursor.time, at, disk, marks)));
         self.cursors.extend(disk.map(|disk| (cursor, disk)));
     }
 
@@ -591,12 +569,6 @@ impl DepotTruth {
         self.newest_of.iter().copied().fold(-1, Time::max)
     }
 
-    /// Whether any of its disks has a reading of this sensor with this time.
-    pub fn has_logged(&self, sensor: usize, time: Time) -> bool {
-        let is_it = |it: &Logged| (usize::from(it.reading.sensor), it.reading.time) == (sensor, time);
-        self.disks.iter().any(|disk| disk.logged.iter().any(is_it))
-    }
-
     /// The version of the fleet under which it was covered to `time`.
     pub fn version_at(&self, time: Time) -> Version {
         self.versions.iter().rfind(|version| version.0 <= time).map_or(0, |version| version.1)
@@ -639,94 +611,43 @@ impl DepotTruth {
     }
 
     fn count(&mut self, to: Time, cursor: Cursor) -> Result<()> {
-        let prefix = |disk: &History, claim: Option<&Claim>| {
-            disk.logged.partition_point(|logged| Claim::counted_at(claim, logged.logged_at) <= to)
-        };
+        let prefix = |disk: &History| disk.logged.partition_point(|logged| logged.logged_at <= to);
         let is_named = |disk: &History, length: usize, marks: Marks| {
             let boot = disk.logged[..length].last().map_or(0, |last| last.boot);
             marks.is_some() && marks == cursor.mark.zip(Some(Mark { count: length as u64, boot }))
         };
         // A copy can hold the same readings as the disk that it replaced, and know nothing of what that one reported.
         let senders = self.reports.iter().filter(|report| report.0 == to);
-        let mut senders = senders
-            .map(|(_, _, disk, claim, marks)| (*disk, prefix(&self.disks[*disk], claim.as_ref()), claim, *marks));
-        let sender = senders.rfind(|&(disk, length, _, marks)| is_named(&self.disks[disk], length, marks));
+        let mut senders = senders.map(|(_, _, disk, marks)| (*disk, prefix(&self.disks[*disk]), *marks));
+        let sender = senders.rfind(|&(disk, length, marks)| is_named(&self.disks[disk], length, marks));
         let sender = sender.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
-        let (number, claim, (last, from)) = (sender.0, sender.2.clone(), self.counted);
+        let (number, (last, from)) = (sender.0, self.counted);
         let carries_on = || self.disks[number].logged.starts_with(&self.disks[last].logged[..from]);
         ensure!(number == last || carries_on(), "two logs were mixed: at {cursor:?}");
 
         self.displaced += usize::from(number != last && Some(number) == self.rival);
         self.counted = (number, sender.1);
-        // A reset is shown as covering one millisecond more than the lost disk did.
-        let floor = self.resets.last().map_or(-1, |reset| reset.0 + 1);
         for index in from..self.counted.1 {
-            let first = self.disks[number].logged[index];
-            let logged = Logged { logged_at: Claim::counted_at(claim.as_ref(), first.logged_at), ..first };
-            let newest = self.newest_of.get(logged.device).copied().unwrap_or(-1);
-            let is_old = logged.reading.time <= newest || claim.as_ref().is_some_and(|it| it.leaves_out(&logged));
-            // It may count an older reading, but only one that never has.
-            let is_same = |it: &Fact| (it.logged.device, it.logged.reading.time) == (first.device, first.reading.time);
-            let is_early = claim.as_ref().is_some_and(|it| it.is_early(&logged)) && !self.facts.iter().any(is_same);
-            if (!is_old || is_early) && logged.logged_at > floor && !self.is_lost(logged.logged_at) {
+            let logged = self.disks[number].logged[index];
+            if !self.is_lost(logged.logged_at) && !self.counted_keys.contains(&logged.key()) {
                 ensure!(logged.logged_at > self.covered_to, "a reading appeared in covered time: {logged:?}");
-                // Its word that a reading is early lets it cut a run and start a sensor afresh.
-                let may_be_early = || {
-                    let by_reset = self.resets.last().map_or(-1, |reset| reset.1);
-                    first.reading.time <= DepotTruth::doubt_ends(&self.newest_of, first.device).min(by_reset)
-                };
-                ensure!(
-                    !is_early || may_be_early() || self.was_damaged(&first),
-                    "a reading is called early, and no other disk had a newer one: {first:?}"
-                );
-                self.logged_again += usize::from(logged != first);
-                self.add_fact(logged, logged != first, claim.as_ref());
-            } else if self.disks[number].has_destroyed(first.logged_at) {
-                self.listed.extend(self.is_lost(logged.logged_at).then_some(logged.key()));
-            } else if !self.counted_keys.contains(&logged.key()) {
-                let is_listed = self.is_lost(first.logged_at.max(floor + 1)) || self.is_lost(first.logged_at);
-                if (is_listed || self.listed.contains(&logged.key())) && self.may_stay_damaged(&first) {
-                    self.doubted.insert(logged.key());
-                    self.gaps.insert(gap::Gap::DamageOutlastsBackup);
-                    continue;
-                }
-                let is_fair = logged.reading.time <= DepotTruth::doubt_ends(&self.newest_of, logged.device)
-                    && self.may_doubt(&self.disks[number]);
-                ensure!(
-                    self.doubted.contains(&logged.key()) || is_listed && is_fair,
-                    "a reading was left out: {first:?}"
-                );
-                self.doubted.insert(logged.key());
-                self.gaps.insert(gap::Gap::ReadingInDoubt);
+                self.add_fact(logged);
             }
         }
         Ok(())
     }
 
-    fn add_fact(&mut self, logged: Logged, is_logged_again: bool, claim: Option<&Claim>) {
-        let is_early = self.newest_of.get(logged.device).is_some_and(|&newest| logged.reading.time < newest);
+    fn add_fact(&mut self, logged: Logged) {
         for newest in [&mut self.newest_of, &mut self.newest_ever] {
             newest.resize(newest.len().max(logged.device + 1), -1);
             newest[logged.device] = newest[logged.device].max(logged.reading.time);
         }
         let sensor = usize::from(logged.reading.sensor);
-        // A sensor starts afresh where another disk has counted a reading of it, or may have.
-        let is_next = |fact: &&Fact| {
-            let (from, to) = (fact.logged.reading.time, logged.reading.time);
-            let is_between =
-                |it: &Fact| it.logged.device == logged.device && (from + 1..to).contains(&it.logged.reading.time);
-            !(fact.is_early && self.facts.iter().any(is_between))
-        };
-        let mut previous = self.chain(sensor, logged.logged_at).next().filter(is_next).map(|fact| fact.logged.reading);
-        if previous.take_if(|previous| claim.is_some_and(|it| it.parts(previous.time, &logged))).is_some() {
-            self.gaps.insert(gap::Gap::AfreshInDoubt);
-        }
+        let previous = self.chain(sensor, logged.logged_at).next().map(|fact| fact.logged.reading);
         self.by_sensor.resize(self.by_sensor.len().max(sensor + 1), Vec::new());
         self.by_sensor[sensor].push(self.facts.len());
         self.counted_keys.insert(logged.key());
-        let is_overtaken = claim.is_some_and(|it| it.is_overtaken(&logged));
-        let is_outdated = claim.is_some_and(|it| it.is_outdated(&logged));
-        self.facts.push(Fact { logged, previous, is_early, is_logged_again, is_overtaken, is_outdated });
+        self.facts.push(Fact { logged, previous, is_logged_again: false, is_overtaken: false, is_outdated: false });
     }
 
     fn disk(&self) -> &History {

@@ -10,7 +10,7 @@ use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, HubToDe
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_protocol::{Cursor, Effect, Event, Now};
-use tiertrack_query::{Floor, Log, Millis};
+use tiertrack_query::{Log, Millis};
 
 use super::action::Action;
 use super::disk::Disk;
@@ -32,10 +32,8 @@ impl World {
             let Some(depot) = site.process.as_ref().filter(|it| it.check_ready().is_ok()) else { continue };
             let status = depot.status(site.clock.now(self.now));
             let start = depot.log().last_time().unwrap_or(0).max(status.log_time) + 2000;
-            // After a reset, or with more losses than a cursor holds, a depot without its note is reset again.
-            let is_plain = |it: &&Cursor| it.floor == Floor::NONE && it.losses.oldest_if_full().is_none();
-            let cursors = Vec::from_iter(site.cursors.iter().filter(is_plain));
-            if depot.was_ever_reset() || cursors.is_empty() {
+            let cursors = Vec::from_iter(&site.cursors);
+            if cursors.is_empty() {
                 continue;
             }
             for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {

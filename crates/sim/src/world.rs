@@ -6,7 +6,6 @@ use std::fmt;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use tiertrack_hub::{self as hub, ArchiveReply, Hub};
-use tiertrack_protocol::Memory;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::message::{DepotToHub, HubToRoot};
 use tiertrack_protocol::time::{Duration, Mono};
@@ -28,7 +27,6 @@ use super::net::{Arrival, Host, Net};
 use super::oracle::{Demands, Edit, Oracle};
 use super::plan::Plan;
 use super::progress::Progress;
-use super::resets::Claim;
 use super::roster::Node;
 use super::site::Site;
 use super::storage::RootBackup;
@@ -42,7 +40,6 @@ pub struct Relay {
     /// What its last run saved, and when.
     pub dial_debt: Option<(u64, Instant)>,
     pub minute: Option<(hub::Minute, Instant)>,
-    pub reported: Memory,
     pub disk: HubDisk,
     /// The hubs that its last run watched.
     pub watched: Vec<usize>,
@@ -234,7 +231,7 @@ impl World {
                     }
                     None => process.with_unknown_debt(),
                 };
-                relay.process = Some(process.with_reported(std::mem::take(&mut relay.reported)));
+                relay.process = Some(process);
                 relay.wake_at = now;
             }
             Node::Root(root) => self.control.start_root(&mut self.rng, now, root),
@@ -255,7 +252,7 @@ impl World {
             Node::Copy(depot) => self.copy(depot).stop(),
             Node::Hub(hub) => {
                 let relay = &mut self.relays[hub];
-                relay.process.take().into_iter().for_each(|it| relay.reported = it.reported().clone());
+                relay.process = None;
                 relay
                     .disk
                     .stop(self.now, host)
@@ -291,6 +288,13 @@ impl World {
         Ok(())
     }
 
+    /// Sends a depot one batch, and checks its receipt. Each sensor is given by any number that its name has had there.
+    #[cfg(test)]
+    pub fn send(&mut self, depot: usize, batch: &[tiertrack_query::Reading]) -> Result<()> {
+        let (entry, truth) = (&self.oracle.roster.depots[depot], &mut self.oracle.truths[depot]);
+        self.sites[depot].send(self.now, batch, entry, truth, self.plan.true_clocks)
+    }
+
     /// Checks what the root would answer now.
     pub fn look(&mut self, all_windows: bool) -> Result<()> {
         if self.has_own_checker {
@@ -314,7 +318,6 @@ impl World {
         }
         self.shown = (answers, demands);
         self.check_copies()?;
-        self.check_last_times()?;
         self.control.state.assert_invariants();
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
@@ -460,7 +463,6 @@ impl World {
                         if let Some(process) = &site.process {
                             self.hub_copies.note_report(depot, site.boot, process.log(), report.cursor.time)?;
                         }
-                        let claim = Claim::of(site, &self.oracle.roster.depots[depot], report.cursor);
                         let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
                         let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
                         // And none, if a sensor passes for active there only by a reading from before the depot's start.
@@ -468,7 +470,7 @@ impl World {
                         let at = (now - short.max(0), vouches);
                         let marks = report.cursor.mark.map(|mark| (mark, site.log().of_readings(mark)));
                         self.sites[depot].cursors.push(report.cursor);
-                        self.oracle.truths[depot].reported(report.cursor, at, is_copy, claim, marks);
+                        self.oracle.truths[depot].reported(report.cursor, at, is_copy, marks);
                     }
                 }
             }
@@ -565,7 +567,6 @@ impl World {
                 wake_at: NEVER,
                 dial_debt: Some((0, 0)),
                 minute: None,
-                reported: Memory::default(),
                 disk: HubDisk::new(&self.plan, hub),
                 watched: Vec::new(),
             });

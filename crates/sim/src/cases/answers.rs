@@ -166,8 +166,8 @@ fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
     let question =
         Question { aggregate, every, over, held_for, ranking, condition, group_by: vec![Column::Region], bound };
     let (mut world, node) = (network(1, 1), Node::Depot(0));
-    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }], &mut world.oracle);
-    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    let batch = [Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }];
+    world.send(0, &batch).unwrap();
     world.run_for(4000).unwrap();
     let lose_disk = |world: &mut World| {
         after(world, Action::Wipe { depot: 0 }, 0);

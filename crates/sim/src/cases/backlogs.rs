@@ -9,7 +9,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Reading, Time};
 
 use super::after;
-use super::known_issues::hushed;
+use super::fixtures::hushed;
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR};
 use crate::excursions::Rule;
@@ -44,12 +44,12 @@ fn network(plan: Plan, uploaders: usize) -> World {
 
 /// Sends one batch, in which every sensor reads at these multiples of `every`, counted back from the start of the run.
 fn upload(world: &mut World, depot: usize, ago: Range<i64>, every: Millis) {
-    let (site, entry) = (&mut world.sites[depot], &world.oracle.roster.depots[depot]);
+    let entry = &world.oracle.roster.depots[depot];
     let mut rng = Rng::with_seed(ago.start as u64);
     let places = ago.rev().flat_map(|ago| (0..entry.sensors.len() as u16).map(move |sensor| (sensor, ago)));
     let reading = |(sensor, ago)| Reading { sensor, time: EPOCH - ago * every, value: rng.i64(-4000..8000) };
-    let truth = &mut world.oracle.truths[depot];
-    site.send(world.now, &Vec::from_iter(places.map(reading)), entry, truth, true).unwrap();
+    world.send(depot, &Vec::from_iter(places.map(reading))).unwrap();
+    let site = &mut world.sites[depot];
     site.history_logged_at = tiertrack_query::Log::last_time(site.process.as_ref().unwrap().log());
 }
 

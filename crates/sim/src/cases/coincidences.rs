@@ -35,8 +35,8 @@ fn restart(world: &mut World, node: Node, millis: i64) {
 
 /// Sends the first depot a reading that is dated so far `ahead`, and lets time pass.
 fn read(world: &mut World, sensor: u16, ahead: i64, millis: i64) {
-    let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now + ahead, value: 1 }], &mut world.oracle);
-    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    let batch = [Reading { sensor, time: EPOCH + world.now + ahead, value: 1 }];
+    world.send(0, &batch).unwrap();
     world.run_for(millis).unwrap();
 }
 

@@ -49,8 +49,8 @@ fn hushed(questions: BTreeMap<String, Question>, period: Option<i64>) -> World {
 
 /// Sends a reading of a depot's nth device, and lets time pass.
 fn read(world: &mut World, (depot, sensor): (usize, u16), value: i64, millis: i64) {
-    let (batch, oracle) = ([Reading { sensor, time: EPOCH + world.now, value }], &mut world.oracle);
-    world.sites[depot].send(world.now, &batch, &oracle.roster.depots[depot], &mut oracle.truths[depot], true).unwrap();
+    let batch = [Reading { sensor, time: EPOCH + world.now, value }];
+    world.send(depot, &batch).unwrap();
     world.run_for(millis).unwrap();
 }
 
@@ -154,7 +154,7 @@ fn a_relabel_that_gives_a_trimmed_depot_its_first_part_in_a_window_causes_no_res
 fn a_reading_counts_in_a_query_that_was_added_while_its_depot_was_briefly_retired() {
     let (mut world, node) = (network(1, 2), Node::Depot(1));
     let batch = [tiertrack_query::Reading { sensor: 0, time: super::EPOCH + world.now + 30_000, value: 1000 }];
-    world.sites[1].send(world.now, &batch, &world.oracle.roster.depots[1], &mut world.oracle.truths[1], true).unwrap();
+    world.send(1, &batch).unwrap();
     world.feeding = false;
     world.run_for(5000).unwrap();
     after(&mut world, Action::Pause { node: HOME }, 5000);
@@ -173,8 +173,8 @@ fn retiring_a_depot_does_not_empty_a_window_that_was_open_when_its_disk_was_lost
     let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
     let mut world = hushed([("q0".to_owned(), question)].into(), None);
     world.run_for(61_000 - world.now % 30_000).unwrap();
-    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
-    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], true).unwrap();
+    let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: 0 }];
+    world.send(1, &batch).unwrap();
     world.run_for(8000).unwrap();
     after(&mut world, Action::Wipe { depot: 1 }, 1000);
     after(&mut world, Action::Start { node: Node::Depot(1) }, 35_000);
@@ -187,8 +187,8 @@ fn a_window_that_a_fast_sensor_read_into_before_its_depot_was_retired_had_a_read
     let (aggregate, every, bound) = (Aggregate::Count, Some(10_000), Bound::Absolute(0.0));
     let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
     let mut world = hushed([("q0".to_owned(), question)].into(), None);
-    let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now + 35_000, value: 0 }], &mut world.oracle);
-    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], true).unwrap();
+    let batch = [Reading { sensor: 0, time: EPOCH + world.now + 35_000, value: 0 }];
+    world.send(1, &batch).unwrap();
     world.run_for(5000).unwrap();
     after(&mut world, Action::Retire { node: Node::Depot(1) }, 60_000);
 }
@@ -303,8 +303,8 @@ fn a_batch_that_is_sent_newest_first_counts_whole() {
     let mut world = hushed(BTreeMap::new(), None);
     let warm =
         |age: i64| Reading { sensor: 0, time: EPOCH + world.now - 1000 * age, value: if age == 0 { 0 } else { 9000 } };
-    let (batch, oracle) = (Vec::from_iter((0..10).chain([4]).map(warm)), &mut world.oracle);
-    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    let batch = Vec::from_iter((0..10).chain([4]).map(warm));
+    world.send(0, &batch).unwrap();
     world.run_for(5000).unwrap();
     assert_eq!(world.shown.0.sources[0].readings, 10);
     let runs =

@@ -4,7 +4,7 @@ use tiertrack_depot::{Incoming, IntakeError};
 use tiertrack_query::{Millis, Reading, Time};
 use tiertrack_root::{Change, Command};
 
-use super::known_issues::{count, hushed};
+use super::fixtures::{count, hushed};
 use super::{after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR, YEAR};
@@ -148,9 +148,8 @@ fn put_rule(world: &mut World, name: &str, rule: Option<Rule>) {
 fn have_excursion(world: &mut World) {
     after(world, Action::Silence { depot: 0, millis: HOUR }, 0);
     for value in [1000, 0, 0, 1000] {
-        let (batch, oracle) =
-            ([Reading { sensor: 0, time: EPOCH + world.now, value: value * 1000 }], &mut world.oracle);
-        world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+        let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: value * 1000 }];
+        world.send(0, &batch).unwrap();
         world.run_for(10_000).unwrap();
     }
 }
@@ -235,8 +234,8 @@ fn a_new_rule_lists_no_run_of_a_sensor_that_had_been_retired_though_a_fast_log_d
         after(&mut world, Action::Reboot { depot: 0, error: 600_000 }, 10_000);
         have_excursion(&mut world);
         for _ in 0..2 {
-            let (batch, oracle) = ([Reading { sensor: 0, time: EPOCH + world.now, value: 0 }], &mut world.oracle);
-            world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], false).unwrap();
+            let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: 0 }];
+            world.send(0, &batch).unwrap();
             world.run_for(10_000).unwrap();
         }
         after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 30_000);

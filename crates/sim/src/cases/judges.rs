@@ -3,7 +3,7 @@
 use tiertrack_depot::Receipt;
 use tiertrack_query::{Millis, Reading, Time};
 
-use super::known_issues::count;
+use super::fixtures::count;
 use super::resets::play;
 use super::{HOME, after, calm, network};
 use crate::action::Action;
@@ -39,8 +39,7 @@ fn an_empty_disk_may_reject_nothing_newer_than_all_that_is_covered_and_its_doubt
     world.feeding = false;
     let newest = EPOCH + world.now + 5000;
     let batch = [(0, newest - 500), (1, newest)].map(|(sensor, time)| Reading { sensor, time, value: 0 });
-    let oracle = &mut world.oracle;
-    world.sites[0].send(world.now, &batch, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    world.send(0, &batch).unwrap();
     world.run_for(10_000).unwrap();
     after(&mut world, WIPE, 0);
     let verdict = |time: Time| rejection(&world.oracle.truths[0], Reading { sensor: 0, time, value: 1 }, Vec::new());
@@ -97,7 +96,7 @@ fn a_report_that_does_not_confirm_in_keeps_no_depot_fresh() {
     let (source, cursor) = (&world.shown.0.sources[0], world.control.state.cursor(0));
     let confirmed_at = |vouches| {
         let mut truth = world.oracle.truths[0].clone();
-        truth.reported(cursor, (world.now + 1, vouches), false, None, None);
+        truth.reported(cursor, (world.now + 1, vouches), false, None);
         truth.follow(source, cursor).unwrap();
         truth.confirmed_at
     };

@@ -3,7 +3,7 @@
 use tiertrack_depot::Pace;
 use tiertrack_protocol::time::Duration;
 
-use super::known_issues::{WARM, delete_rule, have_excursion, hushed, plan, put_rule, read};
+use super::fixtures::{WARM, delete_rule, have_excursion, hushed, plan, put_rule, read};
 use crate::clock::EPOCH;
 use crate::plan::Plan;
 

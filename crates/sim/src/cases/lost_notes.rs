@@ -3,7 +3,7 @@
 use tiertrack_query::Profile;
 
 use super::after;
-use super::known_issues::{WARM, delete_rule, hushed, plan, put_rule, read};
+use super::fixtures::{WARM, delete_rule, hushed, plan, put_rule, read};
 use crate::action::Action;
 use crate::clock::{EPOCH, HOUR};
 use crate::roster::Node;

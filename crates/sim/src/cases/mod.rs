@@ -1,5 +1,8 @@
 //! Hand-written plans, for trouble that random ones are too small or too brief to meet. The oracle checks these as it
 //! does any other.
+//!
+//! A test whose name begins with `known_issue_` is of a bug that is still open. It ends by asserting what is promised, and is expected
+//! to fail just there. Once its bug is fixed, take away its `should_panic`, its prefix and its file in `docs/known-issues`.
 
 mod answers;
 mod archive;
@@ -10,11 +13,17 @@ mod clocks;
 mod coincidences;
 mod copies;
 mod corrections;
+mod damage;
 mod depot_clocks;
+mod fixtures;
+mod freshness;
+mod full_disks;
+mod future_readings;
 mod hub_disks;
 mod judges;
-mod known_issues;
+mod loans;
 mod looking_back;
+mod lost_disks;
 mod lost_notes;
 mod moves;
 mod old_labels;
@@ -24,8 +33,10 @@ mod remnants;
 mod resets;
 mod restarts;
 mod restores;
+mod retirements;
 mod richer_queries;
 mod root_clocks;
+mod rule_ends;
 mod rule_times;
 mod short_marks;
 mod slow_copies;

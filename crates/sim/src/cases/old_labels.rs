@@ -3,7 +3,7 @@
 use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 
 use super::calm;
-use super::known_issues::{WARM, have_excursion, hushed, plan, put_rule, read};
+use super::fixtures::{WARM, have_excursion, hushed, plan, put_rule, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};
@@ -332,8 +332,8 @@ fn an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_
     world.run_for(10_000).unwrap();
     read(&mut world, 0, WARM, 2000);
     play(&mut world, &[(BACKUP, 0), (RELABEL, 10_000), (CUT, 0), (RESTORE, 0), (START, 30_000)]);
-    let (batch, oracle) = ([Reading { sensor: 1, time: EPOCH + world.now, value: -900_000 }], &mut world.oracle);
-    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    let batch = [Reading { sensor: 1, time: EPOCH + world.now, value: -900_000 }];
+    world.send(1, &batch).unwrap();
     world.has_own_checker = true;
     play(&mut world, &[(MEND, 60_000)]);
     assert_eq!(listed(&world), [], "a run that was cut short is listed");

@@ -1,6 +1,5 @@
 //! Plans in which a depot loses its disk and the roots are restored before they hear of it. Only hubs know that more was covered.
 
-use tiertrack_protocol::Memory;
 use tiertrack_query::{Millis, Time};
 
 use super::{HOME, after, calm};
@@ -105,7 +104,6 @@ fn a_second_restore_shows_the_same_loss_though_the_hub_has_forgotten_it() {
         &mut world,
         &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 45_000), (REBOOT, 0), (Action::Kill { node: HOME }, 0)],
     );
-    world.relays[0].reported = Memory::default();
     play(&mut world, &[(Action::RestoreRoots, 0), (Action::Start { node: HOME }, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }
@@ -140,7 +138,6 @@ fn a_lost_disk_is_shown_in_time_though_its_hub_has_forgotten_it_or_is_away() {
         let copied_at = take_image(&mut world);
         world.run_for(6000).unwrap();
         play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
-        world.relays[0].reported = Memory::default();
         (!is_away).then(|| after(&mut world, Action::Start { node: HOME }, 0));
         after(&mut world, START, 45_000);
         assert_reset_at(&mut world, copied_at);
@@ -182,7 +179,6 @@ fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too()
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
-    world.relays[0].reported = Memory::default();
     play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
-use tiertrack_query::{Millis, Profile, Reading};
+use tiertrack_query::{Log, Millis, Profile, Reading};
 
 use super::{HOME, after, calm};
 use crate::action::Action;
@@ -54,8 +54,7 @@ pub(super) fn play(world: &mut World, actions: &[(Action, Millis)]) {
 pub(super) fn send(world: &mut World, sensor: u16, ages: impl IntoIterator<Item = Millis>) {
     let batch =
         Vec::from_iter(ages.into_iter().map(|age| Reading { sensor, time: EPOCH + world.now - age, value: 9000 }));
-    let oracle = &mut world.oracle;
-    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.send(1, &batch).unwrap();
     world.run_for(100).unwrap();
 }
 
@@ -261,6 +260,7 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
 #[test]
 fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
     let args = crate::Args {
+        without: Vec::new(),
         all_terms: false,
         seeds: 1,
         first: 7_001_510,
@@ -516,7 +516,8 @@ fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
         play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
         (0..10).for_each(|_| send(&mut world, 0, [0]));
         play(&mut world, &[(Action::Displace { depot: 1 }, 30_000), (Action::StopCopy { depot: 1 }, 0), (MEND, 0)]);
-        while world.sites[1].process.as_ref().unwrap().settlement(world.control.state.cursor(1).floor).is_none() {
+        let first_logged_to = world.sites[1].disk().tip().mark;
+        while world.sites[1].disk().tip().mark == first_logged_to && world.now < HOUR {
             world.run_for(1).unwrap();
         }
         // The hub may or may not have adopted it by then.
@@ -637,7 +638,8 @@ fn known_issue_a_backup_does_not_bring_back_readings_that_were_damaged_between_a
     (0..10).for_each(|_| send(&mut world, 0, [0]));
     play(&mut world, &[(Action::Displace { depot: 1 }, 30_000), (Action::StopCopy { depot: 1 }, 0), (BACKUP, 0)]);
     after(&mut world, MEND, 0);
-    while world.sites[1].process.as_ref().unwrap().settlement(world.control.state.cursor(1).floor).is_none() {
+    let first_logged_to = world.sites[1].disk().tip().mark;
+    while world.sites[1].disk().tip().mark == first_logged_to && world.now < HOUR {
         world.run_for(1).unwrap();
     }
     play(&mut world, &[(Action::Unplug { node: Node::Hub(0) }, 1000)]);

@@ -3,7 +3,7 @@
 use tiertrack_query::{Millis, Profile, Time};
 use tiertrack_root::{Change, Command};
 
-use super::known_issues::{COLD, WARM, delete_rule, have_excursion, hushed, plan, put_rule, read};
+use super::fixtures::{COLD, WARM, delete_rule, have_excursion, hushed, plan, put_rule, read};
 use super::resets::play;
 use super::{HOME, after};
 use crate::action::Action;

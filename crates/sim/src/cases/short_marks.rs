@@ -7,7 +7,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_query::{Log, Millis, Time};
 
 use super::calm;
-use super::known_issues::count;
+use super::fixtures::count;
 use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};

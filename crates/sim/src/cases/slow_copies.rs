@@ -94,8 +94,8 @@ fn a_month_in_one_batch_makes_no_depot_stale_on_the_slowest_link() {
     let (mut world, mut rng) = (network(1, Some(2000), false), Rng::with_seed(1));
     let reading =
         |ago: i64| Reading { sensor: 0, time: EPOCH - 60_000 * ago + rng.i64(0..400), value: rng.i64(3000..5000) };
-    let (month, oracle) = (Vec::from_iter((1..=43_200).map(reading)), &mut world.oracle);
-    world.sites[0].send(world.now, &month, &oracle.roster.depots[0], &mut oracle.truths[0], true).unwrap();
+    let month = Vec::from_iter((1..=43_200).map(reading));
+    world.send(0, &month).unwrap();
     world.run_for(3000).unwrap();
     assert!(source(&world).readings == 43_200 && source(&world).copied_to < source(&world).covered_to);
     println!("a month at 2000 B/s: copied after {} ms", 3000 + copy_without_going_stale(&mut world));

@@ -21,8 +21,7 @@ const COPY_ON: Action = Action::Displace { depot: 1 };
 
 fn send_at(world: &mut World, times: impl IntoIterator<Item = Time>, value: i64) {
     let batch = Vec::from_iter(times.into_iter().map(|time| Reading { sensor: 0, time, value }));
-    let oracle = &mut world.oracle;
-    world.sites[1].send(world.now, &batch, &oracle.roster.depots[1], &mut oracle.truths[1], false).unwrap();
+    world.send(1, &batch).unwrap();
 }
 
 /// The depot logs ten readings in an outage. Then a copy has its place, and is sent `batches` of readings with these numbers.
@@ -95,10 +94,8 @@ fn sent_again_in_part(numbers: &[i64], (value, count): (i64, usize), meanwhile: 
     let start = EPOCH + world.now;
     let batch = |world: &mut World, number: i64, value, count: usize| {
         let reading = |(sensor, late)| Reading { sensor, time: start + 10 * number + late, value };
-        let (batch, oracle) = ([(0, 0), (1, 1), (1, 2)].map(reading), &mut world.oracle);
-        world.sites[1]
-            .send(world.now, &batch[..count], &oracle.roster.depots[1], &mut oracle.truths[1], false)
-            .unwrap();
+        let batch = [(0, 0), (1, 1), (1, 2)].map(reading);
+        world.send(1, &batch[..count]).unwrap();
     };
     after(&mut world, Action::ArchiveDown { millis: 60_000 }, 0);
     for number in 0..3 {

@@ -32,9 +32,7 @@ fn replay(period: Millis, trace: &[Reading]) -> usize {
             listed.extend(source.silent.iter().filter_map(|(name, since)| Some((name.clone(), (*since)?))));
         }
         let batch = Vec::from_iter(batch.iter().map(|&reading| Reading { time: EPOCH + world.now, ..reading }));
-        world.sites[0]
-            .send(world.now, &batch, &world.oracle.roster.depots[0], &mut world.oracle.truths[0], true)
-            .unwrap();
+        world.send(0, &batch).unwrap();
     }
     for (no, sensor) in world.oracle.roster.depots[0].sensors.iter().enumerate() {
         let mut next = world.oracle.truths[0].covered_to;

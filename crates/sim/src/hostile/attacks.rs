@@ -11,6 +11,7 @@ use tiertrack_query::{Claim, ExcursionEvent, Extremes, Key, Layout, Sensor, Span
 
 use super::forger::Lies;
 use super::*;
+use crate::clock::EPOCH;
 
 const YEAR: Millis = 365 * DAY;
 
@@ -213,10 +214,10 @@ fn makes_no_other_stale(lies: impl Lies + 'static) {
 }
 
 #[test]
-fn a_false_floor_is_undone_by_an_honest_hub() {
+fn a_false_cursor_is_undone_by_an_honest_hub() {
     let lie = |welcome: &mut Welcome| {
         let cursor = &mut welcome.cursor;
-        (cursor.mark, cursor.newest, cursor.floor.time) = (None, EPOCH + YEAR, EPOCH + YEAR);
+        (cursor.mark, cursor.newest) = (Default::default(), EPOCH + YEAR);
     };
     recover(&mut under_attack(THIEF_HUB, Welcomes(lie))).unwrap();
 }

@@ -1,12 +1,11 @@
 //! Attacks with made-up messages of every kind, while disks are lost, roots restored, depots retired and backlogs sent.
 
 use std::panic::catch_unwind;
-use std::sync::Arc;
 
 use rayon::prelude::*;
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Offer};
 use tiertrack_protocol::wire::Message;
-use tiertrack_protocol::{Cursor, Era, Past};
 
 use super::forger::Lies;
 use super::invention::Inventor;
@@ -36,9 +35,7 @@ impl Inventions {
     }
 
     fn graft_on(&mut self, cursor: &mut Cursor) {
-        self.inventor.graft(&mut cursor.losses.start);
-        self.inventor.graft(&mut cursor.losses.oldest);
-        self.inventor.graft(&mut cursor.losses.is_settled);
+        self.inventor.graft(&mut cursor.log);
     }
 
     fn make_up_claims(&mut self, offer: &mut Offer) {
@@ -51,9 +48,6 @@ impl Lies for Inventions {
         let (is_due, is_rare_due) = (self.is_due(self.up), self.is_due(self.up.min(2)));
         match message {
             DepotToHub::Report(report) if is_due => {
-                self.inventor.graft(&mut report.lasts);
-                self.inventor.graft(&mut report.exact);
-                self.inventor.graft(&mut report.boot_ends);
                 self.inventor.graft(&mut report.behind);
                 self.graft_on(&mut report.cursor);
             }
@@ -71,8 +65,6 @@ impl Lies for Inventions {
             HubToRoot::Report(report) if !report.excursions.is_empty() && is_rare_due => self.mutate(message),
             HubToRoot::Report(report) if is_due => {
                 for member in &mut report.members {
-                    self.inventor.graft(&mut member.lasts);
-                    self.inventor.graft(&mut member.boot_ends);
                     self.graft_on(&mut member.cursor);
                 }
             }
@@ -88,24 +80,8 @@ impl Lies for Inventions {
             HubToDepot::Welcome(welcome) if is_rare_due => {
                 self.inventor.graft(&mut welcome.received);
                 self.inventor.graft(&mut welcome.is_staging);
-                self.inventor.graft(&mut welcome.frozen);
                 self.inventor.graft(&mut welcome.restore_id);
                 self.graft_on(&mut welcome.cursor);
-                // Its times are put where the depot's first check wants them.
-                let Cursor { time, newest, .. } = welcome.cursor;
-                let mut eras = welcome.past.as_deref().cloned().unwrap_or_default().0;
-                eras.extend(self.inventor.invent::<Era>().filter(|_| self.inventor.rng.bool()));
-                for era in &mut eras {
-                    self.inventor.graft(&mut era.oldest);
-                    self.inventor.graft(&mut era.lasts);
-                    self.inventor.graft(&mut era.floor);
-                    let log_times = [&mut era.floor.logged_at, &mut era.end, &mut era.archived_to].into_iter();
-                    log_times
-                        .chain(era.marks.iter_mut().map(|it| &mut it.1))
-                        .for_each(|it| *it = time.min(*it).max(-1));
-                    era.lasts.values_mut().chain([&mut era.newest]).for_each(|it| *it = newest.min(*it).max(-1));
-                }
-                welcome.past = Some(Arc::new(Past(eras)));
             }
             HubToDepot::Drain { .. } | HubToDepot::Taken(_) if is_rare_due => self.mutate(message),
             _ => {}

@@ -26,7 +26,7 @@ pub use self::forger::Forger;
 use self::forger::RandomLies;
 use self::mutation::Choices;
 use super::action::Action;
-use super::clock::{DAY, EPOCH};
+use super::clock::DAY;
 use super::plan::Plan;
 use super::question::{Aggregate, Bound, Column, Question};
 use super::roster::Node;
@@ -102,7 +102,7 @@ fn recover(world: &mut World) -> Result<()> {
         world.run_for(5000)?;
         let answers = world.control.answers(world.now, None)?;
         let check = |depot| match thief {
-            THIEF_HUB => check_working(world, depot, &before, &answers),
+            THIEF_HUB => check_working(depot, &before, &answers),
             _ if thief == Node::Depot(depot) => Ok(()),
             _ => check_untouched(world, depot, &answers),
         };
@@ -127,13 +127,11 @@ fn check_untouched(world: &mut World, depot: usize, answers: &Answers) -> Result
     Ok(())
 }
 
-fn check_working(world: &World, depot: usize, before: &Answers, answers: &Answers) -> Result<()> {
-    let (source, floor) = (&answers.sources[depot], world.control.state.cursor(depot as u32).floor);
+fn check_working(depot: usize, before: &Answers, answers: &Answers) -> Result<()> {
+    let source = &answers.sources[depot];
     ensure!(!source.stale, "a depot is stuck: {source:?}");
-    // The root cannot tell a hub's lie from a depot that took readings with its clock a week ahead, and then lost its disk.
-    let is_waiting = (EPOCH + world.now..EPOCH + 10 * DAY).contains(&floor.time);
     let counts = source.readings > before.sources[depot].readings;
-    ensure!(counts || is_waiting, "a depot's readings no longer count: {source:?}");
+    ensure!(counts, "a depot's readings no longer count: {source:?}");
     Ok(())
 }
 

@@ -142,7 +142,7 @@ impl Trial {
             let Some(depot) = site.process.as_mut().filter(|_| is_up) else { continue };
             let seconds = self.seconds.iter().skip(if self.resends[number] { 0 } else { self.seconds.len() - 1 });
             let readings = seconds.flat_map(|second| NAMES.iter().zip(SKEWS).map(move |it| (*it.0, second + it.1)));
-            let is_new = |&(name, time): &(&str, Time)| Some(time) > depot.last_time_of(name);
+            let is_new = |&(name, time): &(&'static str, Time)| !self.disks[number].contains_key(&(number, name, time));
             let batch = Vec::from_iter(readings.map(|it| (it, is_new(&it))));
             let items = batch.iter().map(|&((sensor, time), _)| Ok(Incoming { sensor, time, value: value_at(time) }));
             let Ok(receipt) = depot.ingest(site.clock.now(world.now), items) else { continue };

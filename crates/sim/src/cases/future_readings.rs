@@ -1,0 +1,63 @@
+//! Readings that a wrong clock lets in, or keeps out.
+
+use tiertrack_query::Millis;
+
+use super::after;
+use super::fixtures::{CUT, DEPOT, MEND, START, WIPE, hushed, plan, play, read, rejects_a_true_reading, source};
+use crate::action::Action;
+use crate::clock::{DAY, HOUR};
+use crate::world::World;
+
+/// The depot is cut off, and boots with a clock that is fast. So is the gateway's.
+fn with_a_reading_from(ahead: Millis) -> World {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 0), (Action::Reboot { depot: 1, error: ahead }, 15_000)]);
+    read(&mut world, ahead, 1, 0);
+    play(&mut world, &[(Action::SetClock { node: DEPOT, error: 0 }, 0), (MEND, 40_000)]);
+    assert_eq!(source(&mut world).readings, 1);
+    world
+}
+
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_reading_that_a_fast_clock_let_in_shuts_out_its_sensor() {
+    assert!(!rejects_a_true_reading(&mut with_a_reading_from(3 * HOUR)), "a true reading is rejected");
+}
+
+/// As when they share a time server. The sensors keep true time.
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
+    let mut world = hushed(plan());
+    world.nodes().into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));
+    world.now += HOUR;
+    for node in world.nodes() {
+        play(&mut world, &[(Action::SetClock { node, error: -HOUR / 2 }, 0), (Action::Start { node }, 0)]);
+    }
+    world.run_for(60_000).unwrap();
+    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+}
+
+/// The thief runs a depot of their own with its key. The real one is then given a new disk.
+#[test]
+#[should_panic(expected = "a true reading is rejected")]
+fn known_issue_a_false_reading_from_next_week_outlasts_a_new_disk() {
+    let mut world = with_a_reading_from(6 * DAY);
+    play(&mut world, &[(WIPE, 0), (START, 60_000)]);
+    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_whose_readings_are_over_eight_days_ahead_is_stale() {
+    let mut world = hushed(plan());
+    world.has_own_checker = true;
+    after(&mut world, CUT, 0);
+    for error in [6 * DAY, 12 * DAY] {
+        after(&mut world, Action::Reboot { depot: 1, error }, 15_000);
+        read(&mut world, error, 1, 0);
+    }
+    after(&mut world, MEND, 120_000);
+    assert!(!source(&mut world).stale, "a depot with a path is stale");
+}

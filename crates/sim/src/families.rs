@@ -1,0 +1,54 @@
+//! Families of faults, which `--without` leaves out of the plans that seeds draw.
+
+use super::action::Action;
+use super::plan::Plan;
+use super::roster::Node;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// Depots' disks that are lost, old, damaged or cloned, and depots that leave the fleet and come back.
+    DepotDisks,
+    /// Second machines with a depot's key.
+    Clones,
+    /// Hubs' disks that are lost, old, damaged, full or slow.
+    HubDisks,
+    /// Roots that go back to a backup.
+    Restores,
+    /// Sensors that move to another depot.
+    Moves,
+    /// Sensors and depots that get other labels.
+    Relabels,
+    /// Readings that come late, early or again.
+    Disorder,
+    /// Clocks that step, or are wrong at a start.
+    Clocks,
+}
+
+impl Family {
+    fn has(self, action: Action) -> bool {
+        use Action::{BringBack, Damage, Displace, Restore, StartCopy, Wipe};
+        match self {
+            Family::DepotDisks => {
+                matches!(action, Wipe { .. } | Restore { .. } | Damage { .. } | BringBack { node: Node::Depot(_) })
+                    || Family::Clones.has(action)
+            }
+            Family::Clones => matches!(action, StartCopy { .. } | Displace { .. }),
+            Family::HubDisks => matches!(action, Action::HubDisk { .. }),
+            Family::Restores => matches!(action, Action::RestoreRoots),
+            Family::Moves => matches!(action, Action::MoveSensor { .. }),
+            Family::Relabels => matches!(action, Action::Relabel { .. } | Action::RelabelDepot { .. }),
+            Family::Disorder => matches!(action, Action::Disorder { .. } | Action::Resend { .. }),
+            Family::Clocks => {
+                matches!(action, Action::SetClock { .. } | Action::Reboot { .. } | Action::BootYearsOut { .. })
+            }
+        }
+    }
+}
+
+impl Plan {
+    pub fn without(mut self, families: &[Family]) -> Plan {
+        self.steps.retain(|step| !families.iter().any(|family| family.has(step.1)));
+        self.unruly_sensors &= !families.contains(&Family::Disorder);
+        self
+    }
+}
