@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Floor, Log, SensorNo, Time};
+use tiertrack_query::{Evaluator, Log, SensorNo, Time};
 
-use super::archive::is_blind_at;
 use super::numbering::Numbering;
 use tiertrack_protocol::inquiry::{Question, Sample, Stretches};
 use tiertrack_protocol::message::DepotToHub;
@@ -45,7 +44,6 @@ impl DrillDown {
         log: &dyn Log,
         numbering: &Numbering,
         evaluator: &Evaluator,
-        floor: Floor,
         rejections: impl FnOnce() -> Rejections,
     ) -> io::Result<Option<DepotToHub>> {
         let Some(mut task) = self.0.pop_front() else { return Ok(None) };
@@ -73,9 +71,8 @@ impl DrillDown {
                 return Ok(None);
             }
         };
-        let newest_gone = log.gaps().iter().map(|gap| gap.newest).fold(floor.time, Time::max);
-        let lacks_some = matches!(question, Question::History { from, to, .. }
-            if from <= newest_gone || (to > floor.logged_at && is_blind_at(log, floor.logged_at, from)));
+        let lacks_some =
+            matches!(question, Question::History { from, .. } if log.gaps().iter().any(|gap| from <= gap.newest));
         let truncated = question.select(&mut samples, |sample| *sample) || lacks_some;
         Ok(Some(DepotToHub::Tell { id: task.id, samples, truncated }))
     }

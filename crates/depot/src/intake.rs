@@ -8,8 +8,8 @@ use std::io;
 
 use tiertrack_query::{Log, MAX_VALUE, Reading, Time, Version};
 
+use super::Depot;
 use super::spread::Spread;
-use super::{Depot, Settlement};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{LogId, Now, YEAR_2000};
@@ -56,10 +56,8 @@ pub struct Receipt {
 pub enum IntakeError {
     #[error("this depot's log is empty, and it has not yet reached the root")]
     NotAdmitted,
-    #[error("this depot's disk is an old copy, and the root has yet to say which readings it covers; send them again")]
-    Unsettled,
-    #[error("another process is reporting as this depot, so readings that are sent to this one would not be counted")]
-    Copy,
+    #[error("this depot is fetching its log from a hub, and cannot yet tell which readings it has; send them again")]
+    Fetching,
     #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
     ClockNotSet,
     #[error("a reading is over a minute ahead of this depot's time, which may itself be wrong; send the batch again")]
@@ -77,7 +75,6 @@ impl<L: Log> Depot<L> {
             return Err(IntakeError::Retired);
         }
         match (self.is_admitted(), self.clock.is_set()) {
-            _ if self.is_copy => Err(IntakeError::Copy),
             (false, _) => Err(IntakeError::NotAdmitted),
             (_, false) => Err(IntakeError::ClockNotSet),
             _ => Ok(()),
@@ -124,8 +121,7 @@ impl<L: Log> Depot<L> {
     /// restore of the roots, and when damage makes a gap.
     pub fn log_id(&self) -> LogId {
         let damage = Vec::from_iter(self.log.gaps().into_iter().filter(|gap| gap.after >= 0));
-        let run =
-            (self.boot, self.restore_id(), self.note.as_ref().map(|note| note.floor), damage, &self.history.unplaced);
+        let run = (self.boot, self.restore_id(), damage);
         let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&run).expect("integers can be serialised"));
         LogId((hash as u32).max(1))
     }
@@ -256,9 +252,7 @@ impl<L: Log> Depot<L> {
             self.has_no_room = false;
             (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
         }
-        // A duplicate may be anywhere in the log, or be waiting to be logged again after a reset.
-        let settled_to = self.note.as_ref().and_then(|note| self.settlement(note.floor)).map(Settlement::end);
-        (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().max(settled_to).unwrap_or(0));
+        (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().unwrap_or(0));
         Ok(receipt)
     }
 
@@ -326,21 +320,15 @@ impl<L: Log> Depot<L> {
             return reject(Reason::RetiredSensor, "this sensor is retired, or has moved to another depot");
         };
         let profile = self.numbering.layout.sensors[usize::from(sensor)].profile();
-        let floor = self.floor_of(name).ok_or(IntakeError::NotAdmitted)?;
         let doubtful = self.clock.doubtful(now);
         if !profile.admits(value) {
             let [min, max] =
                 [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
             reject(Reason::InvalidValue, &format!("the value is outside this sensor's valid range, {min} to {max}"))
-        } else if time <= floor {
-            let why = format!("not newer than what may have been covered of this sensor before a reset, at {floor}");
-            reject(Reason::OutOfOrder, &why)
         } else if time > doubtful.end + READING_AHEAD {
             reject(Reason::WrongClock, EARLY)
         } else if time > doubtful.start + READING_AHEAD {
             Err(IntakeError::ClockInDoubt)
-        } else if self.doubted.is_some_and(|newest| time <= newest) {
-            Err(IntakeError::Unsettled)
         } else if !spread.admits(Reading { sensor, time, value }) {
             reject(Reason::BatchTooWide, "the batch spans too many windows or excursions; send the rest of it again")
         } else {

@@ -11,7 +11,6 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Gap, Log, LookBack, STRETCH, is_gone};
 
 use super::Depot;
-use super::counted::Counted;
 use super::numbering::Numbering;
 use super::session::Session;
 
@@ -95,14 +94,14 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         let (numbering, cursor) = (session.numbering.clone(), session.cursor);
-        let log = Counted::new(&self.log, &numbering.layout, cursor, &self.history).with_lasts_of(&session.evaluator);
+        let log = &self.log;
         let outcome = (|| {
             let (look_back, slices, gaps) = match state.job.take() {
                 Some(job) => (job.look_back, job.slices, job.gaps),
-                None => (LookBack::new(&log, &session.evaluator, &numbering.layout, first - 1)?, 0, self.log.gaps()),
+                None => (LookBack::new(log, &session.evaluator, &numbering.layout, first - 1)?, 0, self.log.gaps()),
             };
             let mut job = Job { look_back, slices: slices + 1, numbering: numbering.clone(), cursor, gaps };
-            let is_done = work(&mut job.look_back, &log, session, state.pace)?;
+            let is_done = work(&mut job.look_back, log, session, state.pace)?;
             (state.job, state.has_failed) = ((!is_done).then_some(job), state.has_failed && !is_done);
             Ok(())
         })();

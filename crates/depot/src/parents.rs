@@ -93,7 +93,6 @@ pub(super) struct Parents {
     served_at: Mono,
     /// When it could first have been served, until a hub has welcomed or refused it.
     unanswered_since: Option<Mono>,
-    canvasses_until: Mono,
 }
 
 impl Parents {
@@ -111,7 +110,6 @@ impl Parents {
             turn_at: fall_back_at,
             served_at: Mono::LONG_AGO,
             unanswered_since: Some(fall_back_at),
-            canvasses_until: Mono::LONG_AGO,
         }
     }
 
@@ -134,26 +132,6 @@ impl Parents {
 
     pub fn hub_at(&self, conn: Conn) -> Option<&str> {
         Some(&self.hubs[self.links.get(&conn)?.hub].route.name)
-    }
-
-    pub fn hubs_known(&self) -> usize {
-        self.hubs.len()
-    }
-
-    /// Dials all the nearest hubs at once, and keeps those links `until` then.
-    pub fn canvass(&mut self, mono: Mono, until: Mono, out: &mut Outbox) {
-        self.canvasses_until = until;
-        for hub in 0..self.hubs.len().min(NEAREST) {
-            if self.links.values().all(|link| link.hub != hub) {
-                self.dial(mono, hub, out);
-            }
-        }
-    }
-
-    /// Whether one of those has yet to answer, and still has time to.
-    pub fn is_canvassing(&self, mono: Mono) -> bool {
-        let has_answered = |hub| self.links.values().any(|link| link.hub == hub && link.clock.is_some());
-        mono < self.canvasses_until && !(0..self.hubs.len().min(NEAREST)).all(has_answered)
     }
 
     /// The hub's clock, and whether it is known well enough to confirm in by.
@@ -346,8 +324,7 @@ impl Parents {
         last.into_iter().for_each(|last| _ = self.links.entry(last).and_modify(|link| link.is_being_left = true));
         // The opening and the first report.
         out.send_tail_probe(conn);
-        let is_canvassing = self.is_canvassing(mono);
-        self.close_where(out, |_, link| link.stage == Stage::Dialling && !is_canvassing);
+        self.close_where(out, |_, link| link.stage == Stage::Dialling);
         let is_expecting = |(&other, link): (&Conn, &HubLink)| {
             (other != conn && (Some(other) == last || link.told != Need::Standby)).then_some(other)
         };
@@ -466,7 +443,7 @@ impl Parents {
                 continue;
             }
             // There is always a way home.
-            if hub > 0 && proven >= STANDBYS && mono >= self.canvasses_until {
+            if hub > 0 && proven >= STANDBYS {
                 self.close_where(out, |_, link| link.hub == hub);
                 continue;
             }

@@ -4,20 +4,17 @@
 //! noted, the stretches of log that hold those readings are listed as lost. No reading is covered without being counted.
 
 use std::io;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{Claim, Layout, Log, SensorNo, Time};
+use tiertrack_query::{Claim, Layout, Log, SensorNo};
 
 use super::Depot;
 use super::numbering::Numbering;
 use tiertrack_protocol::message::{DepotToHub, Offer, Welcome};
-use tiertrack_protocol::{Conn, DepotConfig, LostRange, Now};
+use tiertrack_protocol::{Conn, DepotConfig, Now};
 
 /// Each takes up to 11 bytes.
 const MOST_REVIVED: usize = Offer::MOST_BYTES / 11;
-/// A cursor holds so many lost ranges. More would keep the depot stale while the root confirmed them.
-const MOST_STRETCHES: usize = 4;
 
 impl<L: Log> Depot<L> {
     /// Answers a welcome with an offer, if there is one to make, and returns whether it did.
@@ -35,7 +32,7 @@ impl<L: Log> Depot<L> {
         let is_refilled = !was_declined && layout.labels.filled_in > cursor.fleet && old.has_other_texts(layout);
         let may_offer = is_restored || old.is_unsettled || is_refilled;
         let Some(note) = self.note.as_ref().filter(|_| may_offer) else { return Ok(false) };
-        let (floor, restore_id) = (note.floor, note.restore_id);
+        let restore_id = note.restore_id;
         self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
         if is_restored {
             // The versions that were in force until now mean nothing to these roots, which may give them to other fleets.
@@ -54,19 +51,14 @@ impl<L: Log> Depot<L> {
             claims.clear();
             let mut settled = Arc::unwrap_or_clone(numbering.incarnations);
             settled.vouch(layout, cursor, self.sealed);
-            let ranges = stretches_of(&self.log, &settled.unplaced(cursor.time, self.log.tip()), cursor.time);
-            if !ranges.is_empty() {
-                tracing::error!(
-                    ?ranges,
-                    "the root cannot be told which sensors these readings are of, so they are lost"
-                );
-                self.history.unplaced = ranges;
+            if settled.unplaced(cursor.time, self.log.tip()).contains(&true) {
+                tracing::error!("the root cannot be told which sensors some readings are of");
             }
             settled.is_unsettled = false;
             let settled = settled.follow(layout, welcome.restore_id, self.sealed);
             numbering = Numbering::new(layout, settled)?;
         }
-        self.save_note(config.clone(), numbering.into(), floor, restore_id)?;
+        self.save_note(config.clone(), numbering.into(), restore_id)?;
         if claims.is_empty() {
             return Ok(false);
         }
@@ -83,8 +75,7 @@ impl<L: Log> Depot<L> {
             return false;
         };
         let cursor = welcome.cursor;
-        let settling = self.history.settlement(cursor.floor).filter(|it| cursor.time < it.end());
-        let covered_to = settling.map_or(cursor.time, |settlement| settlement.shared_to.min(cursor.time));
+        let covered_to = cursor.time;
         let sensors = (0..=SensorNo::MAX).zip(&layout.sensors).zip(&self.numbering.incarnations.in_log);
         let claims = sensors.filter(|it| it.0.1.is_retired_by(cursor.fleet)).filter_map(|((sensor, _), &no)| {
             let last = self.log.tip().last.get(usize::from(no)).copied().flatten()?;
@@ -134,67 +125,4 @@ fn has_led_to(earlier: &Layout, later: &Layout) -> bool {
     let has_same_roots = earlier.applied.zip(later.applied).is_some_and(|(a, b)| a.restore_id == b.restore_id);
     let is_untouched = earlier.ended.is_empty() && later.ended.is_empty();
     earlier.fleet < later.fleet && has_same_roots && is_untouched && then == since
-}
-
-/// Ranges of log time that hold all of these sensors' readings after `time`, and as few of the others' as they can.
-fn stretches_of(log: &dyn Log, sensors: &[bool], time: Time) -> Vec<LostRange> {
-    let lasts = log.tip().last.iter().zip(sensors).filter(|it| *it.1).filter_map(|it| *it.0);
-    let Some(end) = lasts.map(|last| last.logged_at).max().filter(|&end| end > time) else { return Vec::new() };
-    // Each has the number of readings that lie between it and the one before.
-    let (mut ranges, mut between, mut read_to) = (Vec::<(LostRange, usize)>::new(), 0, time + 1);
-    let mut add = |(from, to): LostRange, between: usize| {
-        match ranges.last_mut().filter(|(last, _)| between == 0 || last.1 >= from) {
-            Some((last, _)) => last.1 = to,
-            None => ranges.push(((from, to), between)),
-        }
-        if let Some(place) = (1..ranges.len()).min_by_key(|&it| ranges[it].1).filter(|_| ranges.len() > MOST_STRETCHES)
-        {
-            ranges[place - 1].0.1 = ranges.remove(place).0.1;
-        }
-    };
-    let (mut found_to, is_whole) = (time, log.gaps().iter().all(|gap| gap.to <= time));
-    // Damage only makes them longer, and is dealt with when the log is next read.
-    let outcome = log.replay(time, end, &mut |logged_at, batch| {
-        if batch.iter().any(|it| sensors.get(usize::from(it.reading.sensor)) == Some(&true)) {
-            add((logged_at, logged_at), std::mem::take(&mut between));
-            found_to = logged_at;
-        } else if is_whole {
-            between += batch.len();
-        }
-        read_to = logged_at;
-        ControlFlow::Continue(())
-    });
-    if outcome.is_err() || found_to < end {
-        add((read_to, end), between);
-    }
-    ranges.into_iter().map(|it| it.0).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use tiertrack_query::{MemoryLog, Reading};
-
-    use super::*;
-
-    /// What is lost after log time 0 of a log with one reading at each time, in which `x` cannot be placed.
-    fn lost_of(readings: &str) -> Vec<LostRange> {
-        let mut log = MemoryLog::default();
-        for (time, sensor) in (0..).zip(readings.chars()) {
-            log.append(time, 7, &[Reading { sensor: (sensor == 'x').into(), time, value: 0 }]).unwrap();
-        }
-        stretches_of(&log, &[false, true], 0)
-    }
-
-    #[test]
-    fn other_sensors_readings_are_spared_in_the_longest_pauses_of_one_that_cannot_be_placed() {
-        assert_eq!(lost_of("x.."), []);
-        assert_eq!(lost_of("x.xx.x."), [(2, 3), (5, 5)]);
-        assert_eq!(lost_of(".x.x...x.x..x....x.x"), [(1, 3), (7, 9), (12, 12), (17, 19)]);
-    }
-
-    #[test]
-    #[should_panic(expected = "another sensor's readings are lost")]
-    fn known_issue_a_sensor_that_cannot_be_placed_costs_others_their_readings_if_it_read_often() {
-        assert!(lost_of(".x.x.x.x.x").iter().all(|it| it.0 == it.1), "another sensor's readings are lost");
-    }
 }

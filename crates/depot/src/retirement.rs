@@ -5,16 +5,15 @@
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
 //! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Floor, Log, Sensor, SensorNo};
+use tiertrack_query::{Log, Sensor, SensorNo};
 
-use super::counting_history::CountingHistory;
-use super::{Depot, Settlement};
+use super::Depot;
 use tiertrack_protocol::message::{DepotToHub, Need};
-use tiertrack_protocol::{Conn, Cursor, DepotConfig, Era, Now, Past};
+use tiertrack_protocol::{Conn, Cursor, DepotConfig, Now};
 
 impl<L: Log> Depot<L> {
     pub(super) fn retire(&mut self, now: Now, conn: Conn) -> io::Result<()> {
@@ -38,8 +37,8 @@ impl<L: Log> Depot<L> {
         let Some(note) = self.note.as_mut().filter(|note| !note.config.is_retired()) else { return Ok(()) };
         tracing::warn!("this depot has been retired, so it now refuses every token and takes no readings");
         let config = Arc::new(DepotConfig::new(note.config.layout.clone(), Vec::new(), note.config.revoked.clone()));
-        let (floor, restore_id) = (note.floor, note.restore_id);
-        let saved = self.save_note(config.clone(), self.numbering.clone(), floor, restore_id);
+        let restore_id = note.restore_id;
+        let saved = self.save_note(config.clone(), self.numbering.clone(), restore_id);
         // It holds for this run even if the disk is full, and the next run is told again.
         self.note.iter_mut().for_each(|note| note.config = config.clone());
         saved
@@ -51,14 +50,11 @@ impl<L: Log> Depot<L> {
         conn: Conn,
         (cursor, restore_id): (Cursor, u64),
         sensors: &[String],
-        past: Option<&Past>,
     ) -> io::Result<()> {
         if self.session.is_some() || self.note.is_none() || cursor.time < 0 || !self.has_place(cursor).unwrap_or(false)
         {
             return Ok(());
         }
-        self.history.welcomed(cursor, restore_id);
-        let settled = past.map_or(Ok(None), |past| self.settled_for_draining((cursor.floor, restore_id), past))?;
         // Roots that were restored since its last config may number its sensors otherwise. The archive needs only their names.
         let by_name: HashMap<_, _> = sensors.iter().zip(0..=SensorNo::MAX).collect();
         let key = |(sensor, no): (&Sensor, SensorNo)| {
@@ -67,26 +63,7 @@ impl<L: Log> Depot<L> {
         };
         let keys = self.numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).map(key).collect();
         self.archiver.follow_roots(restore_id);
-        self.archiver.drain(conn, cursor, keys, settled);
+        self.archiver.drain(conn, cursor, keys);
         Ok(())
-    }
-
-    /// A depot that was brought back and retired again while it was away has never heard of that reset, and would take all before it
-    /// for another disk's. Nothing will count by this settlement, so it is not saved.
-    fn settled_for_draining(&self, at: (Floor, u64), past: &Past) -> io::Result<Option<CountingHistory>> {
-        if self.history.settlement(at.0).is_some() {
-            return Ok(None);
-        }
-        // What restored roots say of single sensors may be under other numbers.
-        let is_restored = self.note.as_ref().is_some_and(|note| note.restore_id != at.1);
-        let by_marks = |era: &Era| Era { lasts: BTreeMap::new(), tally: None, firsts: None, ..era.clone() };
-        let eras = if is_restored { past.0.iter().map(by_marks).collect() } else { past.0.clone() };
-        if is_restored && eras.iter().any(|era| era.is_settled && self.history.settlement(era.floor).is_none()) {
-            return Ok(None);
-        }
-        let mut history = self.history.clone();
-        let settlement = Settlement::new(&self.log, &self.numbering, &mut history, at, (&eras, None))?;
-        history.add(settlement);
-        Ok(Some(history))
     }
 }

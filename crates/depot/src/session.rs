@@ -5,24 +5,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tiertrack_query::{
-    Allowance, Evaluator, ExcursionEvent, Facts, Floor, Layout, Log, Mark, MeasureNo, Step, Time, Tip, Version,
-};
+use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Facts, Log, MeasureNo, Step, Time, Version};
 
 use super::archive::Archiver;
-use super::counted::Counted;
-use super::counting_history::CountingHistory;
 use super::drill_down::DrillDown;
 use super::hearing::rule_ends_after;
-use super::last_times::LastTimes;
 use super::numbering::Numbering;
-use super::recount::Recount;
-use super::settlement::{MOST_BOOTS, Search};
 use super::silence::{freshness, silent};
-use super::tallying::{Tallying, with_an_arrival};
 use super::upload::{Trickle, Upload};
 use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
 use tiertrack_protocol::clock::PeerClock;
@@ -31,8 +22,7 @@ use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, Receive
 use tiertrack_protocol::rejections::{Reasons, Rejections};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
-use tiertrack_protocol::trail::{MOST_SUMMED, hash};
-use tiertrack_protocol::{Conn, Cursor, Intervals, Lasts, LogId, Losses, Silent, Tuning};
+use tiertrack_protocol::{Conn, Cursor, Intervals, LogId, Losses, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
 const FIRST_STEP_ENTRIES: usize = 50;
@@ -48,19 +38,15 @@ pub(super) struct Session {
     tuning: Tuning,
     pub numbering: Arc<Numbering>,
     hub: PeerClock,
-    /// The time of the welcome's cursor.
-    opened_at: Time,
     pub cursor: Cursor,
     pub evaluator: Evaluator,
     /// The version of the first rule or `for` query that the evaluator lacks.
     pub look_back_for: Option<Version>,
     /// What looking back has found since the last report.
     pub found: Vec<ExcursionEvent>,
-    recount: Recount,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
-    lasts: Lasts,
     loan: u32,
     slices: Vec<Allowance>,
     /// On the hub's clock. The first report, and each step of a catch-up, is due at once.
@@ -90,14 +76,13 @@ impl Session {
         hub: PeerClock,
         welcome: &Welcome,
         numbering: Arc<Numbering>,
-        (evaluator, recount): (Evaluator, Recount),
+        evaluator: Evaluator,
         log: &dyn Log,
     ) -> io::Result<(Session, DepotToHub)> {
         let layout = &numbering.layout;
         // The root may subtract these from another hub's part, so they must be just what went into that.
         let (cursor, mut values) =
             (welcome.cursor, evaluator.opened_under(log, welcome.cursor.version, welcome.cursor.fleet)?);
-        recount.add_to_open(layout, cursor.time, &mut values);
         let is_per_depot =
             |no: MeasureNo| layout.measures.get(no as usize).is_some_and(|m| welcome.tuning.is_per_depot(m.rule));
         values.retain(|key, _| !is_per_depot(key.id));
@@ -107,13 +92,11 @@ impl Session {
             conn,
             tuning: welcome.tuning,
             hub,
-            opened_at: cursor.time,
             cursor,
             look_back_for: layout.first_to_look_back_for(cursor.looked_back()),
             found: Vec::new(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
-            lasts: Lasts::default(),
             loan: 0,
             slices: layout.measures.iter().map(|measure| welcome.tuning.own_slice(measure)).collect(),
             next_beat: welcome.heartbeat.clock,
@@ -130,7 +113,6 @@ impl Session {
             drill_down: DrillDown::default(),
             numbering,
             evaluator,
-            recount,
         };
         Ok((session, DepotToHub::Opening { session: welcome.session, values, silent }))
     }
@@ -200,7 +182,7 @@ impl Session {
         log: &dyn Log,
         rejections: impl FnOnce() -> Rejections,
     ) -> io::Result<Option<DepotToHub>> {
-        self.drill_down.work(log, &self.numbering, &self.evaluator, self.cursor.floor, rejections)
+        self.drill_down.work(log, &self.numbering, &self.evaluator, rejections)
     }
 
     /// Whether the link is free for what can wait.
@@ -243,11 +225,6 @@ impl Session {
         self.cursor.time
     }
 
-    /// Its floor, if the root is known to cover one of its reports.
-    pub fn confirmed_floor(&self, confirmed: Time) -> Option<Floor> {
-        (self.opened_at + 1..=self.cursor.time).contains(&confirmed).then_some(self.cursor.floor)
-    }
-
     /// Nothing more is due until the hub's next beat.
     pub fn await_beat(&mut self, mono: Mono) {
         self.next_beat = self.hub.at(mono).next_multiple(self.tuning.beat);
@@ -279,17 +256,14 @@ impl Session {
     pub fn report(
         &mut self,
         mono: Mono,
-        (disk, history): (&dyn Log, &CountingHistory),
-        (archiver, last_times, tallying): (&Archiver, &mut LastTimes, &mut Tallying),
+        log: &dyn Log,
+        archiver: &Archiver,
         (to, limit): (Time, Time),
-        (boot, log_id, first_mark): (u64, LogId, Option<Mark>),
+        log_id: LogId,
         (facts, rejecting, clock_error): (&Facts, Reasons, i32),
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
-        let log = &Counted::new(disk, &layout, self.cursor, history).with_lasts_of(&self.evaluator);
         let (old, measures) = (self.cursor, &layout.measures);
-        let arrivals = layout.read_elsewhere.keys().filter_map(|&no| self.numbering.in_log(no));
-        let unread = Vec::from_iter(arrivals.filter(|&no| self.evaluator.last(no).is_none()));
         let events = [std::mem::take(&mut self.found), self.evaluator.events_of_new_fleet(old.fleet)].concat();
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
@@ -320,13 +294,10 @@ impl Session {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
         }
         let time = self.evaluator.time();
-        self.recount.add_to_entries(&self.numbering.layout, time, &mut entries);
-        // What is logged again is still of the fleet that it was first logged under.
-        let fleet_at = |time| facts.fleet_at(log.log.logged_by(time)).map_or(layout.fleet, |it| it.min(layout.fleet));
-        let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.log.tip_at(time)?);
+        let fleet_at = |time| facts.fleet_at(time).map_or(layout.fleet, |it| it.min(layout.fleet));
+        let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.tip_at(time)?);
         // A log with no readings has yet to log what it has heard, and has nothing for a rule to find.
-        let is_reached =
-            |ended| disk.tip().mark.count == 0 || facts.heard_at(ended).is_some_and(|at| at <= log.log.logged_by(time));
+        let is_reached = |ended| log.tip().mark.count == 0 || facts.heard_at(ended).is_some_and(|at| at <= time);
         self.cursor = Cursor {
             time,
             ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),
@@ -339,22 +310,11 @@ impl Session {
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
             log: log_id,
-            floor: old.floor,
-            losses: Losses {
-                start: if tip.mark.boot == boot { first_mark } else { None },
-                recounts_after: self.recount.after,
-                missed: history.missed(old.floor),
-                ..log.losses_at(time)?
-            },
+            losses: Losses { damaged_files: log.damaged_files(), ..old.losses },
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
-            archival: old.archival,
-            copied_to: old.copied_to,
+            ..old
         };
-        let mut boot_ends = Vec::new();
-        if old.mark.is_none_or(|mark| mark.boot != tip.mark.boot) {
-            boot_ends.extend(ends_of_boots(disk, log.log.logged_by(old.time), log.log.logged_by(time)));
-        }
-        self.cursor.archival = archiver.archival(disk, history, self.cursor);
+        self.cursor.archival = archiver.archival(log, self.cursor);
 
         // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
         // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.
@@ -363,18 +323,18 @@ impl Session {
             BTreeSet::from_iter(layout.monitors.iter().filter(|it| old.is_past_end_of(it.terms)).map(|it| it.rule));
         let excursions =
             events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
-                let last = disk.tip().last.get(usize::from(event.sensor)).copied().flatten();
+                let last = log.tip().last.get(usize::from(event.sensor)).copied().flatten();
                 let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
                 // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
                 let is_cut_short = event.at >= old.time
                     && !layout.ended.contains_key(&event.sensor)
-                    && own_end().is_some_and(|ended| ended <= log.log.logged_by(old.time));
+                    && own_end().is_some_and(|ended| ended <= old.time);
                 let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
                 let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
-                    && last.is_none_or(|last| last.logged_at < log.log.logged_by(event.at));
+                    && last.is_none_or(|last| last.logged_at < event.at);
                 // The root has its end from one disk, and an old copy goes on until it hears of that.
                 let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
-                    && own_end().is_none_or(|ended| ended < log.log.logged_by(event.at));
+                    && own_end().is_none_or(|ended| ended < event.at);
                 let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
                 Some(ExcursionEvent { sensor, ..event })
             });
@@ -383,23 +343,11 @@ impl Session {
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
-        let mut open = self.evaluator.open(fleet);
-        self.recount.add_to_open(layout, time, &mut open);
+        let open = self.evaluator.open(fleet);
         let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));
         self.silent.apply(&silent);
-        let (lasts, exact) = last_times.at(self.cursor, &tip, &self.numbering);
-        let lasts = self.lasts.changes_to(lasts);
-        self.lasts.apply(Some(&lasts));
-
-        let sum =
-            if self.cursor.archival.is_on { sum_of_hashes(log, layout, (old.time, time), step.counted)? } else { None };
-
-        let mut times = tallying.times(log, &self.numbering, old, self.cursor)?;
-        if times.is_empty() && unread.iter().any(|&no| self.evaluator.last(no).is_some()) {
-            times = with_an_arrival(log, &self.numbering, old, self.cursor)?;
-        }
 
         let hub_time = self.hub.at(mono);
         let mut report = DepotReport {
@@ -412,14 +360,7 @@ impl Session {
             excursions,
             silent,
             loan: self.loan,
-            behind: false,
-            wants_heartbeat: false,
-            lasts: Some(lasts),
-            times,
-            exact,
-            sum,
-            boot_ends,
-            records: None,
+            ..DepotReport::default()
         };
         self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
             || is_backlog(layout, &report, old.time)
@@ -433,32 +374,4 @@ impl Session {
         }
         Ok(report)
     }
-}
-
-/// Of the readings between two log times, if there are some and all of them have `counted`.
-fn sum_of_hashes(log: &Counted, layout: &Layout, (after, to): (Time, Time), counted: u64) -> io::Result<Option<u32>> {
-    let (mut sum, mut seen) = (None, 0);
-    if (1..=MOST_SUMMED).contains(&counted) {
-        log.replay_readings(after, to, &mut |_, batch| {
-            let name = |sensor| layout.sensors.get(usize::from(sensor)).map_or("", |it| it.name.as_str());
-            sum = batch.iter().map(|it| hash(name(it.reading.sensor), it.reading)).chain(sum).reduce(u32::wrapping_add);
-            seen += batch.len() as u64;
-            ControlFlow::Continue(())
-        })?;
-    }
-    Ok(sum.filter(|_| seen == counted))
-}
-
-/// The last mark of each of the first boots that end between two log times, as far as the log still shows them.
-fn ends_of_boots(log: &dyn Log, mut from: Time, to: Time) -> impl Iterator<Item = Mark> {
-    let search = Search { log, gaps: log.gaps() };
-    let next_end = move || {
-        let (time, Tip { mark, .. }) = search.near(from).ok()?;
-        if time >= to || search.near(to).ok()?.1.mark.boot == mark.boot {
-            return None;
-        }
-        from = search.first(time + 1, to, |tip| tip.mark.boot != mark.boot).ok()?;
-        Some(Some(search.near(from - 1).ok()?.1.mark).filter(|end| end.boot == mark.boot && end.count > 0))
-    };
-    std::iter::from_fn(next_end).take(MOST_BOOTS).flatten()
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
 
-use super::counted::Counted;
 use tiertrack_protocol::Cursor;
 
 /// Totals of another format are ignored. Raise this whenever [`SavedEvaluator`] or [`Cursor`] changes.
@@ -94,20 +93,15 @@ impl Snapshots {
         }
     }
 
-    /// Call when readings above this floor are to be counted anew.
-    pub fn forget_floor(&mut self, floor: Floor) {
-        self.kept.retain(|kept| kept.1.floor != floor);
-    }
-
     pub fn at_or_before(&self, time: Time) -> Option<&(Evaluator, Cursor)> {
         self.kept.iter().rfind(|kept| kept.1.time <= time)
     }
 
-    pub fn rewind(&self, log: &Counted, layout: &Arc<Layout>, cursor: Cursor, floor: Floor) -> io::Result<Evaluator> {
+    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
         if let Some((evaluator, kept)) =
             self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
         {
-            match evaluator.carried_to(&log.clone().with_lasts_of(evaluator), layout, cursor.time) {
+            match evaluator.carried_to(log, layout, cursor.time) {
                 Ok((evaluator, counted)) if kept.readings.wrapping_add(counted) == cursor.readings => {
                     return Ok(evaluator);
                 }
@@ -116,7 +110,7 @@ impl Snapshots {
                 _ => {}
             }
         }
-        Evaluator::at(log, layout.clone(), floor, cursor.time)
+        Evaluator::at(log, layout.clone(), Floor { time: -1, ..cursor.floor }, cursor.time)
     }
 }
 

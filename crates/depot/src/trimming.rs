@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Time, is_gone};
+use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Time};
 
 use super::Depot;
-use super::archive::needed_from;
-use super::counted::Counted;
 use super::full_disk::is_full;
 use tiertrack_protocol::calendar::Calendar;
 use tiertrack_protocol::time::{Duration, Mono};
@@ -57,7 +55,7 @@ impl<L: Log> Depot<L> {
         let may_lose = ((now.mono - *started_at) / 4).clamp(TRIM_EVERY / 16, SAVE_CALENDAR_EVERY);
         if Duration::between(saved.passed(), calendar.passed()) >= may_lose {
             *saved = *calendar;
-            if let Err(error) = self.save_history() {
+            if let Err(error) = self.save_note_again() {
                 tracing::warn!(%error, "cannot save the date that readings expire by");
             }
         }
@@ -100,9 +98,11 @@ impl<L: Log> Depot<L> {
         // Every clock must agree that a reading is old, and so must the calendar, since they can all be wrong together.
         let expired = self.earliest_clock(now).min(self.ageing.calendar.passed()).saturating_sub(self.retention);
         // A query that is yet to be added may start with a window that a reading from the future is already in.
-        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
-        let expired = expired.min(log.before(expired));
-        let mut silent = evaluator.long_silent(&log, cursor.fleet, expired, self.longest_for)?;
+        let log = &self.log;
+        // A gap's newest reading is all that is known of it, so trimming past one would make more of the log look as new.
+        let reaching = log.gaps().into_iter().filter(|gap| gap.newest >= expired).map(|gap| gap.after);
+        let expired = reaching.fold(expired.min(log.before(expired)), Time::min);
+        let mut silent = evaluator.long_silent(log, cursor.fleet, expired, self.longest_for)?;
         // A remnant is made while there is still room for it. One is made each time, since that is slow.
         let (remnants, mut new) = (&mut self.ageing.remnants, None);
         for &(sensor, last) in &silent {
@@ -111,7 +111,7 @@ impl<L: Log> Depot<L> {
             {
                 remnants.insert(sensor, last);
             } else if new.is_none() {
-                new = Some((sensor, last, evaluator.remnant(&log, sensor, last, self.longest_for)?));
+                new = Some((sensor, last, evaluator.remnant(log, sensor, last, self.longest_for)?));
             }
         }
         if let Some((sensor, last, remnant)) = new {
@@ -131,27 +131,17 @@ impl<L: Log> Depot<L> {
         let is_short = is_full || self.log.is_short_of_room();
         silent.retain(|(sensor, last)| is_short && remnants.get(sensor) == Some(last));
         let evaluator = &evaluator.sparing(&Vec::from_iter(silent.iter().map(|it| it.0)));
-        let log = Counted::new(&self.log, &self.numbering.layout, *cursor, &self.history);
+        let log = &self.log;
         let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };
-        let time = search(evaluator, &log, cursor.version, cursor.fleet, expired, self.longest_for)?;
-        time.map(|time| log.trimmable(time).map(|time| (time, *cursor))).transpose()
-    }
-
-    /// Trims up to `time`, or less if that would part a lost range from what is before it.
-    fn trim_whole_ranges(&mut self, time: Time, cursor: Cursor) -> io::Result<()> {
-        let counted = Counted::new(&self.log, &self.numbering.layout, cursor, &self.history);
-        match counted.trimmable(time).map(|time| counted.log.logged_by(time - 1) + 1) {
-            // A full disk has been trimmed further already.
-            Err(error) if is_gone(&error) => Ok(()),
-            time => self.log.trim(time?),
-        }
+        let time = search(evaluator, log, cursor.version, cursor.fleet, expired, self.longest_for)?;
+        Ok(time.map(|time| (time, *cursor)))
     }
 
     fn trim(&mut self, time: Time, cursor: Cursor, is_full: bool) -> io::Result<()> {
         // The root knows what is before this to be archived, so no welcome will ask for it again.
-        let safe = if cursor.archival.is_on { time.min(needed_from(&self.history, cursor)) } else { time };
+        let safe = if cursor.archival.is_on { time.min(cursor.archival.to + 1) } else { time };
         let gaps = self.log.gaps();
-        self.trim_whole_ranges(safe, cursor)?;
+        self.log.trim(safe)?;
         if !is_full || safe >= time {
             return Ok(());
         }
@@ -165,7 +155,7 @@ impl<L: Log> Depot<L> {
             if self.log.gaps() != gaps {
                 break;
             }
-            self.trim_whole_ranges(start + (time - start) * part / PARTS, cursor)?;
+            self.log.trim(start + (time - start) * part / PARTS)?;
         }
         if let Some(trimmed) =
             self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))

@@ -5,7 +5,8 @@ use tiertrack_query::{SensorNo, Time, Version};
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("SavedConfig", Step::Rewrite(inherit_facts))];
+pub const STEPS: Steps =
+    &[("SavedConfig", Step::Rewrite(inherit_facts)), ("SavedConfig", Step::Drop(&["floor", "history"]))];
 
 /// The note had the last log time of each earlier fleet, and of each sensor's earlier periods. The depot logs these as one record.
 /// What depends on the log's own numbers is filled in by [`tiertrack_depot::SavedConfig::converted`].

@@ -447,13 +447,11 @@ fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
     // Its log shows the reading once, where it counts.
     let (depot, mut shown) = (world.sites[1].process.as_ref().unwrap(), Vec::new());
-    for pass in depot.log_order().passes(-1, i64::MAX) {
-        let mut show = |at, batch: &[tiertrack_query::Replayed]| {
-            shown.extend(batch.iter().filter_map(|it| pass.shown_at(at, it.reading)));
-            std::ops::ControlFlow::Continue(())
-        };
-        tiertrack_query::Log::replay(depot.log(), pass.after, pass.to, &mut show).unwrap();
-    }
+    let mut show = |at, batch: &[tiertrack_query::Replayed]| {
+        shown.extend(batch.iter().map(|_| at));
+        std::ops::ControlFlow::Continue(())
+    };
+    tiertrack_query::Log::replay(depot.log(), -1, i64::MAX, &mut show).unwrap();
     assert!(shown.len() == 3 && shown.is_sorted() && Some(shown[2]) > source.reset_at, "{shown:?}: {source:?}");
     for _ in 0..2 {
         send(&mut world, 0, [0]);

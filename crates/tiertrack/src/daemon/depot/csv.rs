@@ -3,7 +3,6 @@
 use std::fmt::Write;
 use std::io;
 
-use tiertrack_depot::LogOrder;
 use tiertrack_log::Reader;
 use tiertrack_query::{Layout, Reading, Time};
 
@@ -28,8 +27,8 @@ pub struct Selection {
     sensor: Option<String>,
 }
 
-/// Each with the log time to show it at, unless another pass shows it.
-type Rows = Box<dyn Iterator<Item = io::Result<(Option<Time>, Reading)>> + Send>;
+/// Each with its log time.
+type Rows = Box<dyn Iterator<Item = io::Result<(Time, Reading)>> + Send>;
 
 pub struct Csv {
     readings: Rows,
@@ -40,19 +39,15 @@ pub struct Csv {
 }
 
 impl Csv {
-    pub fn new(reader: &Reader, layout: &Layout, order: &LogOrder, selection: Selection) -> io::Result<Csv> {
+    pub fn new(reader: &Reader, layout: &Layout, selection: Selection) -> io::Result<Csv> {
         let after = selection.from.map_or(Time::MIN, |from| from.saturating_sub(1));
-        let mut readings: Rows = Box::new(std::iter::empty());
-        for pass in order.passes(after, selection.to.unwrap_or(Time::MAX)) {
-            let rows = reader.scan(pass.after, pass.to)?.flat_map(move |batch| match batch {
-                Ok(it) => Vec::from_iter(it.readings.iter().map(|&r| Ok((pass.shown_at(it.logged_at, r), r)))),
-                Err(error) => vec![Err(error)],
-            });
-            readings = Box::new(readings.chain(rows));
-        }
+        let rows = reader.scan(after, selection.to.unwrap_or(Time::MAX))?.flat_map(|batch| match batch {
+            Ok(batch) => Vec::from_iter(batch.readings.iter().map(|&reading| Ok((batch.logged_at, reading)))),
+            Err(error) => vec![Err(error)],
+        });
         let wanted = |name: &&String| selection.sensor.as_ref().is_none_or(|only| only == *name);
         Ok(Csv {
-            readings,
+            readings: Box::new(rows),
             fields: layout.sensors.iter().map(|sensor| Some(&sensor.name).filter(wanted).map(|n| field(n))).collect(),
             all: selection.sensor.is_none(),
             piece: "logged_at,sensor,time,value\n".into(),
@@ -74,7 +69,6 @@ impl Iterator for Csv {
                 None => break,
             };
             seen += 1;
-            let Some(logged_at) = logged_at else { continue };
             let value = Thousandths(value);
             let written = match self.fields.get(usize::from(sensor)) {
                 Some(Some(name)) => writeln!(self.piece, "{logged_at},{name},{time},{value}"),

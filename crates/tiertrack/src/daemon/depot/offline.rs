@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use tiertrack_depot::{LogOrder, layout_in_note, log_order_in_note};
+use tiertrack_depot::layout_in_note;
 use tiertrack_log::{Directory, DiskLog, Reader};
 use tiertrack_query::{Gap, Layout, Log, Time};
 use tracing::subscriber::{NoSubscriber, set_default};
@@ -34,9 +34,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dump { dir, selection } => {
             let mut log = draft(&dir)?;
-            let (layout, order) = describe(&dir, &log.reader())?;
+            let layout = describe(&dir, &log.reader())?;
             // Damage is dealt with first, since that can change what comes just before it.
-            while let Err(error) = Csv::new(&log.reader(), &layout, &order, selection.clone())
+            while let Err(error) = Csv::new(&log.reader(), &layout, selection.clone())
                 .and_then(|mut csv| csv.try_for_each(|piece| piece.map(drop)))
             {
                 if !log.recover(&error)? {
@@ -54,8 +54,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 eprintln!("Damage has taken what was logged from {} to {}.", gap.after + 1, gap.to);
             }
             let mut out = io::stdout().lock();
-            match Csv::new(&reader, &layout, &order, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes()))
-            {
+            match Csv::new(&reader, &layout, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes())) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 outcome => Ok(outcome?),
             }
@@ -105,13 +104,12 @@ fn new_damage(dir: &Path, draft: &Reader) -> io::Result<Vec<String>> {
     Ok(draft.damaged_files()?.into_iter().filter(|file| !dir.join(format!("{file}.damaged")).exists()).collect())
 }
 
-fn describe(dir: &Path, reader: &Reader) -> anyhow::Result<(Arc<Layout>, LogOrder)> {
+fn describe(dir: &Path, reader: &Reader) -> anyhow::Result<Arc<Layout>> {
     let describe = || {
         let note = reader.note()?;
         let note = note.as_deref().map(tiertrack_migrate::depot::note).transpose()?.flatten().or(note);
         anyhow::ensure!(note.is_some() || reader.tip().mark.count > 0, "there is no log here");
-        let order = note.as_deref().map(log_order_in_note).transpose()?.unwrap_or_default();
-        Ok((note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default(), order))
+        Ok(note.as_deref().map(layout_in_note).transpose()?.unwrap_or_default())
     };
     describe().with_context(|| cannot_read(dir))
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use tiertrack_depot::{Depot, IntakeError, LogOrder, Malformed, Receipt};
+use tiertrack_depot::{Depot, IntakeError, Malformed, Receipt};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::rejections::{Reason, Rejections};
@@ -337,9 +337,9 @@ impl Handle {
     }
 
     /// The log as it is now, with a layout that names every sensor in it.
-    pub async fn reader(&self) -> Result<(Reader, Arc<Layout>, LogOrder), IntakeError> {
+    pub async fn reader(&self) -> Result<(Reader, Arc<Layout>), IntakeError> {
         self.call(|DepotTask { depot, .. }| {
-            Ok((depot.log().reader(), depot.layout().ok_or(IntakeError::NotAdmitted)?.clone(), depot.log_order()))
+            Ok((depot.log().reader(), depot.layout().ok_or(IntakeError::NotAdmitted)?.clone()))
         })
         .await
     }

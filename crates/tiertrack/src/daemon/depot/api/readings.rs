@@ -147,8 +147,8 @@ pub async fn get(
 ) -> Result<impl IntoResponse, ApiError> {
     let turn = tokio::time::timeout(EXPORT_WAIT, api.exports.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many exports are running"))?;
-    let (reader, layout, order) = api.task.reader().await?;
-    let csv = match api.task.background.run(move || Csv::new(&reader, &layout, &order, selection)).await {
+    let (reader, layout) = api.task.reader().await?;
+    let csv = match api.task.background.run(move || Csv::new(&reader, &layout, selection)).await {
         Ok(csv) => csv,
         Err(error) => return Err(ApiError::internal(api.task.report_failure(error).await)),
     };

@@ -1,0 +1,131 @@
+//! What a depot does with each event on its links.
+
+use std::io;
+
+use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, HubToDepot, Need};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::{Conn, Event, Horizon, Now, validate};
+use tiertrack_query::Log;
+
+use super::Depot;
+
+impl<L: Log> Depot<L> {
+    pub(super) fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
+        let config = self.digest();
+        match event {
+            Event::Tick => {}
+            Event::Accepted(conn, _) => self.out.close(conn),
+            Event::Connected(conn) => self.parents.connected(now.mono, conn, config, &mut self.out),
+            Event::Reached(conn) => self.parents.reached(now.mono, conn, &mut self.out),
+            Event::Closed(conn) => self.parents.closed(conn),
+            Event::Received(conn, bytes) => {
+                for message in self.parents.receive(now.mono, conn, bytes, &mut self.out) {
+                    if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall.to_time())) {
+                        tracing::error!(why, "closing the link to a hub");
+                        self.parents.hang_up(now.mono, conn, &mut self.out);
+                    }
+                    // What came after a message that closed the link is not heard.
+                    if self.parents.has(conn) {
+                        self.hear(now, conn, message)?;
+                    }
+                }
+            }
+        }
+        self.session.take_if(|session| Some(session.conn) != self.parents.active());
+        Ok(())
+    }
+
+    fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
+        match message {
+            HubToDepot::Welcome(welcome) => {
+                let doubted_since = self.parents.doubted_since(now.mono, conn);
+                self.welcomed(now, conn, *welcome)?;
+                doubted_since.into_iter().for_each(|since| self.parents.go_on_doubting(conn, since));
+            }
+            HubToDepot::Heartbeat(heartbeat) => self.on_heartbeat(now, conn, heartbeat),
+            HubToDepot::Lend { number, slices } => {
+                if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
+                    session.borrow(number, &slices);
+                }
+            }
+            HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
+            HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
+            HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) | HubToDepot::Reported(_) => {}
+            // Word from one hub may be older than a welcome from another.
+            HubToDepot::Copy if self.session.is_some() => {}
+            HubToDepot::Copy => {
+                tracing::error!(
+                    "another process is reporting with this depot's key; switch off the one that is a copy"
+                );
+                self.is_copy = true;
+                self.parents.refused();
+                self.parents.hang_up(now.mono, conn, &mut self.out);
+            }
+            HubToDepot::Retired => self.retire(now, conn)?,
+            HubToDepot::Call if self.parents.active() == Some(conn) => {}
+            HubToDepot::Call => {
+                let config = self.digest();
+                let can_come = self.session.as_ref().is_some_and(|session| !session.is_held_up);
+                let need = self.parents.need(now.mono, config);
+                let need = if need == Need::Standby && can_come { Need::Called(config) } else { need };
+                self.parents.ping(now.mono, conn, need, &mut self.out);
+            }
+            HubToDepot::CheckLinks(home) => {
+                self.parents.check_links(now.mono, conn, home.as_ref(), &mut self.out);
+                if self.note.as_ref().is_some_and(|note| note.homes != self.parents.homes()) {
+                    self.save_note_again()?;
+                }
+            }
+            HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
+            HubToDepot::Released => {}
+            HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
+            HubToDepot::Drain { cursor, restore_id, sensors, .. } => {
+                self.drain(conn, (*cursor, restore_id), &sensors)?
+            }
+            HubToDepot::NextPiece => {
+                self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
+            }
+            HubToDepot::Taken(to) => {
+                self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
+            }
+            HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
+            HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
+            HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
+            HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
+            HubToDepot::WantPiece { after, to } => self.hear_piece_wanted(conn, (after, to)),
+            HubToDepot::Archived(archived) => self.hear_archived(conn, archived),
+        }
+        Ok(())
+    }
+
+    pub(super) fn seek_again(&mut self, mono: Mono, conn: Conn) {
+        let need = Need::Seeking(self.digest());
+        self.parents.ping(mono, conn, need, &mut self.out);
+        self.session = None;
+    }
+
+    pub(super) fn on_heartbeat(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
+        self.parents.on_heartbeat(now.mono, conn, heartbeat);
+        self.set_clock(now, conn, heartbeat);
+        if let Some(session) = self.session.as_mut().filter(|session| session.conn == conn) {
+            session.on_heartbeat(now.mono, heartbeat);
+            self.confirmed = self.confirmed.max(heartbeat.confirmed.min(self.sealed));
+            self.snapshots.forget_before(self.confirmed);
+            if let Some(offset) = heartbeat.wall_offset {
+                self.root_time = offset.at(session.hub_clock().at(now.mono));
+                self.clock.steer(now, self.root_time);
+            }
+        } else if let Some(offset) = heartbeat.wall_offset.filter(|_| self.session.is_none() && !heartbeat.no_root) {
+            // A wait for a welcome counts towards the time that the root must insist, or the two would add up.
+            self.clock.steer(now, offset.at(heartbeat.clock));
+        }
+    }
+
+    /// A heartbeat may have waited out a pause of this process, which earlier ones on its link then show.
+    pub(super) fn set_clock(&mut self, now: Now, conn: Conn, heartbeat: HubHeartbeat) {
+        if let Some(offset) = heartbeat.wall_offset {
+            let known = self.parents.clock(conn).map(|(clock, _)| clock.at(now.mono));
+            self.clock.set(now, offset.at(known.map_or(heartbeat.clock, |known| known.max(heartbeat.clock))));
+        }
+    }
+}
