@@ -277,8 +277,8 @@ impl Parents {
         (link.stage, link.heard_at) = (Stage::Open, mono);
         link.expect_round_trip(mono - link.dialled_at);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
-        let was_cut_off = self.unanswered_since.is_some_and(|at| mono - at >= REDIAL_EVERY);
-        self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need, was_cut_off }, out);
+        let has_waiting = self.unanswered_since.is_some_and(|at| mono - at >= REDIAL_EVERY);
+        self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need, has_waiting }, out);
         if matches!(need, Need::Seeking(Some(_))) {
             out.send_tail_probe(conn);
         }

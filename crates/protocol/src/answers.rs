@@ -49,7 +49,17 @@ pub struct Source {
     pub stale: bool,
     /// Quiet sensors, each with the log time of its last covered reading.
     pub silent: BTreeMap<String, Option<i64>>,
-    /// The last covered time before its disk was last lost.
+    /// How many readings it has acknowledged, and cannot judge yet. No answer includes them.
+    #[serde(default)]
+    pub pending: u32,
+    /// The first and last log time of covered log that it needs, and that nobody in reach holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<i64>>)]
+    pub hole: Option<(i64, i64)>,
+    /// The log time from which it last counted afresh, because of a hole. That ended its sensors' stays.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub broke_at: Option<i64>,
+    /// How far it was covered when its disk was last lost, replaced or copied. Readings that were logged after that may be gone.
     pub reset_at: Option<i64>,
     /// The first covered time after that. It is only for the alarms.
     #[serde(skip)]

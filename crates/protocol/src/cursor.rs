@@ -50,6 +50,24 @@ pub struct Cursor {
     pub archival: Archival,
     /// What is covered up to this log time is on a hub's disk. `None` until a hub has been seeded. Hubs set it, and not the depot.
     pub copied_to: Option<Time>,
+    /// The time of the last cursor at which counting started afresh. Values depend only on the log after it. Only the root sets it.
+    #[serde(default)]
+    pub broke_at: Option<Time>,
+    /// The time of the last cursor that the depot's disk did not fit. Readings that were logged after that may be gone.
+    #[serde(default)]
+    pub reset_at: Option<Time>,
+    /// The first and the last log time of covered log that the depot needs, and that nobody has supplied.
+    #[serde(default)]
+    pub hole: Option<(Time, Time)>,
+    /// How many damaged files the depot has set aside, and nobody has yet removed.
+    #[serde(default)]
+    pub damaged_files: u16,
+    /// How many readings the depot has acknowledged, and cannot judge yet.
+    #[serde(default)]
+    pub pending: u32,
+    /// The depot has released every stay that a fleet up to this version ended.
+    #[serde(default)]
+    pub released: Version,
 }
 
 impl Default for Cursor {
@@ -76,7 +94,37 @@ impl Cursor {
         clock_error: 0,
         archival: Archival::NONE,
         copied_to: None,
+        broke_at: None,
+        reset_at: None,
+        hole: None,
+        damaged_files: 0,
+        pending: 0,
+        released: 0,
     };
+
+    pub fn mark(self) -> Mark {
+        self.mark.unwrap_or_default()
+    }
+
+    /// Where counting starts afresh, if nobody can work out the values at this cursor. It keeps the mark, so that the log before it
+    /// is known if it turns up.
+    pub fn after_break(self) -> Cursor {
+        let time = self.time + 1;
+        Cursor {
+            time,
+            // It is a millisecond past what that log reported.
+            log: LogId::UNKNOWN,
+            broke_at: Some(time),
+            reset_at: self.covered_to(),
+            copied_to: self.copied_to.map(|to| if to == self.time { time } else { to }),
+            ..self
+        }
+    }
+
+    /// Whether counting starts afresh here. The depot has no values, and its next record must be a break.
+    pub fn is_at_break(self) -> bool {
+        self.broke_at == Some(self.time)
+    }
 
     pub fn covered_to(self) -> Option<Time> {
         (self.time >= 0).then_some(self.time)
@@ -122,6 +170,9 @@ impl Cursor {
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.floor == earlier.floor
+            && self.broke_at == earlier.broke_at
+            && self.reset_at.is_none_or(|at| (0..self.time).contains(&at))
+            && self.hole.is_none_or(|(from, to)| 0 <= from && from <= to && to <= self.time)
             && self.losses.can_follow(earlier.losses, earlier.time, self.time)
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)

@@ -13,6 +13,7 @@ pub use tiertrack_series::{Arrival, Moves};
 use crate::archival::{Archived, Legend};
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
+use crate::losses::LostRange;
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
@@ -38,7 +39,7 @@ pub enum DepotToHub {
         rank: u8,
         need: Need,
         /// As in [`Applicant`].
-        was_cut_off: bool,
+        has_waiting: bool,
     },
     /// The link is idle, and any session up to this one is over. Answered with a heartbeat.
     Ping {
@@ -190,6 +191,8 @@ pub struct DepotReport {
     pub sum: Option<u32>,
     /// The last mark of each boot that has ended since the last cursor, in order.
     pub boot_ends: Vec<tiertrack_query::Mark>,
+    /// What was found destroyed since the last cursor, before it could count.
+    pub lost: Vec<LostRange>,
     /// All since the last cursor. `None` if they would have held the report up, and the hub must then ask for them.
     pub records: Option<Extract>,
 }
@@ -426,8 +429,8 @@ pub struct Applicant {
     pub process: ProcessId,
     /// The depot is the hub's member, and the process that was reporting has no link to it any more.
     pub is_alone: bool,
-    /// It ran for long before any hub could answer it, so it may have been running before the process that has its place.
-    pub was_cut_off: bool,
+    /// It holds readings that it does not know to have counted.
+    pub has_waiting: bool,
 }
 
 /// The root's answer to an [`Applicant`].
@@ -537,6 +540,8 @@ pub struct MemberReport {
     pub times: crate::Times,
     /// The last mark of each boot that has ended since that cursor, in order, unless this one has it.
     pub boot_ends: Vec<tiertrack_query::Mark>,
+    /// As in the [`DepotReport`]s since the cursor that the root holds.
+    pub lost: Vec<LostRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span,
 use super::backlog::{Backlog, rows_of};
 use super::tallies::Lists;
 use crate::allowance::Loan;
+use tiertrack_protocol::LostRange;
 use tiertrack_protocol::backlog::{Items, is_backlog};
 use tiertrack_protocol::clock::DRIFT;
 use tiertrack_protocol::depot_config::{ancestors, by_cell};
@@ -24,7 +25,9 @@ use tiertrack_protocol::message::{
 };
 use tiertrack_protocol::past::MOST_STARTS;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::validate::{Fault, MOST_STAGED, are_sane_events, has_few_windows, most_staged};
+use tiertrack_protocol::validate::{
+    Fault, MOST_STAGED, are_sane_events, are_sane_losses, has_few_windows, most_staged,
+};
 use tiertrack_protocol::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 use tiertrack_protocol::{ExactLasts, Lasts, Past};
 
@@ -34,6 +37,9 @@ const DEPOT_LIMIT: i128 = 1 << 76;
 const MOST_UNACKNOWLEDGED: usize = 5000;
 /// The root holds the cursor of a hub's last report, or of the one before if that is on its way or was void.
 const MOST_EARLIER: usize = 3;
+
+/// The time of a report's cursor, and what it adds: entries, events and losses.
+type Additions = (Time, Spans<Cell>, Vec<ExcursionEvent>, Vec<LostRange>);
 
 /// A depot that the root has yet to move into this hub's cohort.
 struct PendingAdoption {
@@ -83,7 +89,7 @@ pub(crate) struct Member {
     pub withheld: Vec<Withheld>,
     /// From the place that it came by.
     pub staged_through: Option<Time>,
-    batches: VecDeque<(Time, Spans<Cell>, Vec<ExcursionEvent>)>,
+    batches: VecDeque<Additions>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
     published: Option<BacklogId>,
@@ -406,6 +412,7 @@ impl Member {
         if !report.changes.iter().all(|&(key, span)| self.is_sane(key, span.unwrap_or_default()))
             || !report.entries.iter().all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
+            || !are_sane_losses(&report.lost, report.cursor)
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
             || !self.knows_sensors(report.lasts.iter().flatten().map(|change| &change.0))
             || !self.knows_sensors(report.exact.iter().map(|last| &last.0))
@@ -430,8 +437,8 @@ impl Member {
         for (key, rule, span) in by_cell(&layout, report.cursor.covered(), report.entries) {
             merge_into(&mut entries, key, rule, span);
         }
-        if !entries.is_empty() || !report.excursions.is_empty() {
-            self.batches.push_back((report.cursor.time, entries, report.excursions));
+        if !entries.is_empty() || !report.excursions.is_empty() || !report.lost.is_empty() {
+            self.batches.push_back((report.cursor.time, entries, report.excursions, report.lost));
         }
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.set_aside();
@@ -500,6 +507,10 @@ impl Member {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.2)
     }
 
+    fn untold_losses(&self) -> impl Iterator<Item = LostRange> {
+        self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| batch.3.iter().copied())
+    }
+
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
@@ -535,7 +546,7 @@ impl Member {
     }
 
     fn unacknowledged(&self) -> usize {
-        self.batches.iter().map(|batch| batch.1.len() + batch.2.len()).sum()
+        self.batches.iter().map(|batch| batch.1.len() + batch.2.len() + batch.3.len()).sum()
     }
 
     fn is_sane(&self, key: Key<MeasureNo>, span: Span) -> bool {
@@ -685,6 +696,7 @@ impl Member {
             age: age.try_into().unwrap_or(u8::MAX),
             per_depot,
             excursions,
+            lost: self.untold_losses().collect(),
             silent,
             lasts: Some(lasts),
             times: self.lists.between(self.told.cursor, self.cursor),

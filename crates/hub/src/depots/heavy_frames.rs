@@ -98,7 +98,7 @@ mod tests {
         let roots = vec![Route { name: "r1".into(), address: String::new() }];
         let mut hub = Hub::new(Config { roots, watched: Vec::new(), run: 1, has_archive: false }, now);
         hub.hand_out_heavy_frames();
-        let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, was_cut_off: false };
+        let hello = DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Standby, has_waiting: false };
         let entries = (0..50_000).map(|id| (Key { id, window: Some(0) }, Span::ZERO));
         let (mut encoder, heavy) =
             (Encoder::default(), DepotToHub::Piece { after: 0, entries: entries.collect(), excursions: Vec::new() });

@@ -59,7 +59,7 @@ pub(crate) struct DepotLink {
     process: ProcessId,
     serial: u64,
     rank: u8,
-    was_cut_off: bool,
+    has_waiting: bool,
     /// It came with no config, as an empty disk does.
     was_empty: bool,
     /// Until when it is told that this hub has no root, on the root's own word.
@@ -204,7 +204,7 @@ impl Hub {
             process: 0,
             serial: 0,
             rank: 0,
-            was_cut_off: false,
+            has_waiting: false,
             was_empty: false,
             stranded_until: Mono::ZERO,
             sent_to: None,
@@ -344,9 +344,9 @@ impl Hub {
         };
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
         match (message, link.stage) {
-            (DepotToHub::Hello { process, serial, rank, need, was_cut_off }, Stage::New) => {
+            (DepotToHub::Hello { process, serial, rank, need, has_waiting }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
-                (link.hello_at, link.was_cut_off, link.was_empty) = (clock, was_cut_off, need == Need::Seeking(None));
+                (link.hello_at, link.has_waiting, link.was_empty) = (clock, has_waiting, need == Need::Seeking(None));
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
                 self.tell_reported(conn);

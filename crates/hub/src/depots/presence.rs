@@ -255,7 +255,7 @@ impl DepotLink {
         // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
         let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
         let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
-            applicant: Applicant { process: self.process, is_alone, was_cut_off: self.was_cut_off },
+            applicant: Applicant { process: self.process, is_alone, has_waiting: self.has_waiting },
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
             is_first,

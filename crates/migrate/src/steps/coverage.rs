@@ -3,7 +3,8 @@
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("Holds", Step::Rewrite(name_coverage))];
+pub const STEPS: Steps =
+    &[("Holds", Step::Rewrite(name_coverage)), ("Applicant", Step::Rename("was_cut_off", "has_waiting"))];
 
 /// Each depot's coverage was a time and a version.
 fn name_coverage(holds: &mut Value) -> Result<(), Error> {

@@ -17,9 +17,9 @@ use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, T
 pub use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
 pub use self::records::check_extract;
 pub use self::upward::from_hub_to_root;
-use crate::Cursor;
 use crate::cursor::END_OF_TIME;
 use crate::time::Duration;
+use crate::{Cursor, LostRange};
 
 /// Why a message cannot be believed.
 pub type Fault = &'static str;
@@ -49,6 +49,11 @@ pub fn is_time(time: Time) -> bool {
 
 fn has_sane_losses(cursor: Cursor) -> bool {
     cursor.losses.ranges().chain(cursor.losses.missed).all(|(from, to)| is_time(from) && is_time(to))
+}
+
+/// Whether a depot could have found these to be lost by `cursor`.
+pub fn are_sane_losses(lost: &[LostRange], cursor: Cursor) -> bool {
+    lost.iter().all(|&(from, to)| 0 <= from && from <= to && to <= cursor.time)
 }
 
 /// Whether a depot with this many `sensors` could have had these events by `cursor`.

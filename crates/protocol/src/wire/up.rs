@@ -125,6 +125,7 @@ impl FromDepot {
             exact,
             sum,
             boot_ends: ends,
+            lost,
             records,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
@@ -144,6 +145,7 @@ impl FromDepot {
         last_changes(coder, cursor.time, lasts);
         tallied(coder, *cursor, times);
         boot_ends(coder, ends);
+        coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
         self.exact(coder, cursor.newest, exact);
         if coder.is(Field::Flag, &[context!(Field::Cursor, Field::Age)], sum.is_some()) {
             *sum = Some(coder.raw(32, sum.unwrap_or(0).into()) as u32);
@@ -295,11 +297,11 @@ impl FromHub {
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
                     let Request { applicant, is_invited, lost_at, is_new, is_first } = request.get_or_insert_default();
-                    let (Applicant { process, is_alone, was_cut_off }, last) =
+                    let (Applicant { process, is_alone, has_waiting }, last) =
                         (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
                     *is_alone = is(coder, 5, last.applicant.is_alone, *is_alone);
-                    *was_cut_off = is(coder, 9, last.applicant.was_cut_off, *was_cut_off);
+                    *has_waiting = is(coder, 9, last.applicant.has_waiting, *has_waiting);
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
                     *is_new = lost_at.is_some() && is(coder, 8, true, *is_new);
@@ -373,8 +375,18 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lasts, times, boot_ends: ends } =
-            report;
+        let MemberReport {
+            depot,
+            cursor,
+            age,
+            per_depot,
+            excursions: events,
+            silent,
+            lasts,
+            times,
+            boot_ends: ends,
+            lost,
+        } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -394,6 +406,7 @@ impl FromHub {
         last_changes(coder, cursor.time, lasts);
         tallied(coder, *cursor, times);
         boot_ends(coder, ends);
+        coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }

@@ -101,6 +101,12 @@ fn cursor() -> BoxedStrategy<Cursor> {
         },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
         copied_to: [None, Some(time), Some(newest)][(readings % 3) as usize],
+        broke_at: (time % 3 == 1).then_some(newest),
+        reset_at: (time % 5 == 1).then_some(time),
+        hole: (time % 7 == 1).then_some((newest, time)),
+        damaged_files: version as u16,
+        pending: readings as u32,
+        released: version / (1 + version % 3),
     });
     let steady = (0..3_u64).prop_map(|beat| {
         let (time, mark) = (beat as i64 * 2000, Some(Mark { count: beat * 80, boot: 7 }));
@@ -188,6 +194,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 exact: times_like(&silent).into_iter().map(|(sensor, time, _)| (sensor, time)).collect(),
                 sum: behind.then_some(loan),
                 boot_ends: Vec::from_iter(cursor.mark),
+                lost: Vec::from_iter(cursor.hole),
                 silent,
                 loan,
                 behind,
@@ -212,6 +219,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
             lasts: lasts_like(&silent),
             times: times_like(&silent),
             boot_ends: Vec::from_iter(cursor.mark),
+            lost: Vec::from_iter(cursor.hole),
             depot,
             cursor,
             age,
@@ -250,7 +258,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
         .prop_map(|(from, depots, values)| Adoption { from, depots, values, ..Adoption::default() });
     let request =
         (any::<(u32, bool, bool)>(), of(number!(i64))).prop_map(|((process, is_alone, is_invited), lost_at)| Request {
-            applicant: Applicant { process, is_alone, was_cut_off: process % 2 == 1 },
+            applicant: Applicant { process, is_alone, has_waiting: process % 2 == 1 },
             is_invited,
             lost_at,
             is_first: is_invited != is_alone,
@@ -409,6 +417,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
             lasts: lasts_like(&silent),
             times: times_like(&silent),
             boot_ends: Vec::from_iter(cursor.mark),
+            lost: Vec::from_iter(cursor.hole),
             depot,
             cursor,
             age,

@@ -390,7 +390,7 @@ impl State {
             verdict => verdict,
         };
         if let Some(rival) = ownership.rivals.last_mut().filter(|it| is_new && it.process == applicant.process) {
-            (rival.has_only_waited, rival.was_cut_off) = (true, applicant.was_cut_off);
+            (rival.has_only_waited, rival.was_cut_off) = (true, applicant.has_waiting);
         }
         let is_successor = verdict == Verdict::Admitted && !ownership.is_held_by(applicant.process);
         match verdict {

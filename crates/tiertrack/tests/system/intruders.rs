@@ -18,7 +18,7 @@ use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until};
 /// Shorter than the 10 s after which a hub drops a silent link anyway.
 const PROMPTLY: Duration = Duration::from_secs(6);
 const HELLO: DepotToHub =
-    DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Seeking(None), was_cut_off: false };
+    DepotToHub::Hello { process: 0, serial: 0, rank: 0, need: Need::Seeking(None), has_waiting: false };
 
 /// Somebody with a node's key, on a link to another.
 struct Intruder {
@@ -245,6 +245,7 @@ fn absurd_values_crash_nothing() {
             exact: Vec::new(),
             sum: None,
             boot_ends: Vec::new(),
+            lost: Vec::new(),
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
             confirmed: heartbeat.clock,
             beats: 1,
