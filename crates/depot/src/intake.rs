@@ -16,8 +16,6 @@ use tiertrack_protocol::{LogId, Now, YEAR_2000};
 
 /// Why a reading from the future is rejected.
 pub const EARLY: &str = "more than a minute ahead of the depot's clock";
-/// Why a moved sensor's reading from a broker is rejected.
-pub const READ_ELSEWHERE: &str = "not newer than what may have counted at the depot that this sensor has come from";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incoming<'a> {
@@ -178,13 +176,6 @@ impl<L: Log> Depot<L> {
         self.count_rejected(Reason::WrongClock, incoming);
         let sample = || format!("{name:.100} read {} at {time}", decimal(value));
         self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
-    }
-
-    /// Records the rejection of a reading that is within [`tiertrack_query::Layout::read_elsewhere`].
-    pub fn note_read_elsewhere(&mut self, now: Now, incoming @ Incoming { sensor: name, time, value }: Incoming) {
-        self.count_rejected(Reason::OutOfOrder, incoming);
-        let sample = || format!("{name:.100} read {} at {time}", decimal(value));
-        self.rejections.note(self.clock.at(now), Reason::OutOfOrder, None, READ_ELSEWHERE, sample);
     }
 
     /// Records that a reading without a time is being kept out of the log, since it has to be dated after one from a fast clock.

@@ -11,10 +11,12 @@ mod incarnations;
 mod intake;
 mod look_back;
 mod messages;
+mod moves;
 mod note;
 mod numbering;
 mod pace;
 mod parents;
+mod pending;
 mod reclaiming;
 mod rejected;
 mod rejection_log;
@@ -44,13 +46,16 @@ use tiertrack_query::{Layout, Log, Millis, Time, Version};
 
 use self::archive::Archiver;
 use self::full_disk::Unsaved;
-pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, READ_ELSEWHERE, Receipt};
+pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
 use self::look_back::LookingBack;
 pub use self::look_back::Pace;
+pub use self::moves::Place;
 use self::note::read_note;
 pub use self::note::{SavedConfig, layout_in_note};
 use self::numbering::Numbering;
 use self::parents::Parents;
+use self::pending::PendingIndex;
+pub use self::pending::{MOST_PENDING, Origin};
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
@@ -139,6 +144,7 @@ pub struct Depot<L> {
     looking_back: LookingBack,
     rejections: RejectionLog,
     unnoted: Unnoted,
+    pending: PendingIndex,
     /// A cursor from which it cannot report, because that would need readings that are gone.
     dead_end: Option<Cursor>,
     fault: Option<String>,
@@ -190,6 +196,7 @@ impl<L: Log> Depot<L> {
             looking_back: LookingBack::new(config.look_back),
             rejections: RejectionLog::default(),
             unnoted: Unnoted::default(),
+            pending: PendingIndex::default(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),

@@ -46,7 +46,8 @@ impl Numbering {
         }
         let ended = of_root.ended.iter().filter_map(|(&no, &time)| Some((*in_log.get(usize::from(no))?, time)));
         let (ended, labels) = (ended.collect(), Arc::default());
-        let mut layout = Layout { sensors, ended, labels, ..Layout::clone(of_root) };
+        let stays = of_root.stays.iter().filter_map(|(&no, stay)| Some((*in_log.get(usize::from(no))?, stay.clone())));
+        let mut layout = Layout { sensors, ended, labels, stays: stays.collect(), ..Layout::clone(of_root) };
         let translate = |sensors: &[SensorNo]| {
             let numbers: Option<Vec<_>> = sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
             numbers.ok_or_else(|| malformed("a measure or a rule of a sensor that it lacks"))

@@ -181,6 +181,8 @@ pub const GRACE: Duration = STALE_AFTER.plus(secs(5));
 /// A rule that is put takes effect this much later, so that a hub that is well has no report past then without it. That is a commit
 /// and a message with a lost packet, the quarter of a beat in which a hub starts no revision, and 250 ms of a depot's clock.
 pub const RULE_NOTICE: Duration = millis(1500);
+/// A move takes effect this long after it is asked for, by when both depots have heard of it if their links are up.
+pub const MOVE_NOTICE: Duration = RULE_NOTICE;
 /// How long a hub's report waits for a depot that is past that time to report under the rule: two round trips, each with a lost packet.
 pub const RULE_REPORT_WAIT: Duration = GATHER.times(2);
 

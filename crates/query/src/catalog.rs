@@ -13,7 +13,7 @@ use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
     Applied, Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor,
-    SensorNo, Shared, Time, Version,
+    SensorNo, Shared, Stays, Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -88,7 +88,8 @@ pub struct DepotEntry {
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
     /// As in its [`Layout`].
     pub(crate) moved: Vec<SensorNo>,
-    pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
+    #[serde(default)]
+    pub stays: Stays,
 }
 
 impl DepotEntry {

@@ -83,9 +83,10 @@ impl<'a> Compiler<'a> {
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
         let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
-        let (applied, moved, read_elsewhere) =
-            (self.catalog.applied, depot.moved.clone(), depot.read_elsewhere.clone());
+        let (applied, moved, stays) = (self.catalog.applied, depot.moved.clone(), depot.stays.clone());
         let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
-        Layout { fleet, mappings, ended, revived, applied, moved, read_elsewhere, ..layout }
+        let layout = Layout { fleet, mappings, ended, revived, applied, moved, stays, ..layout };
+        let version = layout.departures().map(|it| it.closed.unwrap_or(it.version)).fold(layout.version, Version::max);
+        Layout { version, ..layout }
     }
 }

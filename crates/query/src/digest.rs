@@ -29,11 +29,11 @@ impl Layout {
             labels: _,
             applied: _,
             moved: _,
-            read_elsewhere: _,
+            stays,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors))
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors, stays))
             .wrapping_add(of_ended)
             .wrapping_add(of_revived)
     }

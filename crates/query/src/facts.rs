@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Heard, Record, SensorNo, SensorRun, Time, Version};
+use crate::{Heard, PendingSpans, Record, SensorNo, SensorRun, Time, Version};
 
 /// Forgetting the oldest only brings the next into force early. They take about 10 bytes each, in every segment's head.
 const MOST_HEARD: usize = 256;
@@ -26,6 +26,11 @@ pub struct Facts {
     pub periods: Vec<SensorRun>,
     /// Each log time from which some sensors had gained or lost one, oldest first.
     pub period_changes: Vec<(Time, SensorRun)>,
+    #[serde(default)]
+    pub pending: PendingSpans,
+    /// The stays that moves had ended by this version are released.
+    #[serde(default)]
+    pub released: Version,
 }
 
 impl Facts {
@@ -43,6 +48,9 @@ impl Facts {
                     (heard.version, heard.fleet) = (0, if heard.fleet <= shared { heard.fleet } else { 0 });
                 }
             }
+            Record::Pending { .. } => self.pending.keep(logged_at),
+            &Record::Resolved(resolved) => self.pending.resolve(logged_at, resolved),
+            &Record::Release(version) => self.released = version,
             _ => {}
         }
         self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));

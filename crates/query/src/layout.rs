@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Fold, Labels, Millis, Monitor, Predicate, Profile, Scale, Span, Time, Version};
+use crate::{Allowance, Fold, Labels, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -58,7 +58,7 @@ impl Rule {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The greatest version that any of its sensors, feeds or monitors mentions.
+    /// The greatest version that any of its sensors, feeds, monitors or stays mentions.
     pub version: Version,
     /// The version of the last change to the fleet, whether or not it touched this depot.
     pub fleet: Version,
@@ -82,9 +82,8 @@ pub struct Layout {
     pub applied: Option<Applied>,
     /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.
     pub moved: Vec<SensorNo>,
-    /// For a sensor that has come from other depots, the ranges of time, ends included, that hold all that had been covered there when
-    /// it came. An entry speaks for its name. It changes only with the depot's sensors, so the digest leaves it out.
-    pub read_elsewhere: BTreeMap<SensorNo, Vec<(Time, Time)>>,
+    #[serde(default)]
+    pub stays: Stays,
 }
 
 /// When a fleet was applied. Its version cannot say, since restored roots give the same versions to other fleets.

@@ -23,6 +23,7 @@ mod matcher;
 mod memory;
 mod outline;
 mod parts;
+mod pending;
 mod pinned;
 mod predicate;
 mod profile;
@@ -38,6 +39,7 @@ mod rules;
 mod shared;
 mod span;
 mod sql;
+mod stays;
 mod warnings;
 
 pub use aggregate::*;
@@ -53,6 +55,7 @@ pub use layout::*;
 pub use lineage::*;
 pub use memory::*;
 pub use outline::*;
+pub use pending::*;
 pub use predicate::*;
 pub use profile::*;
 pub use query::*;
@@ -64,6 +67,7 @@ pub use revision::*;
 pub use rules::*;
 pub use shared::*;
 pub use span::*;
+pub use stays::*;
 
 /// Unix milliseconds.
 pub type Time = i64;

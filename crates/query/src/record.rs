@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Facts, Mark, Reading, SensorNo, Time, Version};
+use crate::{Facts, Mark, Reading, Resolved, SensorNo, Time, Version};
 
 /// The most records in one batch.
 pub const MAX_BATCH: usize = 250_000;
@@ -58,14 +58,14 @@ pub enum Record {
     Late { reading: Reading, before: Option<Reading>, after: Reading },
     /// An acknowledged reading that cannot be judged yet. It counts only if it is logged again.
     Pending { reading: Reading, doubt: Doubt },
-    /// This pending reading has been judged, or an operator has discarded it.
-    Resolved { sensor: SensorNo, time: Time },
+    /// These pending readings have been judged or passed on, or an operator has discarded them.
+    Resolved(Resolved),
     /// This is in force from the record's log time.
     Heard(Heard),
     /// From the record's log time each of these sensors has a period if it had none, and none if it had one.
     Periods(Vec<SensorRun>),
-    /// The stay of this sensor, which has moved away, will get no more readings.
-    Release(SensorNo),
+    /// The stays here that moves had ended by this version will get no more readings.
+    Release(Version),
     /// Readings that were logged between these log times, ends included, were destroyed before they counted.
     Lost { from: Time, to: Time },
     /// Counting starts afresh, since the log before this is out of reach. No reading in that was later than `newest`.
@@ -88,6 +88,8 @@ pub enum Doubt {
     Move,
     /// It is ahead of a clock that may itself be behind.
     Clock,
+    /// Its sensor has moved away, so it is to be passed on.
+    Left,
 }
 
 /// How much of the catalog a depot has heard of.

@@ -39,6 +39,10 @@ pub struct FleetDiff {
     pub sensors_relabelled: Vec<String>,
     /// Sensor, old depot, new depot.
     pub sensors_moved: Vec<(String, String, String)>,
+    /// Readings of the moved sensors that are dated later than this count only at their new depots. It is fixed when the fleet is applied.
+    #[serde(default)]
+    #[schema(value_type = Option<i64>)]
+    pub moved_at: Option<Time>,
     /// Those with another `period`, `uploads_every` or valid range.
     pub sensors_reconfigured: Vec<String>,
     pub columns_added: Vec<String>,

@@ -207,7 +207,7 @@ mod tests {
             Record::Late { reading: reading(3, 60, 0), before: Some(late), after: reading(3, 90, 1) },
             Record::Late { reading: late, before: Some(reading(65_535, i64::MIN, i64::MAX)), after: BLANK },
             Record::Pending { reading: late, doubt: Doubt::Move },
-            Record::Resolved { sensor: 3, time: 50 },
+            Record::Resolved(tiertrack_query::Resolved { sensor: 3, kept_at: 9, first: 50, last: 50, count: 1 }),
             Record::Heard(heard),
             Record::Periods(vec![(0, 19_999)]),
             Record::Release(7),

@@ -3,7 +3,11 @@
 use super::{Step, Steps};
 use crate::{Error, Value};
 
-pub const STEPS: Steps = &[("Fleet", Step::Rewrite(keep_labels))];
+pub const STEPS: Steps = &[
+    ("Fleet", Step::Rewrite(keep_labels)),
+    ("DepotEntry", Step::Drop(&["read_elsewhere"])),
+    ("Layout", Step::Drop(&["read_elsewhere"])),
+];
 
 /// Every other column of `sensors.csv` was a label, whatever its name has since come to mean.
 fn keep_labels(fleet: &mut Value) -> Result<(), Error> {

@@ -55,7 +55,7 @@ pub(super) fn code(
         mut labels,
         mut applied,
         mut moved,
-        mut read_elsewhere,
+        mut stays,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -76,7 +76,9 @@ pub(super) fn code(
     coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
     coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
     coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
-    coder.usually(context!(Field::Layout, 22), &old.layout.read_elsewhere, &mut read_elsewhere);
+    let mut listed = Vec::from_iter(stays);
+    edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
+    stays = listed.into_iter().collect();
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
     let mut speller = Measures { recipes, ..Measures::default() };
@@ -96,7 +98,7 @@ pub(super) fn code(
         labels,
         applied,
         moved,
-        read_elsewhere,
+        stays,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }

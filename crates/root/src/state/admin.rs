@@ -119,10 +119,10 @@ impl State {
                 unreachable!("it changes no config, and is made apart")
             }
             Change::ApplyFleet(fleet) => {
-                let diff = self.catalog.apply(&fleet, time).map_err(Outcome::Refused)?;
+                let mut diff = self.catalog.apply(&fleet, time).map_err(Outcome::Refused)?;
                 if !diff.is_empty() {
                     self.catalog.note_applied(self.restore_id, time);
-                    self.note_readings_elsewhere(&diff, time);
+                    self.fix_moved_at(&mut diff, time);
                 }
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
                 let text = serde_json::to_string(&diff).expect("names can be serialised");

@@ -9,13 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, FleetDiff, HubId, SensorNo, Time, Version};
+use tiertrack_query::{DepotId, FleetDiff, HubId, Time, Version};
 
 use super::State;
-use tiertrack_protocol::message::{self, Arrival, MemberReport, RootToHub};
+use tiertrack_protocol::message::{self, Arrival, RootToHub};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{MOVES_RETRY, READING_AHEAD};
-use tiertrack_protocol::{Cursor, Last};
+use tiertrack_protocol::timing::{MOVE_NOTICE, MOVES_RETRY};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Moves {
@@ -88,62 +87,10 @@ impl State {
         self.tell(hub, RootToHub::Moves(fleet, moves.into()));
     }
 
-    /// Call when a fleet has been applied. A sensor's new depot may share a broker with its old ones, and be sent what they have counted.
-    pub(super) fn note_readings_elsewhere(&mut self, diff: &FleetDiff, now: Time) {
-        let arrived = diff.sensors_moved.iter().map(|it| &it.0).chain(&diff.sensors_brought_back);
-        // For each name, the end of each range by its start.
-        let (arrived, mut ranges) = (BTreeSet::from_iter(arrived), BTreeMap::<&String, BTreeMap<Time, Time>>::new());
-        let mut places = Vec::new();
-        for (id, entry) in self.catalog.depots.iter().enumerate() {
-            let mut numbers = BTreeMap::<&String, Vec<SensorNo>>::new();
-            for (no, sensor) in (0..=SensorNo::MAX).zip(&entry.sensors) {
-                arrived.get(&sensor.name).into_iter().for_each(|&name| numbers.entry(name).or_default().push(no));
-            }
-            let sensor = |no: SensorNo| &entry.sensors[usize::from(no)];
-            let mut past = None;
-            for (name, numbers) in numbers {
-                if let Some(&no) = numbers.iter().find(|&&no| sensor(no).retired.is_none()) {
-                    places.push((id, no, name));
-                    continue;
-                }
-                let Some(depot) = self.depots.get(id) else { continue };
-                let past =
-                    past.get_or_insert_with(|| depot.chronicle.ending_at(depot.reported.cursor, &depot.reported.lasts));
-                for era in past.0.iter().filter(|era| sensor(numbers[0]).added <= era.version) {
-                    // A fast clock must not shut the sensor out at another depot, and `newest` may be any sensor's.
-                    let own = numbers.iter().filter_map(|no| era.lasts.get(no)).max();
-                    let last = own.map_or(era.newest.min(now), |&last| last.min(now + READING_AHEAD));
-                    let is_present = era.floor == depot.reported.cursor.floor;
-                    let first = depot.chronicle.arrivals.get(&numbers[0]).filter(|_| is_present);
-                    let end = ranges.entry(name).or_default().entry(*first.unwrap_or(&0)).or_insert(last);
-                    *end = last.max(*end);
-                }
-            }
-        }
-        for (id, no, name) in places {
-            let ranges = ranges.get(name).into_iter().flatten().map(|(&from, &to)| (from, to));
-            self.catalog.depots[id].read_elsewhere.insert(no, ranges.filter(|(from, to)| from <= to).collect());
-        }
-    }
-
-    /// Call with each report, before its `lasts` are taken. It notes the first readings that count of sensors that have come from
-    /// other depots, if it names all that it counts. What is older is still free to count if such a sensor goes back.
-    pub(super) fn note_arrivals(&mut self, member: &MemberReport, before: Cursor) {
-        let (entry, depot) = (&self.catalog.depots[member.depot as usize], &mut self.depots[member.depot as usize]);
-        // A log that has lost readings may take older ones after them.
-        if member.cursor.losses.ranges().next_back() != before.losses.ranges().next_back() {
-            return depot.chronicle.arrivals.clear();
-        }
-        if member.cursor.readings.checked_sub(before.readings) != Some(member.times.len() as u64) {
-            return;
-        }
-        for &(no, time, _) in member.times.iter().filter(|it| entry.read_elsewhere.contains_key(&it.0)) {
-            let is_new = entry.sensors.get(usize::from(no)).is_some_and(|sensor| before.version < sensor.added);
-            if is_new || Last::at(depot.reported.lasts.0.get(&no).copied(), before) < 0 {
-                let first = depot.chronicle.arrivals.entry(no).or_insert(time);
-                *first = time.min(*first);
-            }
-        }
+    /// Call when a fleet has been applied. No reading that has counted at a depot is dated after a move from it.
+    pub(super) fn fix_moved_at(&mut self, diff: &mut FleetDiff, now: Time) {
+        let newest = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.newest;
+        self.catalog.note_moves(diff, |left| left.iter().map(newest).fold(now + MOVE_NOTICE, Time::max));
     }
 
     fn unstored_moves(&self) -> message::Moves {

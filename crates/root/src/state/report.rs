@@ -83,7 +83,6 @@ impl State {
             }
             self.take_excursions(member.depot, before, &member.excursions);
             self.take_times(member, before);
-            self.note_arrivals(member, before);
             self.drop_staged(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);

@@ -21,7 +21,6 @@ mod full_disks;
 mod future_readings;
 mod hub_disks;
 mod judges;
-mod loans;
 mod looking_back;
 mod lost_disks;
 mod lost_notes;

@@ -61,7 +61,7 @@ impl Log {
             let reading =
                 |sensor| Reading { sensor, time: self.time - i64::from(sensor), value: rng.clone().i64(..) % 9999 };
             let readings = (0..rng.clone().u16(1..=size)).map(reading).collect();
-            let others = Vec::from_iter((rng.u8(..8) == 0).then(|| Record::Release(rng.u16(..))));
+            let others = Vec::from_iter((rng.u8(..8) == 0).then(|| Record::Release(rng.u32(..))));
             batches.push(Batch { logged_at: self.time, boot: self.boot, readings, others });
         }
         self.stretches.push(Stretch { parent, after, batches });

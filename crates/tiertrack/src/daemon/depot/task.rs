@@ -314,15 +314,6 @@ impl Handle {
         .await;
     }
 
-    /// See [`Depot::note_read_elsewhere`].
-    pub async fn note_read_elsewhere(&self, batch: Batch) {
-        self.call(move |task| {
-            batch.iter().flatten().for_each(|reading| task.depot.note_read_elsewhere(clock::now(), reading));
-            task.metrics.rejected.inc_by(batch.iter().len() as u64);
-        })
-        .await;
-    }
-
     pub async fn note_shared_session(&self, broker: String) {
         self.call(move |task| task.depot.note_shared_session(clock::now(), &broker)).await;
     }

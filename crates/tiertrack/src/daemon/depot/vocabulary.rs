@@ -15,8 +15,6 @@ pub struct Vocabulary {
     pub working: BTreeSet<String>,
     /// Those that have been here, and are not now, each with its last number in the log.
     pub retired: BTreeMap<String, usize>,
-    /// See [`Layout::read_elsewhere`].
-    pub read_elsewhere: BTreeMap<String, Vec<(Time, Time)>>,
     /// Those that have been here, and that the fleet has at other depots.
     pub moved: BTreeSet<String>,
     /// Those that restored roots have forgotten still count as sensors here, so that their readings do not pass for unused fields.
@@ -46,11 +44,6 @@ impl Vocabulary {
             applied: layout.applied,
             moved: layout.moved.iter().filter_map(|&no| name_of(no)).collect(),
             retired: retired.map(|(no, sensor)| (sensor.name.clone(), no)).collect(),
-            read_elsewhere: layout
-                .read_elsewhere
-                .iter()
-                .filter_map(|(&no, ranges)| Some((name_of(no)?, ranges.clone())))
-                .collect(),
             working,
             forgotten: forgotten.map(|sensor| sensor.name.clone()).collect(),
             mapping_texts: layout.mappings.iter().map(|text| text.to_string()).collect(),
@@ -69,7 +62,6 @@ impl Vocabulary {
         Vocabulary {
             working: self.working.clone(),
             retired: self.retired.clone(),
-            read_elsewhere: self.read_elsewhere.clone(),
             moved: self.moved.clone(),
             forgotten: self.forgotten.clone(),
             mapping_texts: self.mapping_texts.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
-use tiertrack_depot::{EARLY, Incoming, READ_ELSEWHERE};
+use tiertrack_depot::{EARLY, Incoming};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::rejections::Reason;
@@ -100,19 +100,6 @@ impl Store {
         }
         for (why, excerpt) in malformed {
             task.note_malformed(why, excerpt).await;
-        }
-        // The depot that a sensor has come from may hear the same broker.
-        let is_old = |it: Incoming| {
-            let mut ranges = vocabulary.read_elsewhere.get(it.sensor).into_iter().flatten();
-            ranges.any(|&(from, to)| (from..=to).contains(&it.time))
-        };
-        let mut old = indexes_of(&batch, is_old);
-        old.retain(|&index| !batch.is_undated(index));
-        if !old.is_empty() {
-            for &index in &old {
-                messages[sources[index]].1.get_or_insert_with(|| READ_ELSEWHERE.to_owned());
-            }
-            task.note_read_elsewhere(batch_of(&take_out(&mut batch, &mut sources, &old))?).await;
         }
         let mut undated = Vec::from_iter((0..sources.len()).filter(|&it| batch.is_undated(it)).map(|it| sources[it]));
         undated.dedup();

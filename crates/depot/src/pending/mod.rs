@@ -1,0 +1,57 @@
+//! Readings that have been acknowledged, and cannot be judged yet.
+//!
+//! Each is a record of the log, and so is the end of its wait. So they are copied to the hubs, and come back with a rebuilt disk, as
+//! any others do. One counts only if it is logged again, through intake, which takes nothing twice.
+
+mod index;
+
+use std::io;
+
+use tiertrack_query::{Doubt, Log, Time};
+
+pub(super) use self::index::PendingIndex;
+use super::Depot;
+
+/// A depot answers 503 rather than keep more. Each takes about 60 bytes of memory.
+pub const MOST_PENDING: usize = 1_000_000;
+
+/// Who brings a reading to intake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// One that is told of a rejection, and can send it elsewhere.
+    Gateway,
+    /// Its publisher cannot be told.
+    Broker,
+    /// This depot, which acknowledged it earlier.
+    Offered,
+    /// A depot that its sensor has left.
+    Passed,
+    /// It was pending, and that doubt is over.
+    Cleared(Doubt),
+    /// It was pending, and an operator vouches for it.
+    Accepted,
+}
+
+impl Origin {
+    pub fn waives(self, doubt: Doubt) -> bool {
+        self == Origin::Cleared(doubt) || self == Origin::Accepted
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// Brings the index of pending readings up to the end of the log. It reads nothing unless they have changed.
+    pub fn follow_pending(&mut self) -> io::Result<()> {
+        self.pending.follow(&self.log, self.boot)
+    }
+
+    /// The value that is pending under this name and time, as of [`Depot::follow_pending`].
+    pub fn pending_value(&self, name: &str, time: Time) -> Option<i64> {
+        self.numbering.all_of_name(name).iter().find_map(|&no| Some(self.pending.within(no, time..=time).next()?.value))
+    }
+
+    /// Whether so many `more` may be kept. Sensors with wrong clocks get only half of the room.
+    pub fn has_room_for_pending(&self, doubt: Doubt, more: usize) -> bool {
+        let most = if doubt == Doubt::Clock { MOST_PENDING / 2 } else { MOST_PENDING };
+        self.log.tip().facts.pending.count() as usize + more <= most
+    }
+}
