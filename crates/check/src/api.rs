@@ -27,6 +27,8 @@ pub struct Source {
     #[serde(default)]
     pub fleet: u64,
     pub readings: u64,
+    #[serde(default)]
+    pub pending: u64,
     pub stale: bool,
     pub silent: BTreeMap<String, Option<Ms>>,
     pub reset_at: Option<Ms>,
@@ -60,6 +62,8 @@ pub struct Row {
     pub low: Option<f64>,
     pub high: Option<f64>,
     pub settled: bool,
+    #[serde(default)]
+    pub superseded: bool,
     /// Not in the contract: a ranking may say that a row surely belongs in it.
     pub certain: Option<bool>,
     pub covered_to: Option<Ms>,
@@ -83,6 +87,9 @@ pub struct Receipt {
     pub fleet: u64,
     pub accepted: usize,
     pub duplicate: usize,
+    #[serde(default)]
+    pub pending: usize,
+    pub through: Option<Ms>,
     pub rejected: Vec<Rejected>,
 }
 

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::fleet::Fleet;
 use super::history::{Histories, History};
-use super::losses::{self, Cause, LostRange};
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
 use super::{Ms, STALE_AFTER};
@@ -38,8 +37,6 @@ pub struct Holdings {
     pub sensors: Vec<(String, Vec<(Ms, i64)>)>,
     /// By a sensor's name and a reading's time, the log time that it gives.
     pub log_times: HashMap<String, HashMap<Ms, Ms>>,
-    /// The log times that it says it lacks.
-    pub lost: Vec<LostRange>,
 }
 
 /// What [`check`] measured.
@@ -75,7 +72,7 @@ pub fn check(
         outcome.worst_lag = check_pace(name, sightings, watched, found);
     }
     if let Some((archive, holdings)) = watched.archive.as_ref().zip(holdings) {
-        let case = Case { fleet, name, sightings, histories, holdings, at: watched.end };
+        let case = Case { fleet, name, histories, holdings, at: watched.end };
         outcome.readings = case.check(archive.last[depot], archive.was_awaited, found);
     }
     outcome
@@ -115,7 +112,6 @@ fn check_pace(name: &str, sightings: &[Sighting], watched: &Watched, found: &mut
 struct Case<'a> {
     fleet: &'a Fleet,
     name: &'a str,
-    sightings: &'a [Sighting],
     histories: &'a Histories,
     holdings: &'a Holdings,
     at: Ms,
@@ -126,7 +122,7 @@ impl Case<'_> {
     fn counted<'a>(&'a self, history: &'a History) -> impl Iterator<Item = (Ms, (&'a str, Ms, i64))> {
         history.batches.iter().flat_map(|(logged_at, readings)| {
             let name = |sensor: usize| self.fleet.sensors[sensor].name();
-            readings.iter().map(move |it| (*logged_at, (name(it.sensor), it.time, (it.value * 1000.0).round() as i64)))
+            readings.iter().map(move |it| (*logged_at, (name(it.sensor), it.time, it.thousandths())))
         })
     }
 
@@ -150,8 +146,8 @@ impl Case<'_> {
             found.add(Kind::Archive, first.1, || format!("{name} has {count} archived that do not count: {first:?}"));
         }
 
-        // After a reset a reading may count at another time than its receipt's.
-        if self.histories.iter().all(|(history, _)| history.reset_at.is_none()) {
+        // Otherwise it may have been archived at the time that it had before a restore.
+        if self.histories.iter().count() == 1 {
             let given = |sensor: &str, time| self.holdings.log_times.get(sensor)?.get(&time).copied();
             let mut misdated = self.counted(history).filter(|it| held.contains_key(&it.1));
             if let Some((at, (sensor, time, _))) = misdated.find(|&(at, it)| given(it.0, it.1) != Some(at)) {
@@ -166,7 +162,7 @@ impl Case<'_> {
         for (logged_at, reading) in self.counted(history).filter(|it| was_awaited || Some(it.0) <= archived_to) {
             if held.contains_key(&reading) {
                 present += 1;
-            } else if !losses::lists(&self.holdings.lost, logged_at) || !self.was_lost_first(history, logged_at) {
+            } else {
                 missing.push((logged_at, reading));
             }
         }
@@ -177,22 +173,5 @@ impl Case<'_> {
             });
         }
         present
-    }
-
-    /// Whether the depot's disk was lost or damaged before any root showed this time as archived.
-    fn was_lost_first(&self, history: &History, logged_at: Ms) -> bool {
-        let was_shown_before = |lost_at: Ms| {
-            let mut earlier = self.sightings.iter().take_while(|seen| seen.from < lost_at);
-            earlier.any(|seen| seen.source.archived_to >= Some(logged_at))
-        };
-        let with_disk =
-            history.lost_at.filter(|_| history.copied_to < Some(logged_at) && Some(logged_at) <= history.reset_at);
-        let damaged = history.destroyed().and_then(|it| match it.cause {
-            Cause::Damage { at, .. } if Some(logged_at) > it.after && it.until.is_none_or(|to| logged_at <= to) => {
-                Some(at)
-            }
-            _ => None,
-        });
-        with_disk.into_iter().chain(damaged).any(|lost_at| !was_shown_before(lost_at))
     }
 }

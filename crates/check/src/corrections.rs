@@ -38,22 +38,47 @@ impl Fleet {
                     // A device stays where it is, so a sensor that moves takes over the other's readings.
                     let device = if depot == self.sensors[own].depot { own } else { other };
                     (self.sensors[own].steps.end, self.sensors[device].successor) = (step, Some(self.sensors.len()));
+                    self.sensors[own].namesake = Some(self.sensors.len());
                     self.depots[depot].sensors.push(self.sensors.len());
-                    self.sensors.push(Sensor { depot, labels, steps: step..Step::MAX, successor: None });
+                    self.sensors.push(Sensor {
+                        depot,
+                        labels,
+                        steps: step..Step::MAX,
+                        successor: None,
+                        namesake: Some(own),
+                    });
                 }
             }
         }
         Ok(self)
     }
 
-    /// Call with each correction's version, before the next is sent.
-    pub fn note_version(&self, version: u64) {
-        self.versions.lock().expect("no thread panicked").push(version);
+    /// Call with the reply to each correction, before the next is sent.
+    pub fn note_version(&self, version: u64, moved_at: Option<Ms>) {
+        self.versions.lock().expect("no thread panicked").push((version, moved_at));
+    }
+
+    pub fn moved_at(&self) -> Vec<Option<Ms>> {
+        self.versions.lock().expect("no thread panicked").iter().map(|it| it.1).collect()
+    }
+
+    /// The first sensor to have had this one's name.
+    pub fn name_of(&self, sensor: usize) -> usize {
+        self.sensors[sensor].namesake.map_or(sensor, |other| other.min(sensor))
+    }
+
+    pub fn is_moved(&self, sensor: usize) -> bool {
+        self.sensors[sensor].namesake.is_some_and(|other| self.sensors[other].depot != self.sensors[sensor].depot)
+    }
+
+    /// The sensor that carries on this one's stay under other labels.
+    pub fn relabelled_as(&self, sensor: usize) -> Option<usize> {
+        self.sensors[sensor].namesake.filter(|&other| other > sensor && !self.is_moved(sensor))
     }
 
     /// A version may be seen before the reply that names it. It can then only be that of the next step.
     pub fn step_of(&self, version: u64) -> Step {
-        let earlier = self.versions.lock().expect("no thread panicked").partition_point(|&known| known < version);
+        let earlier = self.versions.lock().expect("no thread panicked").partition_point(|known| known.0 < version);
         (usize::from(version > 0) + earlier).min(self.corrections.len())
     }
 

@@ -16,8 +16,8 @@ pub struct Fleet {
     /// Those of the file, and then those that the corrections make.
     pub sensors: Vec<Sensor>,
     pub corrections: Vec<Correction>,
-    /// Of the corrections that have been made so far.
-    pub(super) versions: Mutex<Vec<u64>>,
+    /// The version and `moved_at` of each correction that has been made so far.
+    pub(super) versions: Mutex<Vec<(u64, Option<Ms>)>>,
     /// The text columns that queries see: `sensor`, `depot`, the sensor's labels and then its depot's.
     pub columns: Vec<String>,
     depot_ids: HashMap<String, usize>,
@@ -39,6 +39,8 @@ pub struct Sensor {
     pub steps: Range<Step>,
     /// The sensor that its device feeds after a correction.
     pub successor: Option<usize>,
+    /// The other sensor that has its name, if it is corrected.
+    pub namesake: Option<usize>,
 }
 
 impl Sensor {
@@ -78,7 +80,7 @@ impl Fleet {
             let depot: usize = *depot_ids.get(&row[1]).with_context(|| format!("no depot {}", &row[1]))?;
             depots[depot].sensors.push(sensors.len());
             let labels = row.iter().chain(depot_rows[depot].iter().skip(2)).map(String::from).collect();
-            sensors.push(Sensor { depot, labels, steps: 0..Step::MAX, successor: None });
+            sensors.push(Sensor { depot, labels, steps: 0..Step::MAX, successor: None, namesake: None });
         }
         let sensor_ids = sensors.iter().map(|sensor| sensor.name().to_owned()).zip(0..).collect();
         let (corrections, versions) = Default::default();

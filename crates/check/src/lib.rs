@@ -18,11 +18,13 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 pub mod losses;
+mod moves;
 pub mod observer;
 pub mod questions;
 mod ranking;
 pub mod record;
 mod rows;
+pub mod sent;
 mod sources;
 pub mod throttling;
 pub mod timing;
@@ -30,6 +32,7 @@ mod truth;
 pub mod uptake;
 mod view;
 pub mod violation;
+mod witness;
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -39,13 +42,15 @@ use rayon::prelude::*;
 
 use faults::Faults;
 use fleet::Fleet;
-use history::{Histories, Sent};
+use history::Histories;
 pub use observer::Observer;
 use questions::Question;
 use record::{Answered, Watched};
+use sent::Sent;
 use throttling::{Excuses, Ingress};
 use timing::{RecoveryFrom, Timing};
 use violation::{Kind, Violations};
+use witness::Witness;
 
 /// A Unix time, or a length of time, in milliseconds.
 pub type Ms = i64;
@@ -93,28 +98,31 @@ pub fn judge(
     let excursions = Mutex::new(excursions::Outcome::default());
     let archived = Mutex::new(archive::Outcome::default());
     let copied = Mutex::new(copies::Outcome::default());
+    let moved = Mutex::new(moves::Moved::default());
     let check_depot = |depot: usize| -> Result<_> {
         let mut found = Violations::default();
-        let mut sent = sent(depot);
-        let (inferred, holdings) = (sent.inferred, sent.archived.take());
+        let sent = &sent(depot);
         let histories = Histories::new(fleet, depot, sent, watched, faults, &mut found);
         for (history, restores) in histories.iter() {
             truth.add(depot, history, restores)?;
         }
         let history = histories.last();
-        if inferred {
+        if sent.inferred {
             sources::check_lost(fleet, depot, history, watched, &mut found);
             return Ok((found, 0, Timing::default(), Excuses::default(), Vec::new()));
         }
+        if !fleet.corrections.is_empty() {
+            moved.lock().expect("no thread panicked").add(&Witness { fleet, depot, sent, watched, faults }, history);
+        }
         let of_depot = watched.excursions.check_depot(fleet, depot, &histories, faults, &mut found)?;
         excursions.lock().expect("no thread panicked").merge(of_depot);
-        let of_depot = archive::check(fleet, depot, &histories, holdings.as_ref(), watched, &mut found);
+        let of_depot = archive::check(fleet, depot, &histories, sent.archived.as_ref(), watched, &mut found);
         archived.lock().expect("no thread panicked").merge(of_depot);
         let of_depot =
             copies::check(&fleet.depots[depot].name, depot, &watched.depots[depot].sightings, faults, &mut found);
         copied.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
-        sources::check(fleet, depot, &histories, watched, faults, (ingress, &backlogs), &mut found);
+        sources::check(fleet, depot, (&histories, sent), watched, faults, (ingress, &backlogs), &mut found);
         let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
         Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults, ingress), backlogs))
     };
@@ -145,6 +153,7 @@ pub fn judge(
         rows::check_values(&questions, snapshot, &truths, &mut verdict.violations);
         ranking::check(&questions, snapshot, &truths.ranked, &mut verdict.violations);
     }
+    moved.into_inner().expect("no thread panicked").check(fleet, &watched.moved_at, &mut verdict.violations);
     throttling::check_neighbours(fleet, watched, faults, ingress, &verdict.backlogs, &mut verdict.violations);
     let backlogs = verdict.backlogs.concat();
     let is_waived = |answer: &Answered| ingress.waives(answer) || ingress.drains(&backlogs, answer.moment);

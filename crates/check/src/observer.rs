@@ -100,6 +100,8 @@ pub struct Observer {
     newest: Arc<View>,
     /// The queries and the newest view when the last backup was asked for.
     backup: (BTreeMap<String, Standing>, Arc<View>),
+    /// The queries that restored roots have to roll forward, and when they must have done so, once they have answered.
+    rolling: (Vec<String>, Option<Ms>),
     /// For each depot, the stale sighting that some client showed last.
     last_stale: Vec<Option<usize>>,
     next_even: Ms,
@@ -122,6 +124,7 @@ impl Observer {
             requests: HashMap::new(),
             newest: Arc::default(),
             backup: Default::default(),
+            rolling: Default::default(),
             next_even: 0,
             eventful_debt: 0,
         })
@@ -139,11 +142,14 @@ impl Observer {
     pub fn observe(&mut self, event: Event) -> Result<()> {
         match event {
             Event::Asking { client, at, from } => {
-                let (names, floor) = (self.names.clone(), self.newest.clone());
+                let (mut names, floor) = (self.names.clone(), self.newest.clone());
+                let rolling = self.rolling.0.iter().filter(|_| self.rolling.1.is_none_or(|until| at < until));
+                names.extend(rolling.map(|name| (name.clone(), Standing::Changing)));
                 self.requests.insert(client, Request { asked: at, from, names, floor, showing: Vec::new() });
             }
             Event::Received { client, root, form, at, frame } => {
                 if let Some(mut request) = self.requests.remove(&client) {
+                    self.rolling.1.get_or_insert(at + GRACE);
                     self.receive(&mut request, root, form, at, &frame);
                     self.requests.insert(client, request);
                 }
@@ -173,7 +179,9 @@ impl Observer {
             Event::BackingUp => self.backup = (self.names.clone(), self.newest.clone()),
             // This is the one time that answers go back, and they may go no further than to the backup.
             Event::Restored => {
-                (self.names, self.newest) = self.backup.clone();
+                let (then, now) = (&self.backup.0, &self.names);
+                let changed = then.keys().chain(now.keys()).filter(|&name| then.get(name) != now.get(name));
+                (self.rolling, self.newest) = ((changed.cloned().collect(), None), self.backup.1.clone());
                 self.requests.clear();
                 self.record.restores += 1;
             }
@@ -188,7 +196,7 @@ impl Observer {
                 .violations
                 .add(Kind::Progress, self.record.end, || format!("no root took the change of {name}"));
         }
-        self.record
+        Watched { moved_at: self.fleet.moved_at(), ..self.record }
     }
 
     fn receive(&mut self, request: &mut Request, root: usize, form: Form, at: Ms, frame: &Frame) {
@@ -278,7 +286,7 @@ impl Observer {
 
     fn unsettled(&self, view: &View) -> Option<Key> {
         let mut due = view.rows.iter().filter(|(key, _)| !self.is_new(key.query, view.moment));
-        due.find(|(key, row)| is_overdue(&self.questions, key, row, &view.sources, view.time)).map(|(key, _)| *key)
+        due.find(|(key, row)| is_overdue(&self.questions, key, row, view.time)).map(|(key, _)| *key)
     }
 
     /// Records each state of each source once, however many clients see it. But a current state is recorded again once

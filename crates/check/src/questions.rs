@@ -202,6 +202,13 @@ impl Question {
         self.whole.as_ref().unwrap_or(&self.groups[group as usize])
     }
 
+    /// Whether it is a window's extreme of terms that a late reading can replace.
+    pub fn can_be_superseded(&self) -> bool {
+        matches!(self.aggregate, Aggregate::Min | Aggregate::Max)
+            && self.every.is_some()
+            && words(&self.unranked).any(|word| ["previous", "elapsed"].contains(&word))
+    }
+
     /// The length of its windows, if they end and settle.
     pub fn tumbles_every(&self) -> Option<Ms> {
         self.every.filter(|_| self.over.is_none())
@@ -249,11 +256,15 @@ pub fn sensor_table(fleet: &Fleet, sensors: impl Iterator<Item = usize>) -> Resu
     Ok(db)
 }
 
-fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
+/// The names and numbers in some SQL.
+pub fn words(sql: &str) -> impl Iterator<Item = &str> {
     let outside_quotes = sql.split('\'').step_by(2);
-    let words = outside_quotes.flat_map(|text| text.split(|c: char| !(c.is_alphanumeric() || "._-".contains(c))));
+    outside_quotes.flat_map(|text| text.split(|c: char| !(c.is_alphanumeric() || "._-".contains(c))))
+}
+
+fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
     let mut thousandths = BTreeSet::from([-1_000_000_000_000, 1_000_000_000_000]);
-    for number in words.filter_map(|word| word.parse::<f64>().ok()) {
+    for number in words(sql).filter_map(|word| word.parse::<f64>().ok()) {
         let nearest = (number * 1000.0).round() as i64;
         thousandths.extend([nearest - 1, nearest, nearest + 1]);
     }

@@ -36,6 +36,8 @@ pub struct Watched {
     pub closed: bool,
     /// How many times the roots were restored from a backup.
     pub restores: usize,
+    /// What the reply to each correction said.
+    pub moved_at: Vec<Option<Ms>>,
     pub excursions: Excursions,
     pub archive: Option<Archive>,
     /// What the observer could tell from the answers alone.
@@ -97,6 +99,7 @@ pub struct Source {
     /// What its `fleet` stands for.
     pub step: Step,
     pub readings: u64,
+    pub pending: u64,
     pub stale: bool,
     pub silent: Vec<(u32, Option<Ms>)>,
     pub reset_at: Option<Ms>,
@@ -141,6 +144,7 @@ pub struct Row {
     pub low: Option<f64>,
     pub high: Option<f64>,
     pub settled: bool,
+    pub superseded: bool,
     pub certain: Option<bool>,
     pub covered_to: Option<Ms>,
     pub stale_sources: u32,

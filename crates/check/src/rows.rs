@@ -2,7 +2,7 @@
 
 use super::faults::{Faults, clear_of};
 use super::questions::{Aggregate, Question, Within};
-use super::record::{Answered, Key, Row, Snapshot, Source, Watched};
+use super::record::{Answered, Key, Row, Snapshot, Watched};
 use super::truth::Truths;
 use super::violation::{Kind, Violations};
 use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER};
@@ -15,7 +15,12 @@ pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &Truths
         let (question, truth) = (&questions[key.query as usize], truths.ranked.get(key).unwrap_or(truth));
         let is_exact = row.settled && !matches!(question.aggregate, Aggregate::Percentile(_));
         let (truth, within) = (truth.value(question.aggregate), question.definition.within);
-        if let Some(flaw) = flaw(row, truth, within, is_exact) {
+        let flaw = if row.superseded {
+            passes_proved_end(row, truth, question.aggregate).then_some("has the truth beyond its proved end")
+        } else {
+            flaw(row, truth, within, is_exact)
+        };
+        if let Some(flaw) = flaw {
             found.add(Kind::Bound, snapshot.moment, || {
                 let Row { value, low, high, covered_to, .. } = row;
                 format!(
@@ -28,6 +33,13 @@ pub fn check_values(questions: &[Question], snapshot: &Snapshot, truths: &Truths
             });
         }
     }
+}
+
+fn passes_proved_end(row: &Row, truth: Option<f64>, aggregate: Aggregate) -> bool {
+    truth.is_some_and(|truth| match aggregate {
+        Aggregate::Max => row.high.is_none_or(|high| truth > high + TOLERANCE),
+        _ => row.low.is_none_or(|low| truth < low - TOLERANCE),
+    })
 }
 
 fn flaw(row: &Row, truth: Option<f64>, within: Within, is_exact: bool) -> Option<&'static str> {
@@ -54,6 +66,10 @@ pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'s
     if row.settled && (end.is_none() || row.covered_to < end) {
         return Some("is settled before it is covered");
     }
+    if row.superseded {
+        let unproved = if question.aggregate == Aggregate::Max { row.low } else { row.high };
+        return (!question.can_be_superseded() || row.settled || unproved.is_some()).then_some("is wrongly superseded");
+    }
     let (value, low, high) = match (row.value, row.low, row.high) {
         (Some(value), Some(low), Some(high)) => (value, low, high),
         (None, None, None) if !matches!(question.aggregate, Aggregate::Count | Aggregate::Sum) => return None,
@@ -73,20 +89,15 @@ pub fn flaw_on_its_face(question: &Question, key: &Key, row: &Row) -> Option<&'s
     }
 }
 
-/// Whether a row is not settled although its window ended over 10 s before `time`, and no lost disk had it open.
-pub fn is_overdue(questions: &[Question], key: &Key, row: &Row, sources: &[Source], time: Ms) -> bool {
-    let question = &questions[key.query as usize];
-    let Some((start, every)) = key.window.zip(question.tumbles_every()).filter(|_| !row.settled) else { return false };
-    let depots = &question.groups[key.group as usize].depots;
-    let mut resets = depots.iter().filter_map(|&depot| sources[depot as usize].reset_at);
-    start + every <= time - STALE_AFTER && !resets.any(|reset_at| (start..start + every).contains(&reset_at))
+/// Whether a row is neither settled nor superseded, although its window ended over 10 s before `time`.
+pub fn is_overdue(questions: &[Question], key: &Key, row: &Row, time: Ms) -> bool {
+    let window = key.window.zip(questions[key.query as usize].tumbles_every());
+    !row.settled && !row.superseded && window.is_some_and(|(start, every)| start + every <= time - STALE_AFTER)
 }
 
 /// In the closing snapshot, which shows every window of the run, none may be overdue.
 pub fn check_settled(questions: &[Question], closing: &Snapshot, load_end: Ms, found: &mut Violations) {
-    for (key, row) in
-        closing.rows.iter().filter(|(key, row)| is_overdue(questions, key, row, &closing.sources, load_end))
-    {
+    for (key, row) in closing.rows.iter().filter(|(key, row)| is_overdue(questions, key, row, load_end)) {
         let name = || questions[key.query as usize].describe(key.group, key.window);
         found.add(Kind::Progress, closing.moment, || {
             format!("{} never settled; covered to {:?}", name(), row.covered_to)

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::faults::{Faults, Node, clear_of, may_be_mistimed};
+use super::faults::{Fault, Faults, Node, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::history::{Histories, History};
 use super::record::{Answered, Sighting, Watched};
+use super::sent::Sent;
 use super::throttling::Ingress;
 use super::violation::{Kind, Violations};
-use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, throttling};
+use super::{GRACE, LOG_TIME_SLACK, Ms, STALE_AFTER, WORST_TIME_ERROR, losses, throttling};
 
 /// The earliest that a source may be shown as stale.
 const MAY_BE_STALE_AFTER: Ms = 6000;
@@ -22,12 +23,13 @@ struct Case<'a> {
     depot: usize,
     name: &'a str,
     history: &'a History,
+    sent: &'a Sent,
     watched: &'a Watched,
     faults: &'a Faults,
     ingress: &'a Ingress,
     /// When it had over an hour of readings to report.
     backlogs: &'a [Range<Ms>],
-    /// For each sensor, when each of its readings was logged.
+    /// For each sensor, when each reading that was its newest was logged.
     logged: HashMap<usize, Vec<Ms>>,
     silences: Vec<Range<Ms>>,
     wrong_clocks: Vec<Range<Ms>>,
@@ -39,7 +41,7 @@ struct Case<'a> {
 pub fn check(
     fleet: &Fleet,
     depot: usize,
-    histories: &Histories,
+    (histories, sent): (&Histories, &Sent),
     watched: &Watched,
     faults: &Faults,
     (ingress, backlogs): (&Ingress, &[Range<Ms>]),
@@ -48,19 +50,18 @@ pub fn check(
     for (history, restores) in histories.iter() {
         let mut logged: HashMap<_, _> =
             fleet.depots[depot].sensors.iter().map(|&sensor| (sensor, Vec::new())).collect();
-        for (logged_at, readings) in &history.batches {
-            for reading in readings {
-                logged.entry(reading.sensor).or_default().push(*logged_at);
-            }
+        for (logged_at, reading, _) in history.arrivals(fleet).filter(|(.., is_newest)| *is_newest) {
+            logged.entry(reading.sensor).or_default().push(logged_at);
         }
         let wrong_clocks = faults.wrong_clocks(Some(depot));
-        let excused = watched.jumps().into_iter().chain(lost_with_hub(depot, history, watched, faults)).collect();
+        let excused = watched.jumps();
         let (name, silences) = (&fleet.depots[depot].name, faults.silences(Node::Depot(depot)));
         let case = Case {
             fleet,
             depot,
             name,
             history,
+            sent,
             watched,
             faults,
             ingress,
@@ -71,9 +72,11 @@ pub fn check(
             wrong_root_clocks: faults.wrong_clocks(None),
             excused,
         };
-        for seen in watched.depots[depot].sightings.iter().filter(|seen| restores.contains(&seen.restores)) {
-            case.check_sighting(seen, found);
-        }
+        let sightings = watched.depots[depot].sightings.iter().filter(|seen| restores.contains(&seen.restores));
+        let sightings = Vec::from_iter(sightings);
+        sightings.iter().for_each(|seen| case.check_sighting(seen, found));
+        case.check_resets(&sightings, found);
+        losses::check(name, &sightings, sent, history, found);
         // These span the whole run, and go by the history that is true at its end.
         if restores.contains(&watched.restores) {
             case.check_hubs(found);
@@ -108,8 +111,6 @@ fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Si
 impl Case<'_> {
     fn check_sighting(&self, seen: &Sighting, found: &mut Violations) {
         check_count(self.name, self.history, seen, found);
-        self.history.check_lost(self.name, seen, found);
-        self.check_reset(seen, found);
         let (least, greatest) = self.history.steps_at(seen.source.covered_to);
         if !(least..=greatest).contains(&seen.source.step) {
             let (name, source) = (self.name, &seen.source);
@@ -133,25 +134,28 @@ impl Case<'_> {
         let Some(log_time) = log_time.filter(|_| may_be_mistimed(&self.wrong_clocks, moment, true)) else { return 0 };
         let sightings = self.watched.depots[self.depot].sightings.iter();
         let shown = sightings.filter_map(|seen| Some((seen.from, seen.source.covered_to?)));
-        let near =
-            self.history.mistimed.iter().copied().chain(shown).filter(|it| (it.1 - log_time).abs() <= STALE_AFTER);
+        let near = self.sent.mistimed.iter().copied().chain(shown).filter(|it| (it.1 - log_time).abs() <= STALE_AFTER);
         near.map(|(seen, time)| time - seen).max().unwrap_or(0).max(0)
     }
 
-    /// `reset_at` is the last covered time before the loss: nothing later was shown without it, and it never moves.
-    fn check_reset(&self, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
-        let History { reset_at, lost_at, .. } = *self.history;
-        let right = match source.reset_at {
-            None => !self.history.is_afresh(source.covered_to),
-            shown => {
-                let latest = lost_at.map(|at| at + LOG_TIME_SLACK + self.lead(shown, at));
-                // With no lost disk, the history has a reset only just before readings that were trimmed.
-                shown == reset_at && latest.is_none_or(|at| shown <= Some(at)) && shown <= source.covered_to
+    /// `reset_at` is a time that was covered before a disk was lost, or before a copy or its depot had a turn. It stays shown.
+    fn check_resets(&self, sightings: &[&Sighting], found: &mut Violations) {
+        let clones = self.faults.of(Node::Depot(self.depot)).filter(|it| it.fault == Fault::Clone);
+        let losses = self.sent.losses.iter().map(|loss| (loss.at, loss.at));
+        let causes = Vec::from_iter(losses.chain(clones.map(|clone| (clone.from, clone.to))));
+        let mut shown = Vec::from_iter(sightings.iter().filter_map(|seen| seen.source.reset_at));
+        shown.sort_unstable();
+        shown.dedup();
+        for Sighting { source, from, .. } in sightings {
+            let explains = |&(began, ended): &(Ms, Ms)| {
+                began <= *from && source.reset_at <= Some(ended + LOG_TIME_SLACK + self.lead(source.reset_at, ended))
+            };
+            let is_hidden = shown.iter().any(|&at| source.reset_at < Some(at) && Some(at) < source.covered_to);
+            let is_founded =
+                source.reset_at.is_none() || source.reset_at <= source.covered_to && causes.iter().any(explains);
+            if is_hidden || !is_founded {
+                found.add(Kind::Reset, *from, || format!("{} has {causes:?}, and {shown:?}: {source:?}", self.name));
             }
-        };
-        if !right {
-            let name = self.name;
-            found.add(Kind::Reset, *from, || format!("{name} lost at {lost_at:?}, reset at {reset_at:?}: {source:?}"));
         }
     }
 
@@ -206,7 +210,6 @@ impl Case<'_> {
             let is_working = self.fleet.sensors[sensor].steps.contains(&source.step);
             let grace = 2 * self.fleet.period(sensor).unwrap_or(0) + self.fleet.uploads_every(sensor).unwrap_or(0);
             let last_logged = times[..times.partition_point(|&time| Some(time) <= source.covered_to)].last().copied();
-            let forgotten = self.history.is_afresh(source.covered_to) && !self.history.is_afresh(last_logged);
             let evidence =
                 || format!("{} last logged at {last_logged:?}: {name} {source:?}", self.fleet.sensors[sensor].name());
             match source.silent.iter().find(|entry| entry.0 as usize == sensor) {
@@ -216,7 +219,6 @@ impl Case<'_> {
                     found.add(Kind::HiddenStale, *until, evidence);
                 }
                 None => {}
-                Some((_, None)) if forgotten => {}
                 Some((_, shown)) => {
                     let recent = last_logged.is_some_and(|time| Some(time + NOT_SILENT_WITHIN) >= source.covered_to);
                     let is_early = grace > 0 && last_logged.is_some_and(|time| first - time < grace);
@@ -284,24 +286,10 @@ impl Case<'_> {
         if source.step != self.fleet.corrections.len() {
             found.add(Kind::Progress, closing.moment, || format!("{} lacks the last fleet: {source:?}", self.name));
         }
-        if source.readings != all {
+        if source.readings != all || source.pending > 0 {
             found.add(Kind::Count, closing.moment, || {
                 format!("{} acknowledged {all} in all, but {source:?}", self.name)
             });
         }
     }
-}
-
-/// "If its hub was lost too, it may stay stale until that hub's other depots are back."
-pub(super) fn lost_with_hub(depot: usize, history: &History, watched: &Watched, faults: &Faults) -> Option<Range<Ms>> {
-    let lost_at = history.lost_at?;
-    let outages = |node| faults.of(node).filter(|outage| outage.fault.takes_out());
-    let back_at = outages(Node::Depot(depot)).find(|outage| outage.to >= lost_at)?.to;
-    let hub = watched.depots[depot].hub_at(lost_at)?;
-    let failure =
-        outages(Node::Hub(hub)).find(|outage| outage.from < back_at + GRACE && outage.to > lost_at - GRACE)?;
-    let members = (0..watched.depots.len()).filter(|&other| watched.depots[other].hub_at(failure.from) == Some(hub));
-    let absences = members.flat_map(|other| outages(Node::Depot(other)));
-    let around_then = absences.filter(|outage| outage.from < back_at.max(failure.from) + GRACE);
-    Some(lost_at..around_then.map(|outage| outage.to).max()?)
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use super::faults::{Fault, Faults, Node, Outage, clear_of};
 use super::history::History;
 use super::record::{Reach, Watched};
-use super::sources::lost_with_hub;
 use super::{GRACE, Ms};
 
 /// A depot has recovered once its slowest row is this near to the present.
@@ -63,11 +62,7 @@ pub struct Timing {
     /// For each 10 s of the run, or each fiftieth if that is longer, by its start. Only a depot whose hub has failed in the
     /// last 30 s is left out, so this shows one fault after another.
     pub lag_elsewhere_over_time: BTreeMap<Ms, Lags>,
-    /// The oldest that the slowest row ever was, for a depot that had lost its disk with its hub, while it may wait.
-    pub coverage_age_lost_with_hub: Ms,
-    /// The same at any other time when a depot was owed progress, throttled or not.
-    pub coverage_age_otherwise: Ms,
-    /// The greater of those two, with its depot and when that was.
+    /// The oldest that the slowest row ever was while a depot was owed progress, throttled or not, with that depot and the time.
     pub oldest: (Ms, usize, Ms),
     /// For each incident, each depot that it affected and how long that took to recover.
     pub recoveries: BTreeMap<Incident, Vec<(usize, Ms)>>,
@@ -124,14 +119,7 @@ impl Timing {
         faults_begin.dedup();
         let faults_begin = faults_begin.into_iter().filter(|&at| at < never);
         let reach_at = |at: Ms| Some((reaches[..reaches.partition_point(|reach| reach.at <= at)].last()?, at));
-        let may_wait = lost_with_hub(depot, history, watched, faults);
         for (reach, at) in advances.chain(faults_begin.filter_map(reach_at)).filter(|&(_, at)| counts(at - GRACE, at)) {
-            let oldest = if clear_of(may_wait.as_slice(), at - GRACE, at) {
-                &mut timing.coverage_age_otherwise
-            } else {
-                &mut timing.coverage_age_lost_with_hub
-            };
-            *oldest = (at - reach.to).max(*oldest);
             timing.oldest = timing.oldest.max((at - reach.to, depot, at));
         }
         timing
@@ -139,7 +127,7 @@ impl Timing {
 
     /// The oldest that the slowest row ever was, for a depot that had had a path for 30 s, whatever its excuse.
     pub fn coverage_age(&self) -> Ms {
-        self.coverage_age_lost_with_hub.max(self.coverage_age_otherwise)
+        self.oldest.0
     }
 
     pub(super) fn merge(&mut self, other: Timing) {
@@ -148,8 +136,6 @@ impl Timing {
         for (at, lags) in other.lag_elsewhere_over_time {
             self.lag_elsewhere_over_time.entry(at).or_default().merge(lags);
         }
-        self.coverage_age_lost_with_hub = self.coverage_age_lost_with_hub.max(other.coverage_age_lost_with_hub);
-        self.coverage_age_otherwise = self.coverage_age_otherwise.max(other.coverage_age_otherwise);
         self.oldest = self.oldest.max(other.oldest);
         for (incident, depots) in other.recoveries {
             self.recoveries.entry(incident).or_default().extend(depots);

@@ -6,6 +6,8 @@
 //! scanned once per query however many snapshots there are. All that is left to do here is to add the pieces' counts
 //! and sums, in whole thousandths, and to take the least and greatest of their extremes. A percentile's pieces are its
 //! values, a sliding row's are those of several windows, and a ranking's are found for every group, listed or not.
+//!
+//! A late reading gives the one after it another `previous`. That one's piece is then taken back, and added as it is now.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
@@ -16,9 +18,10 @@ use rusqlite::{Connection, Statement};
 use super::Ms;
 use super::corrections::Step;
 use super::fleet::Fleet;
-use super::history::{History, Reading};
+use super::history::History;
 use super::questions::{Aggregate, Question, also_select, sensor_table};
 use super::record::{Key, Snapshot, Timeline, Watched};
+use super::sent::Reading;
 
 /// An aggregate over some of a row's readings.
 #[derive(Clone, Default)]
@@ -26,15 +29,15 @@ pub struct Piece {
     readings: i64,
     /// The count, sum, least or greatest value, in thousandths.
     amount: i128,
-    /// For a percentile, how many readings have each value.
+    /// For a percentile, or an extreme that can be superseded, how many readings have each value.
     values: BTreeMap<i64, i64>,
 }
 
 impl Piece {
-    /// From a row whose first column counts the aggregate's terms, or for a percentile, lists them.
+    /// From a row whose first column counts the aggregate's terms, or lists them.
     fn of(row: &rusqlite::Row, question: &Question) -> Result<Piece> {
         let mut piece = Piece::default();
-        if let Aggregate::Percentile(_) = question.aggregate {
+        if lists_values(question) {
             for value in row.get::<_, Option<String>>(0)?.unwrap_or_default().split_terminator(',') {
                 *piece.values.entry((value.parse::<f64>()? * 1000.0).round() as i64).or_default() += 1;
                 piece.readings += 1;
@@ -48,25 +51,34 @@ impl Piece {
         Ok(piece)
     }
 
+    /// What takes this piece back. An extreme that has no `values` is only ever added again as it was, so it can stay.
+    fn negated(mut self, aggregate: Aggregate) -> Piece {
+        self.values.values_mut().for_each(|count| *count = -*count);
+        let amount = if matches!(aggregate, Aggregate::Min | Aggregate::Max) { self.amount } else { -self.amount };
+        Piece { readings: -self.readings, amount, ..self }
+    }
+
     fn add(&mut self, other: &Piece, aggregate: Aggregate) {
         other.values.iter().for_each(|(&value, count)| *self.values.entry(value).or_default() += count);
         self.amount = match aggregate {
+            Aggregate::Count | Aggregate::Sum | Aggregate::Avg | Aggregate::Percentile(_) => self.amount + other.amount,
             _ if other.readings == 0 => self.amount,
             _ if self.readings == 0 => other.amount,
             Aggregate::Min => self.amount.min(other.amount),
             Aggregate::Max => self.amount.max(other.amount),
-            Aggregate::Count | Aggregate::Sum | Aggregate::Avg | Aggregate::Percentile(_) => self.amount + other.amount,
         };
         self.readings += other.readings;
     }
 
     pub fn value(&self, aggregate: Aggregate) -> Option<f64> {
         let amount = self.amount as f64 / 1000.0;
+        let mut listed = self.values.iter().filter(|(_, count)| **count > 0).map(|(&value, _)| value as f64 / 1000.0);
         match aggregate {
             Aggregate::Count | Aggregate::Sum => Some(amount),
             _ if self.readings == 0 => None,
             Aggregate::Avg => Some(amount / self.readings as f64),
-            Aggregate::Min | Aggregate::Max => Some(amount),
+            Aggregate::Min => listed.next().or(Some(amount)),
+            Aggregate::Max => listed.next_back().or(Some(amount)),
             Aggregate::Percentile(fraction) => {
                 let mut sorted =
                     self.values.iter().flat_map(|(&value, &count)| std::iter::repeat_n(value, count as usize));
@@ -74,6 +86,10 @@ impl Piece {
             }
         }
     }
+}
+
+fn lists_values(question: &Question) -> bool {
+    matches!(question.aggregate, Aggregate::Percentile(_)) || question.can_be_superseded()
 }
 
 pub struct Truth<'a> {
@@ -107,6 +123,34 @@ struct Want {
 /// A reading with its sensor's previous one.
 type Paired = (Reading, Option<Reading>);
 
+/// A depot's readings so far, by their sensor's name and their own times.
+struct Stays<'a> {
+    fleet: &'a Fleet,
+    by_name: HashMap<usize, BTreeMap<Ms, Reading>>,
+}
+
+impl Stays<'_> {
+    fn insert(&mut self, reading: Reading, added: &mut Vec<Paired>, replaced: &mut Vec<Paired>) {
+        let stay = self.by_name.entry(self.fleet.name_of(reading.sensor)).or_default();
+        let before = stay.range(..reading.time).next_back().map(|(_, it)| *it);
+        added.push((reading, before));
+        if let Some((_, &after)) = stay.range(reading.time..).next() {
+            added.push((after, Some(reading)));
+            replaced.push((after, before));
+        }
+        stay.insert(reading.time, reading);
+    }
+
+    fn latest(&self, step: Step) -> Vec<Paired> {
+        let newest = |stay: &BTreeMap<Ms, Reading>| {
+            let mut newest_first = stay.values().rev().copied();
+            Some((newest_first.next()?, newest_first.next()))
+        };
+        let all = self.by_name.values().filter_map(newest);
+        all.filter(|(reading, _)| self.fleet.sensors[reading.sensor].steps.contains(&step)).collect()
+    }
+}
+
 impl<'a> Truth<'a> {
     pub fn new(
         fleet: &'a Fleet,
@@ -133,37 +177,28 @@ impl<'a> Truth<'a> {
     pub fn add(&self, depot: usize, history: &History, restores: &[usize]) -> Result<()> {
         let db = sensor_table(self.fleet, self.fleet.depots[depot].sensors.iter().copied())?;
         let mut tables = Tables::new(&db, self.questions, depot as u32)?;
-        let mut latest: HashMap<usize, Paired> = HashMap::new();
+        let mut stays = Stays { fleet: self.fleet, by_name: HashMap::new() };
         let mut windows: HashMap<Key, Piece> = HashMap::new();
-        let (mut done, mut was_afresh) = (0, false);
+        let mut done = 0;
         let mut pieces = Vec::new();
         let wants = self.wants(depot as u32, history, restores);
         let oldest_window = wants.values().flatten().filter_map(|want| want.key.window).min().unwrap_or(Ms::MAX);
-        for ((batches, afresh, step), wants) in wants {
-            let mut stretch = Vec::new();
-            let mut start_afresh = |now: bool, latest: &mut HashMap<_, _>| {
-                if now && !std::mem::replace(&mut was_afresh, true) {
-                    latest.clear();
-                }
-            };
-            for (logged_at, readings) in &history.batches[done..batches] {
-                start_afresh(history.is_afresh(Some(*logged_at)), &mut latest);
-                for &reading in readings {
-                    let paired = (reading, latest.get(&reading.sensor).map(|last| last.0));
-                    latest.insert(reading.sensor, paired);
-                    stretch.extend((reading.time >= oldest_window).then_some(paired));
-                }
+        for ((batches, step), wants) in wants {
+            let (mut added, mut replaced) = (Vec::new(), Vec::new());
+            for &reading in history.batches[done..batches].iter().flat_map(|batch| &batch.1) {
+                stays.insert(reading, &mut added, &mut replaced);
             }
-            start_afresh(afresh, &mut latest);
             done = batches;
 
-            tables.add_stretch(stretch, &mut windows)?;
+            for (mut stretch, is_taken_back) in [(added, false), (replaced, true)] {
+                stretch.retain(|(reading, _)| reading.time >= oldest_window);
+                tables.add_stretch(stretch, is_taken_back, &mut windows)?;
+            }
             let mut asked: Vec<u32> =
                 wants.iter().filter(|it| it.key.window.is_none()).map(|it| it.key.query).collect();
             asked.sort_unstable();
             asked.dedup();
-            let working = latest.values().filter(|paired| self.fleet.sensors[paired.0.sensor].steps.contains(&step));
-            let now = tables.ask_latest(working, &asked)?;
+            let now = tables.ask_latest(stays.latest(step).iter(), &asked)?;
             for want in wants {
                 let mut piece = Piece::default();
                 for key in self.parts(&want) {
@@ -199,9 +234,8 @@ impl<'a> Truth<'a> {
         shown.fold(history.steps_at(time).0, Step::max)
     }
 
-    /// The rows that the depot can contribute to, by how many of its batches they cover, whether that is past a reset, and
-    /// the fleet that was then in force.
-    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, bool, Step), Vec<Want>> {
+    /// The rows that the depot can contribute to, by how many of its batches they cover, and the fleet that was then in force.
+    fn wants(&self, depot: u32, history: &History, restores: &[usize]) -> BTreeMap<(usize, Step), Vec<Want>> {
         let mut wants: BTreeMap<_, Vec<Want>> = BTreeMap::new();
         let groups = self.questions.iter().zip(0..).flat_map(|(question, query)| {
             let own = question.groups.iter().zip(0..).filter(|(group, _)| group.depots.binary_search(&depot).is_ok());
@@ -211,7 +245,7 @@ impl<'a> Truth<'a> {
             let taken_then = self.snapshots.iter().enumerate().filter(|(_, it)| restores.contains(&it.restores));
             for (snapshot, taken @ Snapshot { rows, sources, since, .. }) in taken_then {
                 let mut want = |to, key, row| {
-                    let cut = (history.batches_to(to), history.is_afresh(to), self.step_at(depot, to, history));
+                    let cut = (history.batches_to(to), self.step_at(depot, to, history));
                     wants.entry(cut).or_default().push(Want { key, snapshot, row });
                 };
                 if self.questions[id.0 as usize].ranking.is_some() {
@@ -253,8 +287,7 @@ impl<'a> Tables<'a> {
         let mut prepared = BTreeMap::new();
         for (question, query) in questions.iter().zip(0..) {
             if question.groups.iter().any(|group| group.depots.binary_search(&depot).is_ok()) {
-                let function =
-                    if matches!(question.aggregate, Aggregate::Percentile(_)) { "group_concat" } else { "count" };
+                let function = if lists_values(question) { "group_concat" } else { "count" };
                 let terms = format!("{function}({})", question.argument);
                 prepared.insert(query, db.prepare(&also_select(&terms, &question.unranked))?);
             }
@@ -270,13 +303,18 @@ impl<'a> Tables<'a> {
         self.fill("_latest", rows)?;
         let mut pieces = HashMap::new();
         for &query in queries {
-            self.ask(query, None, &mut pieces)?;
+            self.ask(query, None, false, &mut pieces)?;
         }
         Ok(pieces)
     }
 
     /// Adds a stretch of the log to the running totals of its windows.
-    fn add_stretch(&mut self, mut stretch: Vec<Paired>, windows: &mut HashMap<Key, Piece>) -> Result<()> {
+    fn add_stretch(
+        &mut self,
+        mut stretch: Vec<Paired>,
+        is_taken_back: bool,
+        windows: &mut HashMap<Key, Piece>,
+    ) -> Result<()> {
         let windowed = self.prepared.keys().filter_map(|&query| Some((query, self.questions[query as usize].every?)));
         let windowed: Vec<(u32, Ms)> = windowed.collect();
         let Some(grain) = windowed.iter().map(|entry| entry.1).reduce(common_divisor) else { return Ok(()) };
@@ -284,7 +322,7 @@ impl<'a> Tables<'a> {
         for part in stretch.chunk_by(|a, b| a.0.time / grain == b.0.time / grain) {
             self.fill("_readings", part.iter())?;
             for &(query, every) in &windowed {
-                self.ask(query, Some(part[0].0.time / every * every), windows)?;
+                self.ask(query, Some(part[0].0.time / every * every), is_taken_back, windows)?;
             }
         }
         Ok(())
@@ -300,13 +338,20 @@ impl<'a> Tables<'a> {
         Ok(())
     }
 
-    fn ask(&mut self, query: u32, window: Option<Ms>, pieces: &mut HashMap<Key, Piece>) -> Result<()> {
+    fn ask(
+        &mut self,
+        query: u32,
+        window: Option<Ms>,
+        is_taken_back: bool,
+        pieces: &mut HashMap<Key, Piece>,
+    ) -> Result<()> {
         let question = &self.questions[query as usize];
         let mut rows = self.prepared.get_mut(&query).context("the depot cannot contribute")?.query([])?;
         while let Some(row) = rows.next()? {
             let piece = Piece::of(row, question)?;
             if piece.readings > 0 {
                 let group = question.group(question.labels(row)?.iter()).context("a group was not foreseen")? as u32;
+                let piece = if is_taken_back { piece.negated(question.aggregate) } else { piece };
                 pieces.entry(Key { query, group, window }).or_default().add(&piece, question.aggregate);
             }
         }

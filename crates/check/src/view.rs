@@ -11,7 +11,7 @@ use super::violation::{Kind, Violations};
 use super::{Ms, STALE_AFTER};
 
 /// What a name in `answers` stands for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
     Query(u32),
     /// It is being put or deleted, so an answer may be to either form.
@@ -101,8 +101,19 @@ impl View {
                 continue;
             };
             coverage.sort_unstable();
-            let api::Row { value, low, high, settled, certain, covered_to, stale_sources, window, .. } = *row;
-            let row = Row { value, low, high, settled, certain, covered_to, stale_sources, coverage: coverage.into() };
+            let api::Row { value, low, high, settled, superseded, certain, covered_to, stale_sources, window, .. } =
+                *row;
+            let row = Row {
+                value,
+                low,
+                high,
+                settled,
+                superseded,
+                certain,
+                covered_to,
+                stale_sources,
+                coverage: coverage.into(),
+            };
             self.rows.insert(Key { query, group: group as u32, window }, row);
         }
     }
@@ -248,7 +259,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         None if source.covered_to.is_none() => None,
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
-    let api::Source { covered_to, readings, stale, reset_at, archived_to, copied_to, .. } = *source;
+    let api::Source { covered_to, readings, pending, stale, reset_at, archived_to, copied_to, .. } = *source;
     Some((
         depot,
         Source {
@@ -256,6 +267,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
             covered_to,
             step,
             readings,
+            pending,
             stale,
             silent,
             reset_at,

@@ -1,4 +1,4 @@
-//! Promise 8. The honest archive keeps 20 to 30 s behind, and lacks what d4 had yet to send when it lost its disk.
+//! Promise 8. The honest archive keeps 20 to 30 s behind.
 
 use std::collections::HashMap;
 
@@ -6,7 +6,7 @@ use tiertrack_check::Ms;
 use tiertrack_check::archive::{Archive, Holdings};
 use tiertrack_check::violation::Kind::{self, Backward};
 
-use crate::honest::{RESET_AT, Run, at, covered, fleet};
+use crate::honest::{Run, at, covered, fleet};
 use crate::{LAST, found};
 
 const BROKEN: [Kind; 1] = [Kind::Archive];
@@ -18,9 +18,7 @@ fn with_archive(run: &mut Run) {
     let last = run.frames[LAST].sources.iter().map(|source| source.archived_to).collect();
     run.archive = Some(Archive { last, ..Archive::default() });
     for (depot, sent) in run.sent.iter_mut().enumerate() {
-        let lost = Vec::from_iter((depot == 3).then_some((at(70) + 1, RESET_AT)));
-        let mut rows = covered(sent, at(130));
-        rows.retain(|row| !lost.iter().any(|&(from, to)| (from..=to).contains(&row.0)));
+        let rows = covered(sent, at(130));
         let of_sensor = |&sensor: &usize| {
             let own = rows.iter().map(|row| row.1).filter(|reading| reading.sensor == sensor);
             (
@@ -28,8 +26,8 @@ fn with_archive(run: &mut Run) {
                 own.map(|it| (it.time, (it.value * 1000.0).round() as i64)).collect(),
             )
         };
-        let mut holdings = Holdings { lost, ..Holdings::default() };
-        holdings.sensors = fleet().depots[depot].sensors.iter().map(of_sensor).collect();
+        let sensors = fleet().depots[depot].sensors.iter().map(of_sensor).collect();
+        let mut holdings = Holdings { sensors, ..Holdings::default() };
         for (logged_at, reading, ..) in &rows {
             let name = fleet().sensors[reading.sensor].name().into();
             holdings.log_times.entry(name).or_default().insert(reading.time, *logged_at);
@@ -78,20 +76,15 @@ fn rejects_a_reading_under_another_log_time_or_none() {
 #[test]
 fn rejects_a_reading_that_was_logged_but_never_counted() {
     let doctor = |run: &mut Run| {
-        let uncovered = run.sent[3].batches[94].logged[0];
+        let uncovered = run.sent[3].batches[94].taken[0];
         holdings(run, 3).sensors[0].1.push((uncovered.time, (uncovered.value * 1000.0).round() as i64));
     };
     assert_eq!(doctored(doctor), BROKEN);
 }
 
 #[test]
-fn a_lost_disk_excuses_only_what_was_not_archived_and_is_owned_up_to() {
-    assert_eq!(doctored(|run| holdings(run, 3).lost.clear()), BROKEN);
-    let widen = |run: &mut Run| {
-        holdings(run, 3).lost[0].0 = at(60);
-        holdings(run, 3).sensors[0].1.remove(65);
-    };
-    assert_eq!(doctored(widen), BROKEN);
+fn a_lost_disk_excuses_no_reading_that_was_covered() {
+    assert_eq!(doctored(|run| _ = holdings(run, 3).sensors[0].1.remove(90)), BROKEN);
 }
 
 #[test]

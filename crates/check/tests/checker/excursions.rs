@@ -1,11 +1,12 @@
 //! Promise 7, on the honest run's readings with two rules and a list that is worked out the plainest way.
+//! The sensor that has late readings is left to `late`.
 
 use tiertrack_check::Ms;
 use tiertrack_check::excursions::{Acknowledged, Excursions, Listed, Listing, Rule};
-use tiertrack_check::history::Reading;
+use tiertrack_check::sent::Reading;
 use tiertrack_check::violation::Kind::{self, *};
 
-use crate::honest::{RESET_AT, Run, at, covered, covered_to, fleet};
+use crate::honest::{Run, T2, at, covered, covered_to, fleet};
 use crate::{HONEST, found};
 
 /// Each rule's name, its condition in SQL and in Rust, and its `for`.
@@ -17,19 +18,16 @@ const RULES: [Written; 2] = [
 
 fn list(run: &Run, second: Ms) -> Vec<Listed> {
     let (fleet, mut list) = (fleet(), Vec::<Listed>::new());
-    for (sensor, (rule, _, holds, held_for)) in (0..fleet.sensors.len()).flat_map(|it| RULES.map(|rule| (it, rule))) {
+    for (sensor, (rule, _, holds, held_for)) in
+        (0..fleet.sensors.len()).filter(|&it| it != T2).flat_map(|it| RULES.map(|rule| (it, rule)))
+    {
         let depot = fleet.sensors[sensor].depot;
-        let (name, mut open) = (fleet.sensors[sensor].name(), None::<(Listed, Ms, bool)>);
-        let mut close = |open: Option<(Listed, Ms, bool)>, end: Option<Ms>| {
-            let Some((listed, _, is_current)) = open.filter(|(it, last, _)| last - it.start >= held_for) else {
-                return;
-            };
-            let cut = end.is_none() && !is_current;
-            list.push(Listed { end: if cut { Some(RESET_AT) } else { end }, cut, ..listed });
+        let (name, mut open) = (fleet.sensors[sensor].name(), None::<(Listed, Ms)>);
+        let mut close = |open: Option<(Listed, Ms)>, end: Option<Ms>| {
+            list.extend(open.filter(|(it, last)| last - it.start >= held_for).map(|(it, _)| Listed { end, ..it }));
         };
         let rows = covered(&run.sent[depot], covered_to(depot, second));
-        for (_, reading, previous, is_current) in rows.into_iter().filter(|row| row.1.sensor == sensor) {
-            close(open.take_if(|open| open.2 != is_current), None);
+        for (_, reading, previous) in rows.into_iter().filter(|row| row.1.sensor == sensor) {
             if !holds(&reading, previous.map(|it| it.value)) {
                 close(open.take(), Some(reading.time));
                 continue;
@@ -50,7 +48,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
                 acknowledged,
                 acknowledgements,
             };
-            let (listed, last, _) = open.get_or_insert((first, start, is_current));
+            let (listed, last) = open.get_or_insert((first, start));
             (listed.min, listed.max, *last) = (listed.min.min(value), listed.max.max(value), start);
         }
         close(open, None);
@@ -61,7 +59,11 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
 
 /// A list every ten seconds, each of which `doctor` may change. Every excursion had its alert 2.5 s after `for`.
 fn record(run: &Run, doctor: impl Fn(Ms, &mut Vec<Listed>)) -> Excursions {
-    let rules = RULES.map(|(name, when, _, held_for)| Rule { name: name.into(), when: when.into(), held_for });
+    let rules = RULES.map(|(name, when, _, held_for)| Rule {
+        name: name.into(),
+        when: format!("sensor <> 't2' AND {when}"),
+        held_for,
+    });
     let mut record = Excursions::of(rules.into());
     for second in (10..=150).step_by(10) {
         let mut list = list(run, second);
@@ -84,7 +86,7 @@ fn found_after(doctor: impl Fn(&mut Vec<Listed>, usize)) -> Vec<Kind> {
 #[test]
 fn accepts_the_honest_lists_and_times_their_alerts() {
     let closing = list(&HONEST, 150);
-    assert!(closing.len() > 20 && closing.iter().any(|it| it.cut) && closing.iter().any(|it| it.end.is_none()));
+    assert!(closing.len() > 20 && closing.iter().any(|it| it.end.is_none()));
     let verdict = Run { excursions: record(&HONEST, |_, _| {}), ..HONEST.clone() }.judge();
     assert_eq!(verdict.violations.total(), 0, "{}", verdict.violations);
     assert_eq!(

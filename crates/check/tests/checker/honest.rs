@@ -4,9 +4,11 @@
 //! readings. So accepting it also shows that the checker's piecewise truth equals the whole.
 //!
 //! The run lasts 150 s. d2 is cut off from 40 s to 60 s, t3 is silent from 70 s to 90 s, d1's readings from 15 s to
-//! 25 s come late, `hottest` is held from 50 s to 56 s, and d4 loses its disk at 95 s.
+//! 25 s come late, `hottest` is held from 50 s to 56 s, and d4 loses its disk at 95 s, with one batch that was not covered.
+//! t2's readings from 70 s to 78 s come afterwards, one a second and newest first.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rusqlite::Connection;
@@ -15,10 +17,10 @@ use tiertrack_check::archive::Archive;
 use tiertrack_check::excursions::Excursions;
 use tiertrack_check::faults::{Fault, Faults, Outage};
 use tiertrack_check::fleet::Fleet;
-use tiertrack_check::history::{Batch, Loss, Reading, Sent};
 use tiertrack_check::observer::Event;
 use tiertrack_check::questions::{Definition, Within};
 use tiertrack_check::record::{Form, Watched};
+use tiertrack_check::sent::{Batch, Line, Loss, Reading, Sent};
 use tiertrack_check::throttling::Ingress;
 use tiertrack_check::timing::RecoveryFrom;
 use tiertrack_check::{Ms, Observer, Verdict, judge};
@@ -40,6 +42,7 @@ const QUERIES: [(&str, &str, &str, &str, bool, Ms, Within); 7] = [
     ("coldest", "min(value)", "temperature", "AND NOT previous > 3", false, 20, Within::Absolute(0.0)),
     ("rare", "max(value)", "door", "AND value BETWEEN -7.5 AND -7.5", false, 0, Within::Absolute(0.0)),
 ];
+pub const T2: usize = 2;
 pub const RESET_AT: Ms = at(94);
 
 pub const fn at(second: Ms) -> Ms {
@@ -77,7 +80,7 @@ pub fn definitions() -> Vec<Definition> {
 
 fn sent(fleet: &Fleet, depot: usize) -> Sent {
     let batch = |second: Ms| {
-        let reading = |&sensor: &usize| {
+        let reading = |sensor: usize, second: Ms| {
             let noise = (second * second * 31 + second * 7 + sensor as Ms * 13) % 127;
             let value =
                 if fleet.sensors[sensor].name().starts_with('o') { (noise % 2) as f64 } else { noise as f64 / 10.0 };
@@ -85,12 +88,31 @@ fn sent(fleet: &Fleet, depot: usize) -> Sent {
         };
         let speaks = |sensor: &&usize| fleet.sensors[**sensor].name() != "t3" || !(70..90).contains(&second);
         let late = depot == 0 && (15..25).contains(&second);
-        let logged = fleet.depots[depot].sensors.iter().filter(speaks).map(reading).collect();
-        Batch { logged_at: Some(at(if late { 25 } else { second }) + 10), logged, ..Batch::default() }
+        let memory = (80..88).contains(&second).then(|| reading(T2, 157 - second)).filter(|_| depot == 1);
+        let live =
+            fleet.depots[depot].sensors.iter().filter(speaks).filter(|&&it| it != T2 || !(70..78).contains(&second));
+        let taken = live.map(|&sensor| reading(sensor, second)).chain(memory).collect();
+        Batch { logged_at: Some(at(if late { 25 } else { second }) + 10), taken, ..Batch::default() }
     };
     let seconds = (0..SECONDS).filter(|second| depot != 3 || !(95..98).contains(second));
-    let loss = (depot == 3).then_some(Loss { at: at(95), batches: 95, copied: None });
-    Sent { batches: seconds.map(batch).collect(), loss, ..Sent::default() }
+    let mut sent = Sent { batches: seconds.map(batch).collect(), ..Sent::default() };
+    if depot == 3 {
+        sent.losses.push(Loss { at: at(95), batches: 95, copied: 0 });
+        sent.log = Some(log_without(&sent, 94..=94));
+    }
+    sent
+}
+
+/// The log that has every batch but these.
+pub fn log_without(sent: &Sent, batches: RangeInclusive<usize>) -> Vec<Line> {
+    let kept = sent.batches.iter().enumerate().filter(|(place, _)| !batches.contains(place));
+    let line = |batch: &Batch, &Reading { sensor: name, time, value }| Line {
+        logged_at: batch.logged_at.unwrap(),
+        name,
+        time,
+        value,
+    };
+    kept.flat_map(|(_, batch)| batch.taken.iter().map(move |reading| line(batch, reading))).collect()
 }
 
 pub fn covered_to(depot: usize, second: Ms) -> Ms {
@@ -101,38 +123,33 @@ pub fn covered_to(depot: usize, second: Ms) -> Ms {
     }
 }
 
-/// The readings that count, with their `logged_at` and `previous`, and whether `latest` still has them.
-pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<Reading>, bool)> {
-    let afresh = |time: Ms| sent.loss.is_some() && time > RESET_AT;
-    let mut previous = HashMap::new();
-    let mut rows = Vec::new();
-    for batch in &sent.batches {
-        let logged_at = batch.logged_at.unwrap();
-        if logged_at <= to && !(afresh(logged_at) && logged_at < at(95)) {
-            for &reading in &batch.logged {
-                let before = previous.insert((reading.sensor, afresh(logged_at)), reading);
-                rows.push((logged_at, reading, before, afresh(logged_at) == afresh(to)));
-            }
-        }
-    }
-    rows
+/// The readings that count, in order of time, with their `logged_at` and `previous`.
+pub fn covered(sent: &Sent, to: Ms) -> Vec<(Ms, Reading, Option<Reading>)> {
+    let mut log = sent.log.clone().unwrap_or_else(|| log_without(sent, usize::MAX..=usize::MAX));
+    log.retain(|line| line.logged_at <= to);
+    log.sort_by_key(|line| line.time);
+    let mut previous = BTreeMap::new();
+    let row = |Line { logged_at, name: sensor, time, value }| {
+        (logged_at, Reading { sensor, time, value }, previous.insert(sensor, Reading { sensor, time, value }))
+    };
+    log.into_iter().map(row).collect()
 }
 
 fn database(fleet: &Fleet, sent: &[Sent], second: Ms) -> Connection {
     let db = Connection::open_in_memory().unwrap();
     db.execute_batch(
-        "CREATE TABLE log (sensor, kind, region, time, value REAL, previous REAL, current, elapsed REAL);
+        "CREATE TABLE log (sensor, kind, region, time, value REAL, previous REAL, elapsed REAL);
          CREATE TABLE shown (start, length); INSERT INTO shown VALUES (0, 0);
          CREATE VIEW readings AS SELECT * FROM log, shown WHERE time >= start AND time < start + length;
-         CREATE VIEW latest AS SELECT *, max(time) FROM log WHERE current GROUP BY sensor;",
+         CREATE VIEW latest AS SELECT *, max(time) FROM log GROUP BY sensor;",
     )
     .unwrap();
-    let mut insert = db.prepare("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?, ?)").unwrap();
+    let mut insert = db.prepare("INSERT INTO log VALUES (?, ?, ?, ?, ?, ?, ?)").unwrap();
     for (depot, sent) in sent.iter().enumerate() {
-        for (_, Reading { sensor, time, value }, previous, current) in covered(sent, covered_to(depot, second)) {
+        for (_, Reading { sensor, time, value }, previous) in covered(sent, covered_to(depot, second)) {
             let labels = &fleet.sensors[sensor].labels;
             let (previous, elapsed) = previous.map(|it| (it.value, (time - it.time) as f64 / 1000.0)).unzip();
-            insert.execute((&labels[0], &labels[2], &labels[3], time, value, previous, current, elapsed)).unwrap();
+            insert.execute((&labels[0], &labels[2], &labels[3], time, value, previous, elapsed)).unwrap();
         }
     }
     drop(insert);
@@ -152,9 +169,10 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         hub: Some(fleet.hubs[fleet.depots[depot].home].clone()),
         covered_to: Some(to),
         readings: rows.len() as u64,
+        pending: 0,
         stale,
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
-        reset_at: (sent.loss.is_some() && to > RESET_AT).then_some(RESET_AT),
+        reset_at: (!sent.losses.is_empty() && to > RESET_AT).then_some(RESET_AT),
         lost: Vec::new(),
         archived_to: None,
         copied_to: None,
@@ -199,6 +217,7 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
                 low: value,
                 high: value,
                 settled: window.is_some_and(|start| least >= Some(start + every * 1000)),
+                superseded: false,
                 certain: None,
                 covered_to: least,
                 stale_sources: stale.values().filter(|stale| **stale).count() as u32,

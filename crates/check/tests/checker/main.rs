@@ -5,6 +5,8 @@ mod copies;
 mod excursions;
 mod harsh;
 mod honest;
+mod late;
+mod lost_disks;
 mod richer;
 mod timing;
 mod waivers;
@@ -16,9 +18,9 @@ use honest::{Run, at};
 use tiertrack_check::Ms;
 use tiertrack_check::api::{Row, Source};
 use tiertrack_check::faults::{Fault, Outage};
-use tiertrack_check::history::Reading;
 use tiertrack_check::observer::Event;
 use tiertrack_check::record::Form;
+use tiertrack_check::sent::Reading;
 use tiertrack_check::throttling::Excuses;
 use tiertrack_check::violation::Kind::{self, *};
 
@@ -57,12 +59,12 @@ fn accepts_the_honest_run_and_measures_it() {
 #[test]
 fn rejects_a_lost_reading() {
     let extra = Reading { sensor: 0, time: at(33) + 1, value: -5.0 };
-    assert_eq!(found(|run| run.sent[0].batches[33].logged.push(extra)), [Count, Bound]);
+    assert_eq!(found(|run| run.sent[0].batches[33].taken.push(extra)), [Count, Bound]);
 }
 
 #[test]
 fn rejects_a_reading_lost_from_the_rows_but_not_from_the_count() {
-    assert_eq!(found(|run| run.sent[2].batches[33].logged[0].value += 0.01), [Bound]);
+    assert_eq!(found(|run| run.sent[2].batches[33].taken[0].value += 0.01), [Bound]);
 }
 
 #[test]
@@ -480,21 +482,15 @@ fn the_age_of_coverage_counts_a_wait_that_ends_in_another_fault() {
 }
 
 #[test]
-fn a_wait_that_the_contract_allows_is_told_apart_and_still_counts_in_the_age_of_coverage() {
-    let ages = |others: &[(&str, Ms)]| {
-        let mut run = HONEST.clone();
-        let waiting = run.frames[99].sources[3].clone();
-        run.frames[100..145].iter_mut().for_each(|frame| frame.sources[3] = waiting.clone());
-        let kill =
-            |&(node, to): &(&str, Ms)| Outage { node: node.into(), fault: Fault::Kill, from: at(95), to: at(to) };
-        run.outages.extend(others.iter().map(kill));
-        let timing = run.judge().timing;
-        assert_eq!(timing.coverage_age(), 51_005, "d4 is covered to 94 s until 145 s");
-        (timing.coverage_age_lost_with_hub, timing.coverage_age_otherwise)
-    };
-    assert_eq!(ages(&[("h2", 97), ("d3", 140)]), (51_005, 8005));
-    assert_eq!(ages(&[("d3", 140)]).1, 51_005, "its hub was not lost");
-    assert_eq!(ages(&[("h2", 97), ("d3", 110)]).1, 51_005, "d3 has been back for over 30 s");
+fn a_disk_that_is_lost_with_its_hub_excuses_no_wait_for_a_neighbour() {
+    let mut run = HONEST.clone();
+    let waiting = Source { stale: true, ..run.frames[99].sources[3].clone() };
+    run.frames[100..145].iter_mut().for_each(|frame| frame.sources[3] = waiting.clone());
+    let kill = |(node, to): (&str, Ms)| Outage { node: node.into(), fault: Fault::Kill, from: at(95), to: at(to) };
+    run.outages.extend([("h2", 97), ("d3", 140)].map(kill));
+    let verdict = run.judge();
+    assert_eq!(verdict.timing.coverage_age(), 51_005, "d4 is covered to 94 s until 145 s");
+    assert!(verdict.violations.to_string().contains("d4 of h2 has had a path for 30 s"));
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn ranking(run: &mut Run, second: usize) -> &mut Vec<Row> {
 
 /// Gives the last place of the closing ranking to the coldest thermometer, with its true value.
 fn rank_the_coldest(run: &mut Run) {
-    let last = run.sent.iter().flat_map(|sent| &sent.batches.last().unwrap().logged);
+    let last = run.sent.iter().flat_map(|sent| &sent.batches.last().unwrap().taken);
     let thermometers = last.map(|it| (["t1", "", "t2", "u2", "t3", "", "t4", ""][it.sensor], it.value));
     let (name, value) = thermometers.filter(|it| !it.0.is_empty()).min_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
     let row = &mut ranking(run, LAST)[1];

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tiertrack_check::history::Reading;
+use tiertrack_check::sent::Reading;
 use tiertrack_check::violation::Kind::{self, Progress};
 
 use crate::honest::{Run, at};
@@ -28,7 +28,7 @@ fn found_throttled(seconds: Range<usize>, percent: u64) -> Vec<Kind> {
 
 /// Makes one reading that the depot logged in this second that many minutes old.
 fn backdate(run: &mut Run, depot: usize, second: usize, minutes: i64) {
-    let Reading { time, .. } = &mut run.sent[depot].batches[second].logged[0];
+    let Reading { time, .. } = &mut run.sent[depot].batches[second].taken[0];
     *time -= minutes * 60_000;
 }
 

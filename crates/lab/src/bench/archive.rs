@@ -133,8 +133,6 @@ impl Reader {
                 let log_times = rows.iter().filter_map(|row| Some((row.point.time, row.logged_at?)));
                 holdings.log_times.insert(sensor.into(), log_times.collect());
             }
-            let lost = selection.coverage().flat_map(|(_, coverage)| coverage.lost.iter());
-            holdings.lost.extend(lost.map(|(after, to)| (after + 1, to)));
             Ok(holdings)
         })
     }

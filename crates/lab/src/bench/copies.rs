@@ -8,7 +8,7 @@ use rand::Rng;
 use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::violation::{Kind, Violations};
 use tiertrack_check::{GRACE, Ms};
-use tiertrack_query::Mark;
+use tiertrack_query::{Mark, Record};
 use tiertrack_store::{Limits, MemoryDisk, Query, Store};
 
 use super::client::{Node, Nodes, Role};
@@ -19,7 +19,7 @@ use super::schedule::{Planner, REST, Target};
 const SAMPLE: usize = 60;
 
 /// A reading's log time, its own time, and its value in thousandths.
-type Line = (Option<Ms>, Ms, i64);
+type Line = (Ms, Ms, i64);
 
 impl Planner<'_> {
     /// Plain chaos wipes hubs' disks and puts old ones back. This fills and damages them too, sometimes with their watchers'.
@@ -49,10 +49,7 @@ pub async fn check(nodes: &Nodes, outages: &[Outage]) -> Result<Violations> {
     let mut logs = BTreeMap::new();
     for depot in depots.iter().step_by(depots.len().div_ceil(SAMPLE).max(1)) {
         let csv = nodes.api(depot).1.get(&format!("/api/v1/readings?from=0&to={}", now() + 86_400_000)).await?;
-        // After a reset, a depot shows some readings at the later log times at which they count.
-        let was_reset =
-            outages.iter().any(|it| it.node == depot.name && matches!(it.fault, Fault::Wipe | Fault::OldCopy));
-        logs.insert(depot.name.clone(), read_log(&csv, !was_reset)?);
+        logs.insert(depot.name.clone(), read_log(&csv)?);
     }
     let (began, wanted, mut found) = (now(), nodes.of(Role::Hub).count().min(2), Violations::default());
     loop {
@@ -74,10 +71,8 @@ pub async fn check(nodes: &Nodes, outages: &[Outage]) -> Result<Violations> {
     Ok(found)
 }
 
-fn read_log(csv: &str, has_log_times: bool) -> Result<BTreeSet<Line>> {
-    let line = |row: csv::Result<(Ms, String, Ms, f64)>| {
-        row.map(|it| (has_log_times.then_some(it.0), it.2, (it.3 * 1000.0).round() as i64))
-    };
+fn read_log(csv: &str) -> Result<BTreeSet<Line>> {
+    let line = |row: csv::Result<(Ms, String, Ms, f64)>| row.map(|it| (it.0, it.2, (it.3 * 1000.0).round() as i64));
     csv::Reader::from_reader(csv.as_bytes()).deserialize().map(line).collect::<Result<_, _>>().context("a depot's log")
 }
 
@@ -98,12 +93,15 @@ fn count_holders(nodes: &Nodes, logs: &BTreeMap<String, BTreeSet<Line>>) -> Resu
     for hub in nodes.of(Role::Hub) {
         let mut store = open(hub)?;
         for ((depot, log), count) in logs.iter().zip(holders.values_mut()) {
-            let has_log_times = log.first().is_some_and(|line| line.0.is_some());
             let mut has_all = |&end: &Mark| {
                 let stretches = store.read(&Query::new(depot, end, -1, Ms::MAX)).stretches;
                 let batches = stretches.iter().flat_map(|stretch| &stretch.batches);
                 let lines = batches.flat_map(|batch| {
-                    batch.readings.iter().map(|it| (has_log_times.then_some(batch.logged_at), it.time, it.value))
+                    let late = batch.others.iter().filter_map(|record| match record {
+                        Record::Late { reading, .. } => Some(reading),
+                        _ => None,
+                    });
+                    batch.readings.iter().chain(late).map(|it| (batch.logged_at, it.time, it.value))
                 });
                 log.is_subset(&lines.collect())
             };

@@ -163,17 +163,18 @@ async fn correct(admin: &Admin, checked: &check::fleet::Fleet, mut fleet: Fleet)
         corrections::make(&mut fleet, correction);
         let body = block_in_place(|| json!(fleet));
         // If the reply is cut short, asking again changes nothing and gives the version.
-        let version = loop {
+        let (version, moved_at) = loop {
             let Some((_, reply)) =
                 admin.request(Change::ApplyFleet, Method::PUT, "/api/v1/fleet", Some(&body), serial).await
             else {
                 return;
             };
-            if let Some(version) = reply.json::<Value>().await.ok().and_then(|reply| reply["version"].as_u64()) {
-                break version;
+            let reply = reply.json::<Value>().await.unwrap_or_default();
+            if let Some(version) = reply["version"].as_u64() {
+                break (version, reply["moved_at"].as_i64());
             }
         };
-        checked.note_version(version);
+        checked.note_version(version, moved_at);
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::edits::Edit;
-use super::feeder::Feed;
+use super::feed::Feed;
 use super::plan::Plan;
 use super::traffic::Traffic;
 use super::usage::Usage;

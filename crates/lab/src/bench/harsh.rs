@@ -86,9 +86,8 @@ impl Planner<'_> {
         let depots: Vec<_> = rigged_depots(self.fleet).map(Target::Depot).collect();
         self.power_cuts_and_clock_steps(&depots);
         let restores = self.root_faults();
-        self.old_copies_become_wipes(&restores);
         self.trims(&depots);
-        self.clones(&restores);
+        self.clones(&restores, GRACE..2 * GRACE);
         self.damaged_depots();
         self.wrong_years(&depots);
         self.lasting_wrong_clocks(&depots);
@@ -202,18 +201,6 @@ impl Planner<'_> {
         restores
     }
 
-    /// An old copy of a depot may have logged readings that the roots had covered, and that restored roots have not.
-    /// Nothing says whether those count, so such a depot comes back empty instead.
-    fn old_copies_become_wipes(&mut self, restores: &[Range<Ms>]) {
-        for it in
-            self.planned.iter_mut().filter(|it| matches!((it.target, it.fault), (Target::Depot(_), Fault::OldCopy)))
-        {
-            if restores.iter().any(|restore| overlap(restore, &(it.during.start..it.during.end + 2 * GRACE))) {
-                it.fault = Fault::Wipe;
-            }
-        }
-    }
-
     /// One of `depots` that has no fault `during` some time, and whose log nothing else destroys: the checker follows one
     /// such event for each depot.
     fn undisturbed(&mut self, depots: &[Target], during: Range<Ms>) -> Option<Target> {
@@ -255,9 +242,9 @@ impl Planner<'_> {
     }
 
     /// Nobody can tell a copy from an old disk unless the real depot is reporting, to roots that remember it.
-    fn clones(&mut self, restores: &[Range<Ms>]) {
+    pub(super) fn clones(&mut self, restores: &[Range<Ms>], gap: Range<Ms>) {
         let depots = self.all_depots();
-        self.lane(GRACE..2 * GRACE, &[Fault::Clone], |planner, fault, from, length| {
+        self.lane(gap, &[Fault::Clone], |planner, fault, from, length| {
             let during = from..from + length.max(2 * REST);
             let around = during.start - GRACE..during.end + REST;
             if !restores.iter().any(|restore| around.contains(&restore.end))

@@ -13,9 +13,11 @@ mod corrections;
 mod edits;
 mod evidence;
 mod excursions;
+mod feed;
 mod feeder;
 pub(crate) mod firewall;
 mod gates;
+mod gateway;
 mod harsh;
 pub mod hosts;
 mod injector;
@@ -24,6 +26,7 @@ pub(crate) mod network;
 mod overload;
 pub(crate) mod plan;
 mod report;
+mod resend;
 mod rig;
 pub(crate) mod schedule;
 mod timeline;
@@ -147,6 +150,10 @@ fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
     let shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
     if args.plan.scenario == Scenario::Chaos { shape.write_with_richer_queries(dir) } else { shape.write(dir) }?;
+    if args.plan.scenario == Scenario::Chaos {
+        let queries = dir.join("queries.toml");
+        std::fs::write(&queries, std::fs::read_to_string(&queries)? + gateway::SUPERSEDED_QUERY)?;
+    }
     if args.plan.variant == Some(Variant::Corrections) {
         corrections::write(dir, &args.plan)?;
     }

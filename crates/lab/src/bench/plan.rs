@@ -73,6 +73,8 @@ pub enum Variant {
     Upgrade,
     /// flood: the bounds stay, but exact queries by sensor need several times the limit until a minute before the end.
     Overload,
+    /// chaos: many depots are wiped, put back and cloned, and their gateways then send everything again.
+    Resend,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -127,7 +129,7 @@ impl Plan {
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
                 | (Thrash, Some(Hop | Flip | Thaw | Chatter))
-                | (Chaos, Some(Harsh | Upgrade | Corrections))
+                | (Chaos, Some(Harsh | Upgrade | Corrections | Resend))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");
         Ok(())

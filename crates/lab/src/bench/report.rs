@@ -15,11 +15,11 @@ use super::plan::{Scenario, Variant};
 use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
-use super::{archive, feeder, gates};
+use super::{archive, feed, gates};
 use tiertrack_check::faults::{Fault, Faults, Node, Outage};
 use tiertrack_check::fleet::Fleet;
-use tiertrack_check::history::Sent;
 use tiertrack_check::record::Watched;
+use tiertrack_check::sent::Sent;
 use tiertrack_check::throttling::Ingress;
 use tiertrack_check::timing::{Incident, RecoveryFrom};
 use tiertrack_check::violation::Kind;
@@ -79,8 +79,6 @@ pub struct Report {
     pub coverage_age_worst_ms: Ms,
     coverage_age_worst_of: String,
     coverage_age_worst_at_s: Ms,
-    coverage_age_lost_with_hub_ms: Ms,
-    coverage_age_otherwise_ms: Ms,
     recovery_p50_ms: Option<Ms>,
     recovery_p90_ms: Option<Ms>,
     pub recovery_p99_ms: Option<Ms>,
@@ -177,7 +175,7 @@ pub fn conclude(
     let holdings = |depot: usize| Some(archive.as_ref()?.holdings(&fleet.depots[depot].name).unwrap_or_default());
     let sent = |depot| match feeds.get(&depot) {
         Some(feed) => Sent { archived: holdings(depot), ..feed.replay(&workload, depot) },
-        None => feeder::infer(&workload, depot, &watched.depots[depot]),
+        None => feed::infer(&workload, depot, &watched.depots[depot]),
     };
     let (traffic, usage) = (Traffic::combine(&traffic).context("no record has traffic")?, Usage::combine(usage));
     let ingress = Ingress::new(&traffic.ingress(), limit(&fleet));
@@ -257,8 +255,6 @@ pub fn conclude(
         coverage_age_worst_ms: timing.coverage_age(),
         coverage_age_worst_of: fleet.depots[timing.oldest.1].name.clone(),
         coverage_age_worst_at_s: (timing.oldest.2 - start).max(0) / 1000,
-        coverage_age_lost_with_hub_ms: timing.coverage_age_lost_with_hub,
-        coverage_age_otherwise_ms: timing.coverage_age_otherwise,
         recovery_p50_ms: percentile(50),
         recovery_p90_ms: percentile(90),
         recovery_p99_ms: percentile(99),

@@ -79,6 +79,10 @@ pub fn draw(fleet: &Fleet, plan: &Plan) -> Vec<Planned> {
         (Scenario::Failover, Some(_)) => planner.leader_failures(Fault::Pause),
         (Scenario::Chaos, None | Some(Variant::Corrections)) => planner.chaos(),
         (Scenario::Chaos, Some(Variant::Upgrade)) => planner.upgrade_and_roll_back(),
+        (Scenario::Chaos, Some(Variant::Resend)) => {
+            planner.chaos();
+            planner.resend();
+        }
         (Scenario::Chaos, Some(_)) => {
             planner.chaos();
             planner.rng = plan.dice(Dice::Harsh, 0);
@@ -96,7 +100,9 @@ impl Planner<'_> {
         let needs = |fault, during: &Range<Ms>| {
             during.start - if matches!(fault, Fault::OldCopy | Fault::Clone) { COPY_AGE } else { 0 }..during.end + REST
         };
-        let loses_disk = |fault| matches!(target, Target::Depot(_)) && matches!(fault, Fault::Wipe | Fault::OldCopy);
+        // Among restores, the checker follows one lost disk for each depot.
+        let is_limited = matches!(target, Target::Depot(_)) && self.plan.variant == Some(Variant::Harsh);
+        let loses_disk = |fault| is_limited && matches!(fault, Fault::Wipe | Fault::OldCopy);
         let ours = needs(fault, &during);
         let clashes = |other: &Planned| {
             let theirs = needs(other.fault, &other.during);
@@ -235,7 +241,6 @@ impl Planner<'_> {
     fn chaos(&mut self) {
         use Fault::*;
         let (depots, hubs) = (self.fleet.depots.len(), self.fleet.hubs.len());
-        // A lost depot disk excuses its open windows from settling, so it is the rarest fault.
         let depot_faults = [&[Kill; 4][..], &[Pause, Pause, Cut, Cut, Mute, Deaf, Wipe, OldCopy]].concat();
         for _ in 0..2 + depots / 150 {
             self.lane(1000..8000, &depot_faults, |planner, fault, from, length| {

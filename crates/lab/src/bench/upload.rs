@@ -1,6 +1,6 @@
 //! `storm --variant history`: one depot's gateway comes online, and uploads weeks of once-a-minute readings.
 //!
-//! A sensor's times must rise, so the depot is sent nothing before that. The upload takes the place of the first
+//! The depot is sent nothing before that. The upload takes the place of the first
 //! seconds of its trace, one request for each, so it is recorded and replayed like any other batch.
 
 use std::ops::Range;

@@ -21,7 +21,7 @@ use super::upload::{MINUTE, Upload};
 use tiertrack_check::Ms;
 use tiertrack_check::faults::Fault;
 use tiertrack_check::fleet::Fleet;
-use tiertrack_check::history::Reading;
+use tiertrack_check::sent::Reading;
 
 /// The outage whose readings a storm must buffer, however short its cut.
 const STORM_SECONDS: u32 = 1200;
@@ -97,7 +97,7 @@ pub struct Trace<'a> {
 }
 
 impl Trace<'_> {
-    /// Going back costs a replay from the start, which happens once for each lost disk.
+    /// Going back costs a replay from the start.
     pub fn readings(&mut self, seconds: Range<u32>) -> Vec<Reading> {
         if seconds.start < self.second {
             *self = self.workload.trace(self.depot);

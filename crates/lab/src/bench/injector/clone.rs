@@ -1,4 +1,4 @@
-//! A second process on an image of a depot's disk, with the depot's name and keys and no sensors.
+//! A second process on an image of a depot's disk, with the depot's name and keys.
 
 use std::net::TcpListener;
 use std::process::{Child, Command};
@@ -12,7 +12,7 @@ use crate::bench::network::{Network, spawn};
 /// It is killed when this is dropped.
 pub struct DepotClone {
     process: Child,
-    api: Api,
+    pub api: Api,
 }
 
 impl DepotClone {

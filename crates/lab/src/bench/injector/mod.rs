@@ -27,15 +27,15 @@ use self::proof::{Canary, ClockProbe, Contents, Drops, Process};
 use self::restore::Restore;
 use super::client::{Node, Role};
 use super::clock::{Stopwatch, now};
-use super::feeder::Feed;
+use super::feed::Feed;
 use super::firewall::{Cuts, Firewall};
 use super::harsh;
 use super::network::Network;
-use super::plan::{Dice, Plan};
+use super::plan::{Dice, Plan, Variant};
 use super::schedule::{COPY_AGE, LULL_EVERY, Planned, Target};
 use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::fleet::Fleet;
-use tiertrack_check::losses::{Cause, Destroyed};
+use tiertrack_check::losses::Damage;
 use tiertrack_check::violation::{Kind, Violations};
 use tiertrack_check::{GRACE, Ms};
 
@@ -167,7 +167,7 @@ impl Injector<'_> {
                     }
                     Step::End => {
                         let Some(it) = active.remove(&id) else { continue };
-                        self.end(id, fault, &it, &mut books).await?;
+                        self.end(id, (target, fault), &it, &mut books).await?;
                         let node = self.network.nodes.nodes[it.node].name.clone();
                         outages.push(Outage { node, fault, from: it.from.unwrap_or(to), to });
                     }
@@ -265,7 +265,7 @@ impl Injector<'_> {
         let Planned { target, fault, ref during } = schedule[id];
         let mut active = Active { node, process: proof::running(self.network.pid(node)), ..Active::default() };
         let (nodes, mut dice, mut detail) = (&self.network.nodes, self.plan.dice(Dice::Steps, id), String::new());
-        let Node { name, data, .. } = &nodes.nodes[node];
+        let (Node { name, data, .. }, resends) = (&nodes.nodes[node], self.plan.variant == Some(Variant::Resend));
         match fault {
             Fault::Clock | Fault::WrongYear => {
                 // A machine whose clock has no battery boots in the first minutes of 1970.
@@ -299,6 +299,7 @@ impl Injector<'_> {
                 let mut feed = self.hold_feeder(target).await?;
                 self.network.signal(node, Signal::KILL);
                 feed.iter_mut().for_each(|feed| feed.disk_lost(now()));
+                feed.iter_mut().filter(|_| resends).for_each(|feed| feed.gateway.send_again_from(0));
             }
             Fault::Restore => {
                 if let Some(restore) = books.restores.get_mut(&id) {
@@ -322,14 +323,20 @@ impl Injector<'_> {
                 let offline = |it: &Planned| (it.target, it.fault, it.during.end) == (target, Fault::Drop, during.end);
                 let bit = block_in_place(|| Bit::choose(data, schedule.iter().any(offline), &mut dice))?;
                 if let Some((feed, [after, until])) = feed.as_mut().zip(files::span(data, &bit.file)?) {
-                    let cause = Cause::Damage { at: now(), batches: feed.batches() };
-                    feed.destroyed = Some(Destroyed { cause, after, until });
+                    feed.damage = Some(Damage { at: now(), batches: feed.posts.len(), after, until });
                 }
                 self.require(block_in_place(|| bit.flip()), node, fault, &mut books.found);
                 detail = format!(" {bit:?}");
             }
             Fault::Clone => {
-                active.clone = Some(DepotClone::start(self.network, node)?);
+                let clone = active.clone.insert(DepotClone::start(self.network, node)?);
+                if let Some(mut feed) = self.hold_feeder(target).await? {
+                    feed.was_cloned = true;
+                    if resends {
+                        feed.clone = Some(clone.api.clone());
+                        feed.gateway.send_again_from(0);
+                    }
+                }
                 let failure = (Kind::Alarm, format!("no alarm says that there is a copy of {name}"));
                 books.check_later(failure, during.end - during.start + GRACE, alarms::raised(nodes, "copied", name));
             }
@@ -368,8 +375,7 @@ impl Injector<'_> {
                     tokio::time::sleep(Duration::from_secs(1)).await;
                 }
                 let mut feed = self.hold_feeder(target).await?.context("only depots trim")?;
-                let until = Some(files::trimmed_to(data)?);
-                feed.destroyed = Some(Destroyed { cause: Cause::Trimming, after: None, until });
+                feed.trimmed_to = Some(files::trimmed_to(data)?);
                 Ok(())
             }
             Fault::FullDisk => bail!("the lab cannot fill a disk"),
@@ -377,10 +383,11 @@ impl Injector<'_> {
     }
 
     /// What became of a disk can be seen only here, between putting it back and starting its node.
-    async fn end(&self, id: usize, fault: Fault, active: &Active, books: &mut Books) -> Result<()> {
+    async fn end(&self, id: usize, (target, fault): (Target, Fault), active: &Active, books: &mut Books) -> Result<()> {
         let (node, listing) = (active.node, &self.network.nodes.nodes[active.node]);
         match fault {
             Fault::Pause => self.network.signal(node, Signal::CONT),
+            Fault::Clone => self.hold_feeder(target).await?.iter_mut().for_each(|feed| feed.clone = None),
             Fault::FullStore => self.network.fill_disk(node, false)?,
             Fault::Clock | Fault::WrongYear => self.network.rig(node)?.set_clock(0.0)?,
             Fault::PowerLoss => block_in_place(|| self.network.rig(node)?.restore_power())?,

@@ -1,0 +1,237 @@
+//! The runs in a depot's history: those that must be listed just as they are, and those that late readings leave less sure.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use rusqlite::Statement;
+
+use super::{Listed, Rule};
+use crate::Ms;
+use crate::corrections::Step;
+use crate::fleet::Fleet;
+use crate::history::History;
+use crate::questions::{sensor_table, words};
+
+/// How far a depot was covered before a list was asked for, and after it had come.
+pub type Covered = (Option<Ms>, Option<Ms>);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Point {
+    logged_at: Ms,
+    sensor: usize,
+    time: Ms,
+    value: f64,
+    is_late: bool,
+}
+
+/// A run that is an excursion.
+#[derive(PartialEq)]
+pub struct Run {
+    points: Vec<Point>,
+    pub confirmed_at: Ms,
+    /// The first reading that fails.
+    end: Option<Point>,
+    /// The step that cuts it.
+    cut_in: Step,
+    /// A period confirms it at just about the time that its depot heard of that.
+    pub is_optional: bool,
+}
+
+/// What one rule makes of one sensor's stay.
+#[derive(Default)]
+pub struct Runs {
+    /// By start, those that no late reading has touched.
+    pub exact: BTreeMap<Ms, Run>,
+    /// Every other, in each form that it had, from its first reading to its last. With it are the log time from which it may be
+    /// listed, and the one from which it must be, if there is one.
+    pub loose: Vec<(RangeInclusive<Ms>, Ms, Option<Ms>)>,
+    /// The log time and own time of each reading in order that fails, both as it came and in the end.
+    failed_at: Vec<(Ms, Ms)>,
+    /// The stay's readings, if there are such runs.
+    points: Vec<Point>,
+}
+
+impl Run {
+    fn confirmed(points: &[Point], end: Option<Point>, held_for: Ms, fleet: &Fleet) -> Option<Run> {
+        let (first, deadline) = (points[0], points[0].logged_at + held_for);
+        let (has_period, uploads_every) = (fleet.period(first.sensor).is_some(), fleet.uploads_every(first.sensor));
+        let far_enough = points.iter().chain(end.iter().filter(|_| has_period));
+        let by_reading = far_enough.filter(|it| it.time - first.time >= held_for).map(|it| it.logged_at).min();
+        let due = |point: &Point| uploads_every.map_or(deadline, |wait| deadline.max(point.logged_at) + wait);
+        let followed_at = points[1..].iter().chain(&end).map(|next| next.logged_at).chain([Ms::MAX]);
+        let stood_at = points.iter().map(due).zip(followed_at).find(|(due, next)| due < next).map(|it| it.0);
+        let confirmed_at = by_reading.into_iter().chain(stood_at.filter(|_| has_period)).min()?;
+        Some(Run { points: points.to_vec(), confirmed_at, end, cut_in: Step::MAX, is_optional: false })
+    }
+
+    /// `None` if it had certainly been cut by the time that would confirm it.
+    fn until_cut(self, cut_in: Step, history: &History) -> Option<Run> {
+        let (least, greatest) = history.steps_at(Some(self.confirmed_at));
+        let is_by_reading = self.points.iter().chain(&self.end).any(|it| it.logged_at >= self.confirmed_at);
+        let is_optional = !is_by_reading && cut_in != Step::MAX && greatest >= cut_in;
+        (is_by_reading || least < cut_in).then_some(Run { cut_in, is_optional, ..self })
+    }
+
+    fn span(&self) -> RangeInclusive<Ms> {
+        self.points[0].time..=self.points[self.points.len() - 1].time
+    }
+
+    fn extremes(&self) -> (f64, f64) {
+        self.points.iter().fold((f64::MAX, f64::MIN), |(min, max), it| (min.min(it.value), max.max(it.value)))
+    }
+
+    pub fn summary(&self) -> (Option<Point>, (f64, f64)) {
+        (self.end, self.extremes())
+    }
+
+    pub fn fits(&self, listed: &Listed, (before, after): Covered, history: &History) -> bool {
+        let has_had = |value| self.points.iter().any(|it| Some(it.logged_at) <= after && is_same(it.value, value));
+        let is_cut_by = |step: Step| self.end.is_none() && self.cut_in != Step::MAX && step >= self.cut_in;
+        let ends_well = match (listed.end, listed.cut) {
+            (None, false) if is_cut_by(history.steps_at(before).0) => false,
+            (None, false) => self.end.is_none_or(|it| Some(it.logged_at) > before),
+            (None, true) => false,
+            (Some(end), false) => {
+                let (min, max) = self.extremes();
+                self.end.is_some_and(|it| it.time == end && Some(it.logged_at) <= after)
+                    && is_same(listed.min, min)
+                    && is_same(listed.max, max)
+            }
+            (Some(end), true) => is_cut_by(history.steps_at(Some(end)).1) && Some(end) <= after,
+        };
+        ends_well && has_had(listed.min) && has_had(listed.max) && listed.min <= listed.max
+    }
+}
+
+impl Runs {
+    /// Whether an excursion overlaps a loose run, begins and ends at readings, and has extremes that were read meanwhile.
+    pub fn allow(&self, listed: &Listed, (before, after): Covered) -> bool {
+        let has_ended =
+            self.failed_at.iter().any(|&(logged_at, time)| Some(logged_at) <= before && time > listed.start);
+        let covered = || self.points.iter().filter(|it| Some(it.logged_at) <= after);
+        let is_read = |time: Ms| covered().any(|it| it.time == time);
+        let has_had = |value| covered().any(|it| listed.overlaps(&(it.time..=it.time)) && is_same(it.value, value));
+        self.loose.iter().any(|(span, from, _)| Some(*from) <= after && listed.overlaps(span))
+            && is_read(listed.start)
+            && (listed.cut || listed.end.map_or(!has_ended, is_read))
+            && has_had(listed.min)
+            && has_had(listed.max)
+    }
+}
+
+fn is_same(a: f64, b: f64) -> bool {
+    (a - b).abs() < 1e-6
+}
+
+/// Asks SQLite whether readings satisfy one rule. A sensor has few different pairs of `value` and `previous`, and each is asked once.
+struct Finder<'a> {
+    fleet: &'a Fleet,
+    history: &'a History,
+    rule: &'a Rule,
+    select: Statement<'a>,
+    holds: HashMap<(usize, u64, Option<u64>), bool>,
+}
+
+impl Finder<'_> {
+    /// The step in which a sensor leaves its depot, or is given another label that the rule reads.
+    fn cut_in(&self, sensor: usize) -> Step {
+        let (old, read) = (&self.fleet.sensors[sensor], Vec::from_iter(words(&self.rule.when)));
+        let carries_on = self.fleet.relabelled_as(sensor).is_some_and(|new| {
+            let labels = self.fleet.columns.iter().zip(old.labels.iter().zip(&self.fleet.sensors[new].labels));
+            labels.filter(|(column, _)| read.contains(&column.as_str())).all(|(_, (old, new))| old == new)
+        });
+        if carries_on { Step::MAX } else { old.steps.end }
+    }
+
+    /// `points` are in order of time.
+    fn holds(&mut self, points: &[Point]) -> Result<Vec<bool>> {
+        let (mut holds, mut previous) = (Vec::new(), None::<f64>);
+        for point in points {
+            let key = (point.sensor, point.value.to_bits(), previous.map(f64::to_bits));
+            if !self.holds.contains_key(&key) {
+                let holds = self.select.exists((point.sensor as i64, point.value, previous))?;
+                self.holds.insert(key, holds);
+            }
+            holds.push(self.holds[&key]);
+            previous = Some(point.value);
+        }
+        Ok(holds)
+    }
+
+    fn runs(&mut self, points: &[Point]) -> Result<Vec<Run>> {
+        let holds = self.holds(points)?;
+        let joins = |a: &Point, b: &Point| a.sensor == b.sensor || self.cut_in(a.sensor.min(b.sensor)) == Step::MAX;
+        let (mut runs, mut first) = (Vec::new(), 0);
+        for (place, last) in points.iter().enumerate() {
+            let next = points.get(place + 1).filter(|next| joins(last, next));
+            if next.is_none() || holds[place + 1] != holds[place] {
+                let own = &points[std::mem::replace(&mut first, place + 1)..=place];
+                let run = holds[place].then(|| Run::confirmed(own, next.copied(), self.rule.held_for, self.fleet));
+                runs.extend(run.flatten().and_then(|run| run.until_cut(self.cut_in(last.sensor), self.history)));
+            }
+        }
+        Ok(runs)
+    }
+
+    /// Late readings split and remove nothing. So a run of the readings that came in order may be listed, and so may any run that
+    /// was true just before or just after a late reading. One that is long enough by its readings alone must be.
+    fn of_stay(&mut self, points: &[Point]) -> Result<Runs> {
+        let those = |test: &dyn Fn(&Point) -> bool| Vec::from_iter(points.iter().copied().filter(test));
+        let in_order = self.runs(&those(&|it| !it.is_late))?;
+        let mut exact = BTreeMap::from_iter(in_order.into_iter().map(|run| (run.points[0].time, run)));
+        let late = those(&|it| it.is_late);
+        if late.is_empty() {
+            return Ok(Runs { exact, ..Runs::default() });
+        }
+        let mut moments = Vec::from_iter(late.iter().flat_map(|it| [it.logged_at - 1, it.logged_at]).chain([Ms::MAX]));
+        moments.sort_unstable();
+        moments.dedup();
+        let last = self.runs(points)?;
+        let touched = exact.extract_if(.., |_, run| !last.contains(run));
+        let mut loose = Vec::from_iter(touched.map(|(_, run)| (run.span(), run.confirmed_at, None)));
+        for moment in moments {
+            for run in self.runs(&those(&|it| it.logged_at <= moment))? {
+                let (span, whole_at) = (run.span(), run.points.iter().map(|it| it.logged_at).max());
+                let due = whole_at.filter(|_| span.end() - span.start() >= self.rule.held_for);
+                let entry = (span, run.confirmed_at, due);
+                loose.extend((!exact.contains_key(entry.0.start()) && !loose.contains(&entry)).then_some(entry));
+            }
+        }
+        if loose.is_empty() {
+            return Ok(Runs { exact, ..Runs::default() });
+        }
+        let in_the_end = points.iter().zip(self.holds(points)?).filter(|(it, _)| !it.is_late);
+        let both = in_the_end.zip(self.holds(&those(&|it| !it.is_late))?);
+        let failed_at = both.filter(|((_, now), then)| !now && !then).map(|((it, _), _)| (it.logged_at, it.time));
+        Ok(Runs { exact, loose, failed_at: failed_at.collect(), points: points.to_vec() })
+    }
+}
+
+/// A depot's runs, by rule and sensor.
+pub fn find<'a>(
+    fleet: &'a Fleet,
+    depot: usize,
+    history: &History,
+    rules: &'a [Rule],
+) -> Result<BTreeMap<(&'a str, &'a str), Runs>> {
+    let mut stays = BTreeMap::<&str, Vec<Point>>::new();
+    for (logged_at, reading, is_newest) in history.arrivals(fleet) {
+        let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
+        let point = Point { logged_at, sensor, time, value, is_late: !is_newest };
+        stays.entry(fleet.sensors[sensor].name()).or_default().push(point);
+    }
+    stays.values_mut().for_each(|points| points.sort_by_key(|it| it.time));
+
+    let (db, mut found) = (sensor_table(fleet, fleet.depots[depot].sensors.iter().copied())?, BTreeMap::new());
+    for rule in rules {
+        let reading = "SELECT *, CAST(?2 AS REAL) AS value, CAST(?3 AS REAL) AS previous FROM sensors WHERE _id = ?1";
+        let select = db.prepare(&format!("SELECT 1 FROM ({reading}) WHERE {}", rule.when))?;
+        let mut finder = Finder { fleet, history, rule, select, holds: HashMap::new() };
+        for (&name, points) in &stays {
+            let runs = finder.of_stay(points)?;
+            found.extend((!runs.exact.is_empty() || !runs.loose.is_empty()).then_some(((&*rule.name, name), runs)));
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,68 @@
+//! t2 is warm from 67 s to 77 s. Only the first three of those readings come in order, and the others from 80 s, newest first.
+
+use std::sync::LazyLock;
+
+use tiertrack_check::Ms;
+use tiertrack_check::excursions::{Excursions, Listed, Listing, Rule};
+use tiertrack_check::violation::Kind::{self, *};
+
+use crate::honest::{Run, T2, at, covered_to};
+use crate::{HONEST, LAST, found};
+
+static WARM: LazyLock<Run> = LazyLock::new(|| {
+    let mut sent = HONEST.sent.clone();
+    let readings = sent[1].batches.iter_mut().flat_map(|batch| &mut batch.taken);
+    readings.filter(|it| it.sensor == T2 && (at(67)..at(78)).contains(&it.time)).for_each(|it| it.value = 20.0);
+    Run::of(sent)
+});
+
+/// `doctor` is given the list of each tenth second from 70 s.
+fn found_with(doctor: impl Fn(Ms, &mut Vec<Listed>, Listed)) -> Vec<Kind> {
+    let run = serde_json::json!({"id": "a", "rule": "warm", "sensor": "t2", "depot": "d2", "start": at(67), "end": at(78),
+                                 "cut": false, "min": 20, "max": 20});
+    let run: Listed = serde_json::from_value(run).unwrap();
+    let mut excursions = Excursions::of(vec![Rule { name: "warm".into(), when: "value > 15".into(), held_for: 5000 }]);
+    for second in (70..=150).step_by(10) {
+        let mut list = Vec::from_iter((second > 80).then(|| run.clone()));
+        doctor(second, &mut list, run.clone());
+        let covered = (0..4).map(|depot| (Some(covered_to(depot, second)), Some(covered_to(depot, second))));
+        excursions.observe(Listing::new(at(second) + 10, 0, covered.collect()), list);
+    }
+    found(|run| *run = Run { excursions, ..WARM.clone() })
+}
+
+#[test]
+fn a_run_that_late_readings_complete_is_listed_once_and_not_before_they_come() {
+    assert_eq!(found_with(|_, _, _| {}), []);
+    assert_eq!(found_with(|_, list, _| list.clear()), [Excursion]);
+    assert_eq!(found_with(|second, list, _| list.retain(|_| second > 90)), [Excursion]);
+    assert_eq!(found_with(|second, list, run| list.extend((second == 80).then_some(run))), [Excursion]);
+    let in_two = |_, list: &mut Vec<Listed>, run: Listed| {
+        if !list.is_empty() {
+            *list = vec![Listed { id: "b".into(), start: at(73), ..run.clone() }, Listed { end: Some(at(73)), ..run }];
+        }
+    };
+    assert_eq!(found_with(in_two), [Excursion]);
+}
+
+#[test]
+fn rejects_such_a_run_with_an_end_or_an_extreme_that_was_never_read() {
+    assert_eq!(found_with(|_, list, _| list.iter_mut().for_each(|it| it.start -= 1)), [Excursion]);
+    assert_eq!(found_with(|_, list, _| list.iter_mut().for_each(|it| it.end = Some(at(78) + 1))), [Excursion]);
+    assert_eq!(found_with(|_, list, _| list.iter_mut().for_each(|it| it.end = None)), [Excursion]);
+    assert_eq!(found_with(|_, list, _| list.iter_mut().for_each(|it| it.max = 21.0)), [Excursion]);
+}
+
+#[test]
+fn only_an_extreme_that_reads_previous_may_be_superseded_and_its_proved_end_must_hold() {
+    let superseded = |query, error: f64| {
+        found(|run| {
+            for row in run.rows(query, LAST..=LAST) {
+                (row.superseded, row.settled, row.high, row.low) = (true, false, None, row.low.map(|low| low + error));
+            }
+        })
+    };
+    assert_eq!(superseded("coldest", -1.0), []);
+    assert_eq!(superseded("coldest", 0.1), [Bound]);
+    assert_eq!(superseded("openings", 0.0), [Bound]);
+}

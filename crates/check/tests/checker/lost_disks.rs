@@ -1,0 +1,53 @@
+//! d4's log at the close is believed about when a reading counts, and never about whether it does.
+
+use tiertrack_check::sent::{Line, Sent};
+use tiertrack_check::violation::Kind::{self, *};
+
+use crate::honest::{Run, at};
+use crate::{HONEST, found};
+
+/// The answers are made to fit the doctored log, so only the receipts can show that it is wrong.
+fn found_with(doctor: impl FnOnce(&mut Sent, &mut Vec<Line>)) -> Vec<Kind> {
+    let mut sent = HONEST.sent.clone();
+    let mut log = sent[3].log.take().unwrap();
+    doctor(&mut sent[3], &mut log);
+    log.sort_by_key(|line| line.logged_at);
+    sent[3].log = Some(log);
+    found(|run| *run = Run::of(sent))
+}
+
+/// The first reading of a batch is sent again with the first batch after the loss.
+fn send_again(sent: &mut Sent, batch: usize) -> Line {
+    let reading = sent.batches[batch].taken[0];
+    sent.batches[95].taken.push(reading);
+    Line { logged_at: at(98) + 10, name: reading.sensor, time: reading.time, value: reading.value }
+}
+
+#[test]
+fn a_reading_that_is_sent_again_counts_if_it_was_lost_and_not_if_it_was_covered() {
+    assert_eq!(found_with(|sent, log| log.push(send_again(sent, 94))), []);
+    assert_eq!(found_with(|sent, _| _ = send_again(sent, 94)), [Count]);
+    assert_eq!(found_with(|sent, _| _ = send_again(sent, 90)), []);
+    assert!(found_with(|sent, log| log.push(send_again(sent, 90))).contains(&Count));
+}
+
+#[test]
+fn rejects_a_log_that_lacks_alters_or_invents_a_reading() {
+    assert_eq!(found_with(|_, log| _ = log.remove(100)), [Count], "that was covered");
+    assert_eq!(found_with(|_, log| _ = log.remove(250)), [Count], "that the new disk took");
+    assert_eq!(found_with(|sent, _| sent.losses[0].copied = 95), [Count], "that the old copy has");
+    assert!(found_with(|_, log| log[100].value += 0.001).contains(&Count));
+    assert!(found_with(|_, log| log.push(Line { time: at(120) + 1, ..log[250] })).contains(&Count));
+}
+
+#[test]
+fn only_a_reading_that_was_not_covered_before_the_loss_may_count_later() {
+    assert_eq!(found_with(|_, log| log[190].logged_at += 500), []);
+    assert_eq!(found_with(|_, log| log[100].logged_at += 500), [Receipt]);
+    assert_eq!(found_with(|_, log| log[190].logged_at -= 500), [Clock]);
+}
+
+#[test]
+fn rejects_a_loss_that_no_reset_shows() {
+    assert_eq!(found(|run| run.frames.iter_mut().for_each(|frame| frame.sources[3].reset_at = None)), [Count]);
+}

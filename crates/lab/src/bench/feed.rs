@@ -1,0 +1,128 @@
+//! The record of what one depot was sent. It holds no values: the seed gives them again.
+
+use serde::{Deserialize, Serialize};
+
+use super::client::Api;
+use super::gateway::{Gateway, Part};
+use super::workload::Workload;
+use tiertrack_check::corrections::Step;
+use tiertrack_check::losses::Damage;
+use tiertrack_check::record::Timeline;
+use tiertrack_check::sent::{Batch, Line, Loss, Reading, Sent};
+use tiertrack_check::violation::Violations;
+use tiertrack_check::{LOG_TIME_SLACK, Ms};
+
+/// How much is sent again to a depot whose disk was emptied, unless that is everything.
+const RESENT_SECONDS: u32 = 30;
+
+/// What one depot acknowledged. Its feeder holds the lock on it for as long as a batch is in doubt.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Feed {
+    pub gateway: Gateway,
+    pub posts: Vec<Post>,
+    /// The fleet of the depot's newest receipt. Readings are sent under the names that they have in it.
+    pub step: Step,
+    /// The step that named the readings of each second.
+    pub named_by: Vec<Step>,
+    /// The number of posts and the next second when the disk was copied.
+    copied: Option<(usize, u32)>,
+    pub losses: Vec<Loss>,
+    /// A copy of the depot that is sent whatever the depot is.
+    #[serde(skip)]
+    pub clone: Option<Api>,
+    pub was_cloned: bool,
+    /// These four are as in [`Sent`].
+    pub damage: Option<Damage>,
+    pub trimmed_to: Option<Ms>,
+    pub log: Option<Vec<Line>>,
+    pub pending_from: Option<Ms>,
+    pub last_logged_at: Option<Ms>,
+    pub violations: Violations,
+    pub mistimed: Vec<(Ms, Ms)>,
+    /// Batches that took over a second. More than the faults explain means that the machine could not bear the run.
+    pub slow_batches: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Post {
+    pub part: Part,
+    /// `logged_at`, counted from the time of its first second so that it packs small.
+    pub logged_after: Option<Ms>,
+    /// Each by its sensor and time.
+    pub rejected: Vec<(usize, Ms)>,
+    /// The fleet that it was logged under.
+    pub step: Step,
+}
+
+impl Feed {
+    pub fn disk_copied(&mut self) {
+        self.copied = Some((self.posts.len(), self.gateway.next_second));
+    }
+
+    /// The disk is to be replaced by its copy if one was taken, or else emptied.
+    pub fn disk_lost(&mut self, at: Ms) {
+        let (copied, second) =
+            self.copied.take().unwrap_or((0, self.gateway.next_second.saturating_sub(RESENT_SECONDS)));
+        self.losses.push(Loss { at, batches: self.posts.len(), copied });
+        self.gateway.send_again_from(second);
+    }
+
+    /// Whether another disk than the present one has had its readings.
+    pub fn has_had_another_disk(&self) -> bool {
+        !self.losses.is_empty() || self.was_cloned
+    }
+
+    /// The record with its readings filled in again.
+    pub fn replay(&self, workload: &Workload, depot: usize) -> Sent {
+        let (mut trace, fleet) = (workload.trace(depot), &workload.fleet);
+        let seconds = Vec::from_iter((0..self.gateway.next_second).map(|second| trace.readings(second..second + 1)));
+        let fill = |post: &Post| {
+            let logged_at = post.logged_after.map(|after| workload.time_of(depot, post.part.seconds.start) + after);
+            let mut batch = Batch { logged_at, step: post.step, ..Batch::default() };
+            for second in post.part.seconds.clone().map(|second| second as usize) {
+                for reading in seconds[second].iter().filter(|it| post.part.has(it.sensor)) {
+                    let [named, relabelled] =
+                        [self.named_by[second], post.step].map(|it| fleet.fed_by(reading.sensor, it));
+                    let sensor = if fleet.is_moved(named) { named } else { relabelled };
+                    if !post.rejected.contains(&(named, reading.time)) {
+                        batch.taken.push(Reading { sensor, ..*reading });
+                    } else if fleet.sensors[sensor].steps.contains(&post.step) {
+                        batch.rejected.push(Reading { sensor, ..*reading });
+                    }
+                }
+            }
+            batch
+        };
+        Sent {
+            batches: self.posts.iter().map(fill).collect(),
+            losses: self.losses.clone(),
+            damage: self.damage,
+            trimmed_to: self.trimmed_to,
+            log: self.log.clone(),
+            pending_from: self.pending_from,
+            violations: self.violations.clone(),
+            mistimed: self.mistimed.clone(),
+            inferred: false,
+            archived: None,
+        }
+    }
+}
+
+/// Stands in for the record of a depot whose machine was lost. The seed gives its readings, and each second's are taken
+/// to have been logged just in time for the first count that included them, unless that was before they were read.
+pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
+    let mut counts: Vec<_> =
+        shown.sightings.iter().map(|seen| (seen.source.readings, seen.source.covered_to)).collect();
+    counts.sort_unstable();
+    let (mut trace, mut batches, mut total) = (workload.trace(depot), Vec::new(), 0);
+    for second in 0..(workload.plan.length() / 1000) as u32 {
+        let taken = trace.readings(second..second + 1);
+        total += taken.len() as u64;
+        let Some(&(_, logged_at)) = counts.get(counts.partition_point(|count| count.0 < total)) else { break };
+        if logged_at < Some(workload.time_of(depot, second) - LOG_TIME_SLACK) {
+            break;
+        }
+        batches.push(Batch { logged_at, taken, ..Batch::default() });
+    }
+    Sent { batches, inferred: true, ..Sent::default() }
+}
