@@ -239,14 +239,9 @@ pub const OWNER_HOLD: Duration = STALE_AFTER;
 /// is switched on by mistake, and off again, then changes nothing. Promise 6 leaves room for no more: such a process repeats
 /// its claim only every [`REDIAL_EVERY`], and the reset and its first report follow.
 pub const RESET_WAIT: Duration = secs(12);
-/// How long a reset then waits for the depot's old hub, if that is down and has other members. It is time for one dial, and with the
-/// time that it takes to find a hub silent it still fits in promise 6.
-pub const RESET_AWAITS_HUB: Duration = secs(5);
-/// Its silence proves less while its move, or a hub's word of it, may be waiting for budget.
-pub const OWNER_HOLD_WHEN_SHORT: Duration = LONGEST_WAIT_FOR_SPARE;
-/// Against a proven copy, or while its hub is throttled, it keeps its place through an outage of this length. A copy that
-/// has been refused stays out for as long, even if the roots are restored and forget it.
-pub const OWNER_HOLD_AGAINST_COPY: Duration = hours(1);
+/// Against a copy that has readings waiting, it keeps its place for this long after it has caught up. Each change of hands costs a
+/// fetch of the last turn's readings, so most of a turn should be left for its own.
+pub const OWNER_TURN: Duration = secs(60);
 /// A copy that is running dials again within 20 s, so one that has missed two turns has been switched off.
 pub const COPY_GONE: Duration = secs(45);
 /// How long a depot refuses a welcome that is far in the future. That is time enough to reach another hub, and short

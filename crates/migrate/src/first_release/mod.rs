@@ -76,7 +76,18 @@ fn span(old::Span { low, high, count }: old::Span) -> Span {
 
 fn cursor(old::Cursor { time, version, readings, newest, mark, floor, freshness }: old::Cursor) -> Cursor {
     let (mark, floor) = (mark.map(|(count, boot)| Mark { count, boot }), Floor { logged_at: floor.0, time: floor.1 });
-    Cursor { time, version, readings, newest, mark, floor, freshness: FreshnessLimit(freshness), ..Cursor::START }
+    let broke_at = (floor != Floor::NONE).then_some(floor.logged_at);
+    Cursor {
+        time,
+        version,
+        readings,
+        newest,
+        mark,
+        floor,
+        broke_at,
+        freshness: FreshnessLimit(freshness),
+        ..Cursor::START
+    }
 }
 
 fn role(old: old::Role) -> Role {

@@ -11,7 +11,6 @@ use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Sp
 
 use super::snapshot::ReadSnapshot;
 use crate::state::derived::index::{Group, SensorVersions};
-use crate::state::remnants::Remnant;
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
@@ -58,7 +57,7 @@ struct View<'a> {
     /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
     depots: Vec<CoverageSummary>,
     sets: Vec<OnceCell<CoverageSummary>>,
-    /// The depots that have ever lost a disk.
+    /// The depots that have ever broken.
     reset: Vec<DepotId>,
 }
 
@@ -201,12 +200,12 @@ impl ReadSnapshot {
             pending: depot.cursor.pending,
             hole: depot.cursor.hole,
             broke_at: depot.cursor.broke_at,
-            reset_at: depot.reset_at,
+            reset_at: depot.cursor.reset_at,
             resumed_at: depot.resumed_at,
             was_brought_back: depot.was_brought_back,
             found_uncounted_at: depot.uncounted.map(|it| it.1),
             lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
-            damaged_files: depot.cursor.losses.damaged_files,
+            damaged_files: depot.cursor.damaged_files,
             rejecting: depot.cursor.rejecting.iter().collect(),
             copied_to: depot.cursor.copied_to.map(|to| to.clamp(0, depot.cursor.time.max(0))),
             archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
@@ -285,12 +284,6 @@ impl<'a> View<'a> {
         left.map(|(id, _)| *id).collect()
     }
 
-    /// The remnants that stand for their depots in a row.
-    fn remnants(&self, key: Key<Cell>, is_held: bool) -> Vec<&Remnant> {
-        let all = if is_held { self.snapshot.holds.remnants(key) } else { &self.snapshot.remnants[..] };
-        all.iter().filter(|remnant| remnant.withheld.lists(key.id)).collect()
-    }
-
     /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
     fn row(
         &self,
@@ -308,7 +301,6 @@ impl<'a> View<'a> {
         summary.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
 
-        let remnants = self.remnants(key, held.is_some());
         let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
         let holds_it_back = |id: &DepotId| {
             let own = self.depots[*id as usize];
@@ -318,19 +310,13 @@ impl<'a> View<'a> {
         summary.depots -= departed.len() as u32;
 
         // The rare row that does not simply cover each contributor as far as `sources` says.
-        if held.is_some()
-            || !remnants.is_empty()
-            || summary.version < query.born
-            || summary.any_released
-            || is_held_back
-        {
+        if held.is_some() || summary.version < query.born || summary.any_released || is_held_back {
             (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
-                let covered = match (remnants.iter().find(|it| it.depot == id), held) {
-                    (Some(remnant), _) => remnant.coverage(),
-                    (None, Some(then)) => then.get(id as usize).copied().unwrap_or(Cursor::START.covered()),
-                    (None, None) => depot.cursor.covered(),
+                let covered = match held {
+                    Some(then) => then.get(id as usize).copied().unwrap_or(Cursor::START.covered()),
+                    None => depot.cursor.covered(),
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);

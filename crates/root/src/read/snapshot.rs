@@ -8,7 +8,6 @@ use tiertrack_query::{Catalog, Cell, HubId, Key, Query, QueryId, Span, Time};
 use crate::state::cohort::Depot;
 use crate::state::derived::index::Index;
 use crate::state::ledger::Page;
-use crate::state::remnants::Remnant;
 use crate::state::rows::Holds;
 use crate::state::timeline::Timeline;
 use crate::{LeaderClock, State};
@@ -50,7 +49,6 @@ pub struct ReadSnapshot {
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Holds,
-    pub(super) remnants: Shared<Vec<Remnant>>,
     /// By hub id, and by depot id.
     pub(super) throttled: Vec<bool>,
     pub(super) depots: Vec<DepotView>,
@@ -64,7 +62,6 @@ pub(super) struct DepotView {
     pub silent: Silent,
     pub stale: bool,
     pub via: Option<HubId>,
-    pub reset_at: Option<Time>,
     pub resumed_at: Option<Time>,
     /// Of a depot that has been released, and only if it is past the cursor.
     pub uncounted: Option<(Time, Time)>,
@@ -150,12 +147,11 @@ impl State {
             silent: depot.reported.silent.clone(),
             stale: depot.released || !is_fresh(depot),
             via: depot.via,
-            reset_at: depot.losses.reset_at(),
             resumed_at: depot.losses.resumed_at,
             uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
             was_brought_back: depot.losses.was_brought_back,
             may_claim_sensors: depot.may_claim_sensors && !depot.released,
-            last_words: depot.losses.last_words(),
+            last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
             released: depot.released,
         };
@@ -180,7 +176,6 @@ impl State {
             index: self.index.clone(),
             timeline: self.timeline.clone(),
             holds: self.holds.clone(),
-            remnants: self.remnants.clone(),
             throttled,
             depots,
             query_views: queries.iter().zip(windows).map(query_view).collect(),

@@ -219,11 +219,6 @@ impl State {
                 *holders.entry(cohort).or_default() += run.len() as u64;
             }
         }
-        for (cohort, remnant) in self.standing_remnants() {
-            if self.index.contributors(cell).binary_search(&remnant.depot).is_ok() {
-                *holders.entry(Some(cohort)).or_default() += 1;
-            }
-        }
         holders
     }
 
@@ -238,7 +233,11 @@ impl State {
         let mut accounts: Vec<Account> = live.iter().map(account).collect();
         let reserved: Allowance = holders.keys().flatten().map(|id| account(id).reserve).sum();
         let frozen = reserved - accounts.iter().map(|account| account.reserve).sum::<Allowance>();
-        let usable = bound.saturating_sub(self.widest_unknown(cell));
+        // A depot that is brought back has its old intervals, and no grant for them.
+        let orphans = holders.keys().flatten().filter(|id| self.cohorts[id].hub.is_none());
+        let ungranted = orphans.filter(|id| self.cohorts[id].grants.accounts.is_empty());
+        let ungranted = ungranted.map(|id| widest(&self.cohorts[id].intervals, cell));
+        let usable = ungranted.fold(bound.saturating_sub(self.widest_unknown(cell)), Allowance::saturating_sub);
         let available = usable.saturating_sub(frozen);
 
         // Depots that have not arrived yet keep their part, so that the first hub to start does not take it all.

@@ -41,10 +41,9 @@ impl State {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
         if cursor.archival.is_on && cursor.archival.to < cursor.time {
             let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
-            let past = self.past(depot).filter(|_| cursor.is_at_floor()).map(|it| it.without_long_tallies().into());
             self.tell(
                 hub,
-                RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors, past })),
+                RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors, past: None })),
             );
         }
     }

@@ -64,7 +64,8 @@ impl State {
                 state.timeline.covered(id, founded_at);
             }
             let new = &mut state.depots[id as usize];
-            (new.reported.cursor, new.reported.silent) = (depot.cursor, depot.silent);
+            (new.reported.cursor, new.reported.silent) =
+                (Cursor { reset_at: depot.reset_at, ..depot.cursor }, depot.silent);
             new.losses = LossHistory::imported(depot.reset_at, depot.forgotten);
             (new.via, new.released) = (depot.via, depot.released);
         }

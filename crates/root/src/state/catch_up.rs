@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{DepotId, Time};
@@ -60,7 +61,7 @@ impl State {
 
     /// From now on it [`State::is_catching_up`], until every depot is back where it had been.
     pub fn await_depots(&mut self, mut reached: BTreeMap<DepotId, Reached>) {
-        self.catch_up.resets = reached.keys().map(|&it| (it, self.depots[it as usize].losses.reset_at())).collect();
+        self.catch_up.resets = reached.keys().map(|&it| (it, self.cursor(it).reset_at)).collect();
         reached.retain(|&depot, &mut it| !self.has_reached(depot, it));
         self.catch_up.reached = reached;
         self.review_catch_up();
@@ -107,7 +108,7 @@ impl State {
 
     /// One that has lost its disk on the way never does, since answers would lack readings that they had counted.
     fn has_reached(&self, depot: DepotId, reached: Reached) -> bool {
-        let (cursor, reset_at) = (self.cursor(depot), self.depots[depot as usize].losses.reset_at());
+        let cursor @ Cursor { reset_at, .. } = self.cursor(depot);
         let is_whole = reset_at == self.catch_up.resets[&depot] || reset_at >= Some(reached.covered_to);
         is_whole && cursor.time >= reached.covered_to && cursor.archival.to >= reached.archived_to
     }

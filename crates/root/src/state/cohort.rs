@@ -9,18 +9,18 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Time};
 
 use super::allowance::Grants;
+use super::departures::LastValues;
 use super::liveness::Liveness;
 use super::loss_history::LossHistory;
 use super::ownership::Ownership;
 use super::revisions::Revisions;
 use crate::{LinkId, State};
 use tiertrack_protocol::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
-use tiertrack_protocol::past::Chronicle;
-use tiertrack_protocol::{Cursor, Intervals};
+use tiertrack_protocol::{Cursor, Intervals, Shared};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Depot {
-    /// `None` until its first adoption, and again after a lost disk.
+    /// `None` until its first adoption, and again after a break.
     pub cohort: Option<CohortId>,
     pub reported: ReportedState,
     pub ownership: Ownership,
@@ -36,7 +36,6 @@ pub(crate) struct Depot {
     pub turns_since_restore: u8,
     /// The tick by which its claims of revived sensors will have been paid for.
     pub revivals_paid_at: u64,
-    pub chronicle: Chronicle,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
     /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
@@ -44,8 +43,10 @@ pub(crate) struct Depot {
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
     /// that passes it puts an end to that, since a depot that is brought back may never report.
     pub uncounted: Option<(Time, Time)>,
-    /// The tick from which it may again be reset without having been adopted.
-    pub next_floor_at: u64,
+    /// The time of a cursor at which it has said that its values cannot be worked out.
+    pub breaks_at: Option<Time>,
+    /// While it is retired.
+    pub last_values: Option<Shared<LastValues>>,
 }
 
 impl Default for Depot {
@@ -62,11 +63,11 @@ impl Default for Depot {
             released: false,
             turns_since_restore: 0,
             revivals_paid_at: 0,
-            chronicle: Chronicle::default(),
             staged: None,
             may_claim_sensors: false,
             uncounted: None,
-            next_floor_at: 0,
+            breaks_at: None,
+            last_values: None,
         }
     }
 }
@@ -139,7 +140,7 @@ impl State {
     /// A fence that says whether it `answers` the hub's own adoption.
     pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
         let (generation, cohort) = (self.new_generation(id), &self.cohorts[&id]);
-        if cohort.hub.is_none() && cohort.members.is_empty() && self.remnants_in(id).next().is_none() {
+        if cohort.hub.is_none() && cohort.members.is_empty() {
             self.cohorts.remove(&id);
             return;
         }
@@ -149,7 +150,7 @@ impl State {
             let evicted = self.depots[depot as usize].evicted;
             (depot, Membership { reported, config: self.index.digest(depot), evicted })
         };
-        let holder = |&id: &DepotId| Some((id, self.depots[id as usize].ownership.unproven_holder(self.cursor(id))?));
+        let holder = |&id: &DepotId| Some((id, self.depots[id as usize].ownership.holder()?));
         let sync = Sync {
             generation,
             answers,
@@ -164,9 +165,8 @@ impl State {
             share: self.limit().told_share(),
             revoked: self.revoked().collect(),
             archive: self.registry.archive,
-            withheld: cohort.members.iter().map(|&it| (it, self.withheld(it))).filter(|it| !it.1.is_empty()).collect(),
-            left_behind: self.remnants_in(id).map(|remnant| (remnant.depot, remnant.cursor.time)).collect(),
             holders: cohort.members.iter().filter_map(holder).collect(),
+            ..Sync::default()
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
         self.repeat_new_addresses(hub, id);

@@ -217,7 +217,7 @@ impl State {
             .rules
             .get(id.rule)
             .filter(|it| (before.looked_back() + 1..=before.version).contains(&it.terms.born))?;
-        self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| at > before.floor.logged_at)
+        self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| Some(at) > before.broke_at)
     }
 
     /// Where a run ends, if its depot is covered past the end of its rule. That is when the rule was changed, unless the run became an
@@ -318,7 +318,7 @@ impl State {
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
     }
 
-    /// Ends every excursion at a depot that has lost its disk or left the fleet.
+    /// Ends every excursion at a depot that has broken or left the fleet.
     pub(super) fn cut_excursions(&mut self, depot: DepotId, end: Time) {
         self.excursions.take_repeats(depot);
         for id in Vec::from_iter(self.excursions.open_at(depot)) {

@@ -137,11 +137,6 @@ impl HubRecord {
             _ => Pace::Slow,
         }
     }
-
-    /// Whether it has been down for this long.
-    pub fn is_down_for(&self, now: Mono, time: Duration) -> bool {
-        matches!(self.health, Health::Down { since } if now - since >= time)
-    }
 }
 
 /// For each root that has links to hubs, the number of the last event that was applied.
@@ -415,7 +410,6 @@ impl State {
                 self.declare_down(hub, "it has no link");
             }
         }
-        self.end_newcomers_waits();
         self.placement.renew_calls_home(self.is_behind);
         self.place_depots();
         self.grant_credit();

@@ -16,11 +16,6 @@ impl State {
         for generation in self.cohorts.values().map(|cohort| cohort.generation()).filter(|&generation| generation > 0) {
             assert!(generation <= self.serial && generations.insert(generation), "a generation is never used twice");
         }
-        for &depot in &self.departing {
-            let is_leaving = self.hub_of(depot).is_none() || self.depots[depot as usize].evicted;
-            assert!(is_leaving, "departing depot {depot} has no hub, or one that is told to park it");
-        }
-        assert!(self.standing_remnants().all(|(id, _)| self.cohorts.contains_key(&id)), "a remnant is in a cohort");
         assert!(self.placement.is_consistent(), "the indexes of standby links are out of date");
     }
 
@@ -30,7 +25,7 @@ impl State {
             for &member in &cohort.members {
                 assert_eq!(self.depots[member as usize].cohort, Some(id), "depot {member} knows its cohort");
             }
-            let is_empty = cohort.members.is_empty() && self.remnants_in(id).next().is_none();
+            let is_empty = cohort.members.is_empty();
             assert!(cohort.hub.is_some() || !is_empty, "an orphan goes with its last member");
             assert!(!is_empty || cohort.intervals.is_empty(), "an empty cohort has no part in any row");
         }

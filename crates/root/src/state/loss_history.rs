@@ -1,4 +1,4 @@
-//! What the root remembers of the readings that a depot has lost, to damage or with a whole disk.
+//! What the root remembers of the readings that a depot has lost, and of its breaks.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Time, Version};
@@ -11,76 +11,86 @@ const MOST_RANGES: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LossHistory {
-    reset_at: Option<Time>,
     ranges: Vec<LostRange>,
     forgotten: Vec<(Version, Time)>,
-    /// For each lost disk, how far it was covered and the time of its newest covered reading.
     last_words: Vec<(Time, Time)>,
-    /// How far the first report after `reset_at` covered it, which may be weeks later.
+    /// How far the first report after the cursor's `reset_at` covered it, which may be weeks later.
     pub resumed_at: Option<Time>,
-    /// It was last reset only because it was brought back, and so may have lost nothing.
+    /// It last broke only because it was brought back, and so may have lost nothing.
     pub was_brought_back: bool,
-    /// Its disk may still have all of the era before the floor. That began in this floor's time, and ended under this version.
-    pub may_recount: Option<(Time, Version)>,
 }
 
 impl LossHistory {
-    /// From a release that knew only of lost disks.
+    /// From a release that knew only of its last lost disk.
     pub(super) fn imported(reset_at: Option<Time>, forgotten: Vec<(Version, Time)>) -> LossHistory {
-        LossHistory { reset_at, forgotten, ..LossHistory::default() }
+        let last_words = Vec::from_iter(reset_at.zip(forgotten.last().map(|&(_, newest)| newest)));
+        LossHistory { forgotten, last_words, ..LossHistory::default() }
     }
 
-    /// How far it was covered when its disk was last lost.
-    pub fn reset_at(&self) -> Option<Time> {
-        self.reset_at
+    /// For each break: the windows that ended after the first time and began by the second may have had readings before it.
+    pub fn last_words(&self) -> &[(Time, Time)] {
+        &self.last_words
     }
 
-    /// For each lost disk: the windows that ended after the first time and began by the second may have had readings there.
-    /// Of an earlier release's losses, only the last is known.
-    pub fn last_words(&self) -> Vec<(Time, Time)> {
-        match self.last_words.is_empty() {
-            true => Vec::from_iter(self.reset_at.zip(self.forgotten.last().map(|&(_, newest)| newest))),
-            false => self.last_words.clone(),
-        }
-    }
-
-    /// The ranges that its cursors have left out, in order.
+    /// The log times at which readings were destroyed before they counted, in order.
     pub fn ranges(&self) -> &[LostRange] {
         &self.ranges
     }
 
-    /// For each lost disk: readings as new as this were covered under this catalog version, and no later query can ever
+    /// For each break: readings as new as this were covered under this catalog version, and no later query can ever
     /// be told about them.
     pub(super) fn forgotten(&self) -> &[(Version, Time)] {
         &self.forgotten
     }
 
-    pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
-        if old.is_at_floor() && !new.is_at_floor() {
-            self.resumed_at = Some(new.time);
-            if let Some((from, to)) = new.losses.missed.filter(|&(from, to)| 0 <= from && from <= to && to < old.time) {
-                let place = self.ranges.partition_point(|range| range.1 < from);
-                if self.ranges.get(place).is_none_or(|next| to < next.0) {
-                    self.ranges.insert(place, (from, to));
-                }
-            }
+    /// Two disks may tell of the same loss, so ranges that overlap become one.
+    pub(super) fn add(&mut self, lost: &[LostRange]) {
+        if lost.is_empty() {
+            return;
         }
-        self.ranges.extend(new.losses.ranges().filter(|range| range.0 > old.time));
+        self.ranges.extend(lost);
+        self.ranges.sort_unstable();
+        self.ranges.dedup_by(|next, last| {
+            let overlaps = next.0 <= last.1;
+            last.1 = if overlaps { last.1.max(next.1) } else { last.1 };
+            overlaps
+        });
         self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
+    }
+
+    pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
+        if new.reset_at != old.reset_at {
+            (self.resumed_at, self.was_brought_back) = (None, false);
+        }
+        if (new.reset_at != old.reset_at || old.is_at_break()) && !new.is_at_break() {
+            self.resumed_at = Some(new.time);
+        }
     }
 
     /// Whether, at this cursor, no alarm is due for a lost disk.
     pub(super) fn is_quiet_at(&self, cursor: Cursor) -> bool {
-        let is_old = |at: Time| !cursor.is_at_floor() && cursor.time - self.resumed_at.unwrap_or(at) >= LOSS_STANDS_FOR;
-        self.was_brought_back || self.reset_at.is_none_or(is_old)
+        let is_old = |at: Time| !cursor.is_at_break() && cursor.time - self.resumed_at.unwrap_or(at) >= LOSS_STANDS_FOR;
+        self.was_brought_back || cursor.reset_at.is_none_or(is_old)
     }
 
-    pub(super) fn disk_lost(&mut self, last: Cursor) {
-        self.last_words = self.last_words();
+    /// Call with the last cursor before a break.
+    pub(super) fn broke(&mut self, last: Cursor) {
         self.last_words.push((last.time, last.newest));
         self.last_words.drain(..self.last_words.len().saturating_sub(MOST_RANGES));
-        (self.reset_at, self.resumed_at, self.was_brought_back) = (last.covered_to(), None, false);
         self.forgotten.retain(|&(version, _)| version < last.version);
         self.forgotten.push((last.version, last.newest));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn losses_are_listed_once_and_in_order_however_many_come_together() {
+        let mut history = LossHistory::default();
+        history.add(&[(50, 59), (10, 19), (30, 39), (70, 79), (90, 99)]);
+        history.add(&[(10, 19), (35, 52), (0, 9)]);
+        assert_eq!(history.ranges(), [(0, 9), (10, 19), (30, 59), (70, 79), (90, 99)]);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `remnants`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Whether an operator's change is safe to make | `vetting` |
@@ -26,6 +26,7 @@ pub(super) mod catch_up;
 pub(super) mod clock;
 pub(super) mod cohort;
 pub(super) mod configs;
+mod departures;
 pub(super) mod derived;
 mod digest;
 mod estimate;
@@ -46,7 +47,6 @@ mod ownership;
 pub(super) mod paging;
 mod placement;
 pub(super) mod registry;
-pub(super) mod remnants;
 mod report;
 mod review_queue;
 pub(super) mod revisions;
@@ -74,7 +74,6 @@ use self::ledger::Ledger;
 use self::meter::Meter;
 use self::placement::Placement;
 use self::registry::Registry;
-use self::remnants::Remnant;
 use self::review_queue::ReviewQueue;
 use self::rows::{Coverage, Edit, Holds};
 use self::timeline::Timeline;
@@ -122,8 +121,6 @@ pub struct State {
     pub(super) cohorts: BTreeMap<CohortId, Cohort>,
     /// The source of cohort ids and generations.
     serial: u64,
-    /// Depots that lost their disks or left the fleet, waiting for their old values to stand apart.
-    departing: BTreeSet<DepotId>,
     /// Cells whose grants have not reached their targets.
     unsettled: BTreeSet<Cell>,
     rebalance_budget: RebalanceBudget,
@@ -138,7 +135,6 @@ pub struct State {
     excursions: Shared<ExcursionRecord>,
     backlog: Backlog,
     pub(super) timeline: Shared<Timeline>,
-    pub(super) remnants: Shared<Vec<Remnant>>,
     #[serde(default)]
     catch_up: CatchUp,
     #[serde(default)]
@@ -184,7 +180,6 @@ impl State {
             self.access.trim_audit();
         }
         self.applied.version = self.version;
-        self.forget_remnants();
         self.publish();
         self.review_catch_up();
         std::mem::take(&mut self.applied)
@@ -229,7 +224,6 @@ impl State {
             depots: self.depots.clone(),
             hubs: self.hubs.clone(),
             cohorts: self.cohorts.clone(),
-            departing: self.departing.clone(),
             unsettled: self.unsettled.clone(),
             review_queue: self.review_queue.clone(),
             ledger: self.ledger.clone(),
@@ -242,7 +236,6 @@ impl State {
             excursions: self.excursions.clone(),
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
-            remnants: self.remnants.clone(),
             catch_up: self.catch_up.clone(),
             index: Shared::default(),
             totals: Totals::default(),

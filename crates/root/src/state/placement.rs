@@ -24,7 +24,7 @@ use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, Root
 use tiertrack_protocol::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
-    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, RESET_WAIT, STALE_AFTER,
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, OWNER_HOLD, STALE_AFTER,
     STEADY,
 };
 
@@ -164,8 +164,8 @@ impl State {
                         let twin = twin.and_then(|it| it.link);
                         if let Some(second) = asker(twin) {
                             ownership.asks(second, asked_at);
-                            ownership.both_ask([first, second], self.ticks);
-                            link = if ownership.goes_before(first, second) { link } else { twin };
+                            ownership.both_run([first, second], self.ticks);
+                            link = if ownership.is_held_by(first) { link } else { twin };
                         }
                     }
                     // A hub names two processes again and again, which must not make the request young again.
@@ -269,18 +269,8 @@ impl State {
 
     /// A cohort is being let go. Members that were waiting for that would ask again only every few seconds.
     pub(super) fn end_waits(&mut self, cohort: CohortId) {
-        self.call_waiting(self.cohorts[&cohort].members.iter().copied().collect());
-    }
-
-    /// So would one that has just waited long enough to be no passing copy. Call at each tick.
-    pub(super) fn end_newcomers_waits(&mut self) {
-        let is_over = |&id: &DepotId| self.depots[id as usize].ownership.ends_wait(self.ticks);
-        self.call_waiting((0..self.depots.len() as DepotId).filter(is_over).collect());
-    }
-
-    fn call_waiting(&mut self, depots: Vec<DepotId>) {
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
-        for depot in depots {
+        for &depot in &self.cohorts[&cohort].members {
             if let Some(last) = self.placement.of(depot).filter(|it| it.1.is_tried).max_by_key(|it| it.1.since) {
                 calls.entry(last.0).or_default().push(self.catalog.depots[depot as usize].name.clone());
             }
@@ -302,10 +292,10 @@ impl State {
         let moving = members.clone().filter_map(|id| self.placement.moves.get(id));
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
         for &id in members {
-            let (depot, entry) = (&mut self.depots[id as usize], &self.catalog.depots[id as usize]);
-            depot.liveness.judge(now, self.tuning.depot_overdue());
+            self.depots[id as usize].liveness.judge(now, self.tuning.depot_overdue());
+            let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
             let is_away = entry.home != hub;
-            if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) {
+            if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) || self.is_busy(id) {
                 continue;
             }
             let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
@@ -435,15 +425,9 @@ impl State {
                 self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
                 room -= reserved;
             }
-            let Request { lost_at, is_new, .. } = standby.request.unwrap_or_default();
+            let lost_at = standby.request.and_then(|request| request.lost_at);
             let has_config = has_config || is_member;
-            placed.entry(hub).or_default().push(Decision {
-                depot,
-                verdict: (process, verdict),
-                lost_at,
-                is_new,
-                has_config,
-            });
+            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_config });
         }
         for (hub, mut depots) in placed {
             depots.sort_unstable_by_key(|it| it.depot);
@@ -467,7 +451,7 @@ impl State {
         let is_holder = |link: &StandbyLink| link.is_asked_by_holder(&depot.ownership);
         let stranded_at = self.placement.of(id).filter(|(_, link)| !is_served && is_holder(link));
         let stranded_at = stranded_at.map(|(hub, _)| pace(hub)).max();
-        // One that has lost its disk can start afresh only when its hub has set its old values apart.
+        // One that must break can do so only when its hub has set its old values apart.
         let is_leaving = depot.evicted && own.is_some_and(|record| record.is_up());
         // Once it is overdue, a wait for its own hub and then a move would make it stale.
         let is_urgent = depot.liveness.is_overdue() && own.is_some();
@@ -476,7 +460,7 @@ impl State {
             let is_early = self.now - link.since < home_first || link.is_too_new(self.now, &depot.liveness);
             let has_waited = hub == entry.home || is_home_down || !(is_home_expected || is_early);
             let is_due = match link.standby.request {
-                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried,
+                None => (is_displaced || stranded_at > Some(pace(hub))) && !link.is_tried && !self.is_busy(id),
                 Some(Request { lost_at: Some(_), .. }) if is_leaving => false,
                 // A process other than the one that reports is not served by that one's hub.
                 Some(Request { is_invited, applicant, .. }) => {
@@ -534,13 +518,13 @@ impl State {
             let has_others = || (0..).zip(&self.hubs).any(|(other, it)| other != hub && it.has_links());
             self.budget.was_refused(hub, since - 2 * SAVING_UP) && !is_back && !has_others()
         };
-        // The wait for a reset begins only once the root has heard the request.
-        let is_reset_late =
-            record.ownership.has_newcomer(self.ticks) && self.budget.was_any_refused(since - RESET_WAIT);
+        // A new process's wait for the place ends only once the root has heard from every hub.
+        let is_successor_late =
+            record.ownership.is_changing_hands(self.ticks) && self.budget.was_any_refused(since - OWNER_HOLD);
         (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER))
             || self.hub_of(depot).is_some_and(is_saving_up)
             || record.via.is_some_and(is_last_hope)
-            || is_reset_late
+            || is_successor_late
     }
 
     pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {

@@ -12,10 +12,9 @@ use crate::command::Mail;
 use crate::{LeaderClock, State};
 use tiertrack_protocol::intervals::is_sane;
 use tiertrack_protocol::message::{AGE_UNIT, CohortId, HubReport, MemberReport, Staging};
-use tiertrack_protocol::tally::MOST_BYTES_IN_ALL;
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::TICK;
-use tiertrack_protocol::validate::{MOST_OPEN_WINDOWS, are_sane_events, has_few_windows};
+use tiertrack_protocol::timing::{STALE_AFTER, TICK};
+use tiertrack_protocol::validate::{MOST_OPEN_WINDOWS, are_sane_events, are_sane_losses, has_few_windows};
 use tiertrack_protocol::{Changes, Cursor};
 
 impl State {
@@ -49,16 +48,6 @@ impl State {
             );
             return self.orphan(hub);
         }
-        let thaws = |it: &MemberReport| self.departing.contains(&it.depot) && it.cursor != self.cursor(it.depot);
-        let has_remnants = self.remnants_in(id).next().is_some();
-        let is_a_piece = matches!(report.staging, Staging::Keep(..));
-        if report.members.iter().any(thaws) || (has_remnants && report.remains.is_none() && !is_a_piece) {
-            tracing::warn!(
-                hub = self.catalog.hubs[hub as usize].name,
-                "a hub is back with word of a disk that has been replaced since; recalling its depots"
-            );
-            return self.orphan(hub);
-        }
         if self.takes_up_staged(id, &report) {
             return self.fence(id);
         }
@@ -78,33 +67,21 @@ impl State {
             let has_moved = member.cursor != self.cursor(member.depot);
             let before = self.cursor(member.depot);
             self.move_depot(member.depot, member.cursor, &member.per_depot);
-            if has_moved {
-                self.hold_unless_recounted(member.depot);
-            }
             self.take_excursions(member.depot, before, &member.excursions);
-            self.take_times(member, before);
             self.drop_staged(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
-            if has_moved {
-                depot.reported.lasts.apply(member.lasts.as_ref());
-                depot.ownership.has_covered(member.cursor);
-                depot.chronicle.note_older_losses(if member.lasts.is_some() { before } else { member.cursor });
-                if member.lasts.is_none() && before.is_at_floor() {
-                    depot.chronicle.note_older_floor();
-                }
-                depot.chronicle.cursor_moved(member.cursor, &member.boot_ends);
-            } else if !has_moved && member.lasts.is_some() && !self.departing.contains(&member.depot) {
-                depot.reported.lasts.apply(member.lasts.as_ref());
-            }
+            depot.losses.add(&member.lost);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             depot.may_claim_sensors &= !has_moved;
             depot.turns_since_restore = depot.turns_since_restore.saturating_add(has_moved.into());
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {
-                depot.ownership.weigh_holder(member.cursor);
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
+            }
+            if has_moved {
+                depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);
             }
             // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
             // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
@@ -117,9 +94,6 @@ impl State {
         self.applied
             .mail
             .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
-        if let Some(remains) = report.remains.filter(|_| has_remnants) {
-            self.take_remains(id, remains);
-        }
         if !report.parked.is_empty() {
             for (depot, spans) in report.parked {
                 self.park(id, depot, spans);
@@ -127,13 +101,6 @@ impl State {
             self.fence(id);
             self.release_departing();
         }
-    }
-
-    fn take_times(&mut self, member: &MemberReport, before: Cursor) {
-        let mut chronicle = std::mem::take(&mut self.depots[member.depot as usize].chronicle);
-        let has_room = || self.depots.iter().map(|it| it.chronicle.tallied_bytes()).sum::<usize>() < MOST_BYTES_IN_ALL;
-        chronicle.tally(before, member.cursor, &member.times, has_room);
-        self.depots[member.depot as usize].chronicle = chronicle;
     }
 
     /// Moves a depot's cursor, together with the values that the root keeps for it alone.
@@ -220,7 +187,7 @@ impl State {
                     && (new != old || member.excursions.is_empty())
                     && are_sane_events(&member.excursions, new, sensors)
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
-                    && member.lasts.iter().flatten().all(|(sensor, _)| usize::from(*sensor) < sensors)
+                    && are_sane_losses(&member.lost, new)
                     && member
                         .per_depot
                         .iter()
@@ -242,8 +209,6 @@ impl State {
                 .entries
                 .iter()
                 .all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0 && has_ended(key))
-            && report.remains.iter().flatten().all(|(&key, &span)| self.cell_is_sane(key, span))
-            && report.remains.as_ref().is_none_or(|it| self.has_room(id, &[], it.len()))
             && self.can_stage(id, report)
             && self.has_room(id, &[], report.changes.len())
             && report.parked.is_sorted_by(|a, b| a.0 < b.0)
@@ -264,7 +229,6 @@ impl State {
     pub(super) fn has_room(&self, id: CohortId, joining: &[(DepotId, Time)], changes: usize) -> bool {
         let Cohort { members, intervals, .. } = &self.cohorts[&id];
         let depots = members.iter().copied().chain(joining.iter().map(|&(depot, _)| depot));
-        let depots = depots.chain(self.remnants_in(id).map(|remnant| remnant.depot));
         let (needed, mut room) = (intervals.len() + changes, 0);
         // The first depot is nearly always enough.
         needed <= MOST_OPEN_WINDOWS

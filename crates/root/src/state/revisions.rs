@@ -110,7 +110,10 @@ impl State {
                 let renumbering = Renumbering::of(new.ancestors(old), old_count);
                 (new, LayoutChange::Replaced(None), renumbering)
             };
-            renumbering.iter().for_each(|renumbering| depot.reported.per_depot.renumber(renumbering));
+            if let Some(renumbering) = &renumbering {
+                depot.reported.per_depot.renumber(renumbering);
+                depot.last_values.iter_mut().for_each(|values| values.per_depot.renumber(renumbering));
+            }
             (*old, *news) = (Arc::new(new), Some((change, renumbering)));
         });
     }
@@ -158,7 +161,6 @@ impl State {
         let exists = |query| self.index.has_query(query);
         report.changes.retain(|(key, _)| exists(key.id.query));
         report.entries.retain(|key, _| exists(key.id.query));
-        report.remains.iter_mut().for_each(|remains| remains.retain(|key, _| exists(key.id.query)));
 
         let outstanding = &mut self.cohort(id).revisions.outstanding;
         while outstanding.pop_front_if(|(count, _)| *count <= report.revisions).is_some() {}

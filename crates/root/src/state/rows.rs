@@ -15,7 +15,6 @@ use super::cohort::Depot;
 use super::derived::extremes::Extremes;
 use super::derived::index::Terms;
 use super::derived::totals::Totals;
-use super::remnants::Remnant;
 use crate::State;
 use tiertrack_protocol::message::CohortId;
 use tiertrack_protocol::{Covered, Shared};
@@ -37,8 +36,6 @@ pub(super) struct Edit {
     rescan: BTreeSet<Key<Cell>>,
     /// Windows that can never be known.
     unknowable: Vec<(Cell, RangeInclusive<Time>)>,
-    /// As they were, if they have changed.
-    remnants: Option<Shared<Vec<Remnant>>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,8 +49,6 @@ pub(crate) struct Holds {
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
     /// is looking back.
     before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
-    /// Those that there were just before each version in `coverage`, if any.
-    remnants: BTreeMap<u64, Shared<Vec<Remnant>>>,
 }
 
 impl Holds {
@@ -66,11 +61,6 @@ impl Holds {
     /// or it is looking back.
     pub fn covered_before(&self, depot: DepotId, added: Version) -> Option<Time> {
         self.before_sensors.get(&depot)?.iter().rev().find(|it| it.version < added).map(|it| it.time)
-    }
-
-    /// Those that there were when a row was held.
-    pub fn remnants(&self, key: Key<Cell>) -> &[Remnant] {
-        self.rows.get(&key).and_then(|row| self.remnants.get(&row.1)).map_or(&[], |remnants| remnants)
     }
 
     /// The version of the earliest range that this row is in.
@@ -97,7 +87,6 @@ impl Holds {
         let ranges = self.ranges.values().flatten().map(|range| range.1);
         let used: BTreeSet<u64> = self.rows.values().map(|row| row.1).chain(ranges).collect();
         self.coverage.retain(|version, _| used.contains(version));
-        self.remnants.retain(|version, _| used.contains(version));
     }
 }
 
@@ -123,11 +112,6 @@ impl State {
     pub(super) fn touch_cursor(&mut self, depot: DepotId) {
         let cursor = self.cursor(depot);
         self.edit.cursors.entry(depot).or_insert(cursor.covered());
-    }
-
-    /// Call before they change.
-    pub(super) fn touch_remnants(&mut self) {
-        self.edit.remnants.get_or_insert_with(|| self.remnants.clone());
     }
 
     /// Call before a row's ledger entry or total changes.
@@ -250,8 +234,6 @@ impl State {
             let mut coverage = self.coverage();
             edit.cursors.into_iter().for_each(|(depot, before)| coverage[depot as usize] = before);
             self.holds.coverage.insert(self.version, coverage.into());
-            let remnants = edit.remnants.unwrap_or_else(|| self.remnants.clone());
-            self.holds.remnants.extend((!remnants.is_empty()).then_some((self.version, remnants)));
         }
         if freed {
             self.holds.retain(|_| true);

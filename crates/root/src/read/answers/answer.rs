@@ -74,11 +74,10 @@ impl View<'_> {
         let held = self.recall(first, &mut spans);
         let common = self.row(query, &self.snapshot.index.rankings[&query_view.query], first, &[None], held);
 
-        let is_past = held.is_some() || !self.remnants(first, false).is_empty();
         let candidates = (0..).zip(spans.chunks(size)).filter_map(|(number, cells)| {
             // A count or sum over retired sensors is zero rather than null, and must not take a place for ever.
             let (estimate, group) = (query.estimate(cells)?, &groups[number as usize * size]);
-            (is_past || !self.has_retired(group)).then_some((number, estimate))
+            (held.is_some() || !self.has_retired(group)).then_some((number, estimate))
         });
         let row = |Ranked { group, estimate, certain }| {
             let [low, value, high] = numbers(Some(estimate));

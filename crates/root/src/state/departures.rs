@@ -1,0 +1,174 @@
+//! Depots whose values leave the answers: those that are retired, and those that **break**.
+//!
+//! A depot breaks when nobody in reach holds the log that its values at the cursor depend on. They are then dropped, and in the same
+//! command its cursor moves on to one at which it has none. So no other disk, though it has that log, can subtract them again.
+//!
+//! Only a hub can part a depot's values from its cohort's. If that hub is gone, the depot waits for the rest of the cohort to be adopted.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::message::CohortId;
+use tiertrack_protocol::{Intervals, Silence, Silent};
+use tiertrack_query::{Catalog, Cell, DepotId, MeasureNo, Query, Span, Spans, Time, Version};
+
+use super::State;
+
+/// What a retired depot had in the answers. If it is brought back, so is this, and it carries on as if it had been away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LastValues {
+    parts: Spans<Cell>,
+    pub per_depot: Intervals<MeasureNo>,
+    silent: Silent,
+}
+
+impl State {
+    /// Notes a depot's word that it cannot work out its values at the cursor of this time.
+    pub(super) fn hear_of_hole(&mut self, depot: DepotId, time: Time) {
+        let record = &mut self.depots[depot as usize];
+        // One that is in no cohort has no values.
+        record.breaks_at = record.cohort.map(|_| time);
+    }
+
+    fn is_departing(&self, id: DepotId) -> bool {
+        let depot = &self.depots[id as usize];
+        match self.catalog.depots[id as usize].retired_at {
+            Some(_) => !depot.released,
+            None => depot.breaks_at == Some(depot.reported.cursor.time),
+        }
+    }
+
+    fn departing(&self) -> BTreeSet<DepotId> {
+        (0..self.depots.len() as DepotId).filter(|&id| self.is_departing(id)).collect()
+    }
+
+    /// Has hubs park the depots that are departing, and lets go each cohort that has no others.
+    pub(super) fn release_departing(&mut self) {
+        let departing = self.departing();
+        for &depot in &departing {
+            let Some(id) = self.depots[depot as usize].cohort else {
+                if self.is_departing(depot) {
+                    self.release(depot);
+                }
+                continue;
+            };
+            let cohort = &self.cohorts[&id];
+            if !self.is_live(cohort) && cohort.members.is_subset(&departing) {
+                cohort.hub.into_iter().for_each(|hub| self.orphan(hub));
+                self.dissolve(id);
+            } else if cohort.hub.is_some() && !std::mem::replace(&mut self.depots[depot as usize].evicted, true) {
+                self.fence(id);
+            }
+        }
+    }
+
+    /// The depots that cannot depart, each with the absent depots that it is waiting for.
+    pub fn awaited_depots(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
+        let (departing, name) = (self.departing(), |id: &DepotId| &*self.catalog.depots[*id as usize].name);
+        departing.clone().into_iter().filter_map(move |id| {
+            let cohort = &self.cohorts[&self.depots[id as usize].cohort?];
+            let others = Vec::from_iter(cohort.members.difference(&departing).map(name));
+            (!self.is_live(cohort) && !others.is_empty()).then_some((name(&id), others))
+        })
+    }
+
+    /// Lets a whole orphan go. Its part of `latest` is dropped, and its open windows keep its part as far as that is known.
+    pub(super) fn dissolve(&mut self, id: CohortId) {
+        let parts: Spans<Cell> = self.cohorts[&id].intervals.iter().collect();
+        for (&key, &span) in &parts {
+            self.set_part(id, key, None);
+            self.enter(key, span);
+        }
+        self.end_waits(id);
+        let members = Vec::from_iter(self.cohorts[&id].members.iter().copied());
+        if let [only] = members[..]
+            && self.catalog.depots[only as usize].retired_at.is_some()
+        {
+            let depot = &mut self.depots[only as usize];
+            let (per_depot, silent) = (depot.reported.per_depot.clone(), depot.reported.silent.clone());
+            depot.last_values = Some(LastValues { parts, per_depot, silent }.into());
+        }
+        members.into_iter().for_each(|member| self.release(member));
+        self.unsettled.extend(self.cohorts[&id].grants.amounts().map(|(cell, _)| cell));
+        self.fence(id);
+    }
+
+    fn release(&mut self, id: DepotId) {
+        assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
+        self.transfer(id, None);
+        let (old, is_retired) = (self.cursor(id), self.catalog.depots[id as usize].retired_at.is_some());
+        let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
+        self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);
+        self.cut_excursions(id, old.time);
+        let depot = &mut self.depots[id as usize];
+        depot.breaks_at = None;
+        if is_retired {
+            (depot.reported.silent, depot.released) = (Silent::default(), true);
+            return;
+        }
+        // It stays as fresh as it was, but no sensor has a reading after the break.
+        let sensors = self.catalog.depots[id as usize].sensors.iter().zip(0..);
+        let working = sensors.filter(|(sensor, _)| sensor.is_working_in(old.fleet));
+        depot.reported.silent = Silent(working.map(|(_, no)| (no, Silence { since: None })).collect());
+        depot.losses.broke(old);
+        // Older queries have been held for earlier breaks already, and a group that they have gained since lost nothing.
+        self.hold_forgotten_windows(id, old.version + 1);
+    }
+
+    /// Call after a change of fleet. A depot that is back and was still waiting to be let go simply carries on. One that was let go
+    /// together with others, whose values nobody could part, has to break.
+    pub(super) fn readmit_depots(&mut self, before: &Catalog) {
+        for id in (0..before.depots.len() as DepotId).filter(|&id| before.depots[id as usize].retired_at.is_some()) {
+            if self.catalog.depots[id as usize].retired_at.is_some() {
+                continue;
+            }
+            let depot = &mut self.depots[id as usize];
+            if !std::mem::take(&mut depot.released) {
+                depot.evicted = false;
+            } else if let Some(values) = depot.last_values.take() {
+                self.put_back(id, LastValues::clone(&values));
+            } else if depot.reported.cursor.covered_to().is_some() {
+                let is_quiet = depot.losses.is_quiet_at(depot.reported.cursor);
+                self.release(id);
+                self.depots[id as usize].losses.was_brought_back = is_quiet;
+            }
+        }
+    }
+
+    /// Undoes [`State::dissolve`]. A window's maximum may stay where it was entered, since the depot will only raise it.
+    fn put_back(&mut self, depot: DepotId, LastValues { parts, per_depot, silent }: LastValues) {
+        let id = self.new_cohort(None);
+        self.transfer(depot, Some(id));
+        for (key, span) in parts {
+            let Some(rule) = self.rule(key.id) else { continue };
+            self.set_part(id, key, Some(span));
+            if !rule.fold.is_extreme() {
+                self.enter(key, Span::ZERO.minus(span));
+            }
+        }
+        self.unsettled.extend(self.index.outline(depot).cells());
+        self.move_depot(depot, self.cursor(depot), &per_depot.iter().map(|(key, span)| (key, Some(span))).collect());
+        self.depots[depot as usize].reported.silent = silent;
+    }
+
+    /// A query learns of a depot's earlier readings from its log. If the depot breaks first, those windows can never be
+    /// known, so they stay held at a coverage that leaves the readings out.
+    pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: Version) {
+        for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
+            let mut had_sensors = None;
+            for cell in self.index.outline(depot).cells().to_vec() {
+                let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
+                if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
+                    let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));
+                    if !known.contains(&cell) {
+                        continue; // Its sensors here all came after the break.
+                    }
+                    // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
+                    let others = self.index.contributors(cell).iter().filter(|_| over.is_some());
+                    let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);
+                    self.hold_for_good(cell, since..=last);
+                }
+            }
+        }
+    }
+}
