@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use tiertrack_query::{SensorNo, Time};
+use tiertrack_query::SensorNo;
 use tiertrack_series::{Encoder, LONGEST_RUN, Point};
 
 use crate::object::{Object, assemble};
@@ -65,23 +65,18 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    /// Of `order`, it fills in what describes the blocks, the outlines and the totals.
+    /// Of `order`, it fills in what describes the blocks and the outlines.
     pub fn add(
         &mut self,
         depot: &str,
         coverage: Coverage,
         mut blocks: Blocks,
         (mut order, outlines): (Order, Vec<u8>),
-        totals: &[(Time, impl AsRef<[u8]>)],
     ) {
         blocks.close();
         self.bytes.extend(blocks.bytes);
         order.part = Part::of(&outlines);
         self.bytes.extend(outlines);
-        for (time, bytes) in totals {
-            order.totals.push((*time, Part::of(bytes.as_ref())));
-            self.bytes.extend(bytes.as_ref());
-        }
         let (blocks, keys) = blocks.closed.into_iter().unzip();
         let order = Some(Arc::new(Order { keys, ..order }));
         self.sections.push(Section { depot: depot.into(), coverage, blocks, order, is_forged: false });

@@ -36,7 +36,7 @@ fn upload(lost: Ranges, points: &[Point]) -> Upload {
 fn add(builder: &mut Builder, depot: &str, coverage: Coverage, sensor: &str, points: &[Point]) {
     let mut blocks = Blocks::default();
     blocks.push(sensor, 0, points);
-    builder.add(depot, coverage, blocks, (Order::default(), Vec::new()), &[] as &[(i64, Vec<u8>)]);
+    builder.add(depot, coverage, blocks, (Order::default(), Vec::new()));
     builder.sections.last_mut().unwrap().order = None;
 }
 

@@ -4,6 +4,7 @@
 //! incoming/HUB/…         a minute of all one hub's depots         merged within the hour into
 //! hours/DEPOT/…          an hour of one depot                     merged after a day into
 //! days/DEPOT/…           a day of one depot                       never changed or deleted
+//! totals/DEPOT/…         what a depot saved, so that a rebuild needs none of its log before that
 //! sensors/SENSOR/DEPOT   says where to look for a sensor
 //! moves/SENSOR/DEPOT/T   says when the fleet put it there, if it has been at several
 //! retired/DEPOT/T        says when a depot left the fleet
@@ -36,6 +37,7 @@ mod readings;
 mod s3;
 mod section;
 mod store;
+mod totals;
 mod verify;
 mod write;
 
@@ -43,7 +45,6 @@ pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Records
 
 pub use self::compact::Compactor;
 pub use self::doubts::Doubts;
-pub use self::log::Tail;
 pub use self::read::{Selection, Wanted};
 pub use self::readings::{Rejection, Row};
 pub use self::section::Coverage;

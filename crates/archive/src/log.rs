@@ -5,73 +5,123 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
 use object_store::path::Path;
-use tiertrack_query::{Batch, Mark, Reading, SensorNo, Time};
+use tiertrack_query::{Batch, Extract, Mark, Reading, SensorNo, Time};
+use tiertrack_records::fetch::{Answer, Ask, End, Filter, Tracer, by_boot};
 use tiertrack_series::Point;
 
 use crate::names::{DAYS, HOURS, INCOMING, folder};
 use crate::object::{Object, damaged};
 use crate::section::Section;
 use crate::store::{REQUESTS, unless_gone};
-use crate::{Archive, Result, compute};
+use crate::{Archive, Error, Result, compute};
 
-/// The end of one log.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Tail {
-    /// The mark before the first batch. If that is later than was asked for, the archive lacks the record that has it.
-    pub parent: Mark,
-    pub batches: Vec<Batch>,
-    /// What the depot saved among them, by log time.
-    pub totals: BTreeMap<Time, Vec<u8>>,
+/// A section that is a run of some log, as its object's index tells it.
+struct Run {
+    path: Path,
+    section: Section,
+    /// The log times that it accounts for.
+    after: Time,
+    to: Time,
+}
+
+impl Run {
+    fn holds(&self, mark: Mark) -> bool {
+        self.section.order.as_ref().is_some_and(|order| order.holds(mark))
+    }
+
+    fn marks(&self) -> &[Mark] {
+        self.section.order.as_ref().map_or(&[], |order| &order.marks)
+    }
+
+    /// The last record of each boot.
+    fn ends(&self) -> impl Iterator<Item = End> {
+        self.marks().iter().skip(1).map(|&mark| End { mark, time: self.to })
+    }
 }
 
 impl Archive {
-    /// The records that were logged after `after`, in the log that ends at `end`. It holds them all in memory.
-    pub async fn tail(&self, depot: &str, end: Mark, after: Time) -> Result<Tail> {
+    /// What is damaged is lacking. A search by own time may pass over readings that are only pending.
+    pub async fn fetch(&self, depot: &str, ask: Ask) -> Result<Answer> {
         self.check_folder()?;
-        let mut objects = Vec::new();
-        for folder in [Path::from(INCOMING), folder(HOURS, depot), folder(DAYS, depot)] {
-            let listed = self.objects(folder).await?.into_iter().filter(|(_, name)| *name.logged.end() > after);
-            let fetches = stream::iter(listed).map(async |(meta, _)| {
-                let is_needed = self.get_index(&meta).await?.0.iter().any(|section| section.depot == depot);
-                if is_needed { self.get(&meta.location).await.map(Some) } else { Ok(None) }
-            });
-            for outcome in fetches.buffered(REQUESTS).collect::<Vec<_>>().await {
-                objects.extend(unless_gone(outcome)?.flatten());
+        match ask {
+            Ask::Records { end, filter } => self.trace_back(depot, end, filter).await,
+            Ask::NewestTotals { by } => self.find_totals(depot, |it| it.time <= by).await,
+            Ask::Totals { id, .. } => self.find_totals(depot, |it| it == id).await,
+            Ask::Ends { archived_after } => {
+                let runs = self.runs(depot, archived_after.unwrap_or(Time::MAX), Time::MAX).await?;
+                Ok(Answer::ends(runs.try_concat().await?.iter().flat_map(Run::ends).collect()))
             }
         }
-        let depot = depot.to_owned();
-        compute(move || trace(&objects, &depot, end, after)).await
+    }
+
+    /// Those in each object that accounts for some log time after the first of these and up to the second, newest first.
+    async fn runs(&self, depot: &str, after: Time, to: Time) -> Result<impl Stream<Item = Result<Vec<Run>>>> {
+        let mut listed = Vec::new();
+        for folder in [Path::from(INCOMING), folder(HOURS, depot), folder(DAYS, depot)] {
+            listed.extend(self.objects(folder).await?);
+        }
+        listed.retain(|(_, name)| *name.logged.end() > after && *name.logged.start() <= to);
+        listed.sort_by_key(|(_, name)| std::cmp::Reverse(*name.logged.end()));
+        Ok(stream::iter(listed).map(move |(meta, _)| self.runs_in(meta, depot)).buffered(REQUESTS))
+    }
+
+    async fn runs_in(&self, meta: ObjectMeta, depot: &str) -> Result<Vec<Run>> {
+        let sections = unless_lost(self.get_index(&meta).await)?.map(|index| index.0).unwrap_or_default();
+        let run = |section: Section| {
+            let (after, to) = section.coverage.all().span().filter(|_| section.depot == depot)?;
+            Some(Run { path: meta.location.clone(), section, after, to })
+        };
+        Ok(sections.into_iter().filter_map(run).collect())
+    }
+
+    async fn trace_back(&self, depot: &str, end: End, filter: Filter) -> Result<Answer> {
+        let mut unseen = std::pin::pin!(self.runs(depot, -1, end.time).await?.fuse());
+        let (mut tracer, mut seen) = (Tracer::new(end, filter, Extract::MOST), Vec::<Run>::new());
+        while let Some(at) = tracer.next_wanted() {
+            if let Some(place) = seen.iter().position(|run| run.holds(at.mark)) {
+                self.follow(&mut tracer, at, filter, seen.swap_remove(place)).await?;
+            } else if let Some(more) = unseen.try_next().await? {
+                seen.extend(more);
+            } else {
+                let ends = seen
+                    .iter()
+                    .flat_map(|run| run.ends().map(|end| (End { time: end.time.min(at.time), ..end }, run.after)));
+                let earlier = ends.filter(|(end, _)| end.mark.boot == at.mark.boot && end.mark.count < at.mark.count);
+                match earlier.max_by_key(|(end, _)| end.mark.count) {
+                    Some((earlier, after)) if after >= filter.to => tracer.skip_to(earlier),
+                    earlier => return Ok(tracer.finish(earlier.map(|it| it.0))),
+                }
+            }
+        }
+        Ok(tracer.finish(None))
+    }
+
+    /// Takes the tracer back over a run that holds the record which it is `at`.
+    async fn follow(&self, tracer: &mut Tracer, at: End, filter: Filter, run: Run) -> Result<()> {
+        let start = End { mark: run.marks()[0], time: run.after.min(at.time) };
+        let has_own_times = |(least, most)| run.section.blocks.iter().any(|it| it.first <= most && least <= it.last);
+        if run.to <= filter.after {
+            tracer.skip_to(End { time: run.to, ..at });
+        } else if run.after >= filter.to || !filter.own_times.is_none_or(has_own_times) {
+            tracer.skip_to(start);
+        } else if let Some(object) = unless_lost(self.get(&run.path).await)? {
+            let batches = unless_lost(compute(move || batches_of(&object, &run.section)).await)?;
+            for stretch in by_boot(start, batches.unwrap_or_default()).into_iter().rev() {
+                let holds = |at: &End| stretch.parent.count < at.mark.count && at.mark.count <= stretch.end().count;
+                if tracer.next_wanted().filter(holds).is_some_and(|at| at.mark.boot == stretch.boot()) {
+                    tracer.take(stretch);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
-fn trace(objects: &[Object], depot: &str, end: Mark, after: Time) -> Result<Tail> {
-    let all = objects.iter().flat_map(|object| object.sections.iter().map(move |section| (object, section)));
-    let own = all.filter_map(|(object, it)| Some((object, it, it.order.as_ref().filter(|_| it.depot == depot)?)));
-    let (mut tail, mut stretches) = (Tail { parent: end, ..Tail::default() }, Vec::new());
-    while let Some((object, section, order)) = own.clone().find(|it| it.2.holds(tail.parent)) {
-        let (mut mark, mut parent, mut batches) = (order.marks[0], order.marks[0], Vec::new());
-        for batch in batches_of(object, section)? {
-            let batch = batch.part(0, usize::try_from(tail.parent.count - mark.count).unwrap_or(usize::MAX));
-            mark = mark.after(&batch);
-            match batch.logged_at > after {
-                true => batches.extend((!batch.is_empty()).then_some(batch)),
-                false => parent = mark,
-            }
-        }
-        let last = batches.last().map_or(after, |batch| batch.logged_at);
-        let totals =
-            order.totals.iter().filter(|it| after < it.0 && (it.0 <= last || order.marks.last() == Some(&mark)));
-        tail.totals.extend(totals.map(|(time, part)| (*time, object.bytes_of(part).to_vec())));
-        stretches.push(batches);
-        tail.parent = parent;
-        if parent != order.marks[0] {
-            break;
-        }
-    }
-    tail.batches = stretches.into_iter().rev().flatten().collect();
-    Ok(tail)
+fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
+    if matches!(outcome, Err(Error::Damaged { .. })) { Ok(None) } else { unless_gone(outcome) }
 }
 
 /// Puts each reading back in its batch.

@@ -87,7 +87,7 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
         builder.copy(object, section);
         return Ok(());
     }
-    let (mut order, mut outlines, mut totals) = (Order::default(), OrderWriter::default(), Vec::new());
+    let (mut order, mut outlines) = (Order::default(), OrderWriter::default());
     let mut rejected = BTreeMap::new();
     for &input @ (object, section) in &chain.inputs {
         let own = section.order.as_ref().expect("only sections with an order are joined");
@@ -97,7 +97,6 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
         own.marks.iter().skip(order.marks.len().min(1)).for_each(|&mark| order.note_mark(mark));
         order.fleets.extend(section.coverage.all().span().unwrap_or_default().0, &own.fleets);
         own.rejected.iter().for_each(|it| widen(&mut rejected, it.clone()));
-        totals.extend(own.totals.iter().map(|(time, part)| (*time, object.bytes_of(part))));
     }
     order.rejected = rejected.into_values().collect();
 
@@ -120,7 +119,7 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
     if let Some(place) = runs.iter_mut().position(|runs| runs.next().is_some()) {
         return Err((chain.inputs[place], damaged(&chain.inputs[place].0.path, "its sensors are out of order")));
     }
-    builder.add(&chain.inputs[0].1.depot, chain.coverage, blocks, (order, outlines.finish()), &totals);
+    builder.add(&chain.inputs[0].1.depot, chain.coverage, blocks, (order, outlines.finish()));
     Ok(())
 }
 

@@ -14,6 +14,7 @@ pub(crate) const SENSORS: &str = "sensors";
 pub(crate) const MOVES: &str = "moves";
 pub(crate) const RETIRED: &str = "retired";
 pub(crate) const RECEIPTS: &str = "receipts";
+pub(crate) const TOTALS: &str = "totals";
 pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 

@@ -60,13 +60,13 @@ pub(crate) struct Section {
 impl Section {
     /// In the order of their bytes.
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
-        let of_order = self.order.iter().flat_map(|it| [&it.part].into_iter().chain(it.totals.iter().map(|it| &it.1)));
+        let of_order = self.order.iter().map(|it| &it.part);
         self.blocks.iter().map(|block| &block.part).chain(of_order)
     }
 
     pub fn parts_mut(&mut self) -> impl Iterator<Item = &mut Part> {
         let order = self.order.iter_mut().map(Arc::make_mut);
-        let of_order = order.flat_map(|it| [&mut it.part].into_iter().chain(it.totals.iter_mut().map(|it| &mut it.1)));
+        let of_order = order.map(|it| &mut it.part);
         self.blocks.iter_mut().map(|block| &mut block.part).chain(of_order)
     }
 
@@ -166,7 +166,6 @@ pub(crate) struct Order {
     pub rejected: Vec<Rejected>,
     /// Its batches' [`Outline`]s.
     pub part: Part,
-    pub totals: Vec<(Time, Part)>,
 }
 
 impl Order {

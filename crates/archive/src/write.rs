@@ -108,8 +108,7 @@ fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Opti
     let is_sound = is_placed
         && (piece.lost.len() <= MOST_STRETCHES && piece.lost.without(&whole).is_empty())
         && (log_times.clone().is_sorted() && log_times.all(is_within))
-        && (piece.fleets.0.len() <= MOST_STRETCHES && piece.fleets.0.is_sorted_by_key(|it| it.0))
-        && (piece.totals.len() <= MOST_STRETCHES && piece.totals.iter().all(|it| is_within(&it.0)));
+        && (piece.fleets.0.len() <= MOST_STRETCHES && piece.fleets.0.is_sorted_by_key(|it| it.0));
     if !is_sound {
         return None;
     }
@@ -146,7 +145,7 @@ fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Opti
     let mut blocks = Blocks::default();
     series.into_iter().for_each(|(name, number, points)| blocks.push(name, number, points));
     let coverage = Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() };
-    builder.add(depot, coverage, blocks, (order, outlines.finish()), &piece.totals);
+    builder.add(depot, coverage, blocks, (order, outlines.finish()));
     Some(())
 }
 

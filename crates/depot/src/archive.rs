@@ -202,7 +202,7 @@ impl<L: Log> Depot<L> {
         let marks = marks.or_else(|| self.log.tip_at(to).ok().map(|tip| (tip.mark, tip.mark))).filter(|_| is_unbroken);
         let (lost, fleets) = (gone.within(&Ranges::of(after, to)), self.fleets().between(after, to));
         let (missed, records) = (lost.span(), Records::Packed(tiertrack_records::pack(&batches)));
-        let piece = Piece { after, to, lost, marks, fleets, records, totals: Vec::new() };
+        let piece = Piece { after, to, lost, marks, fleets, records };
         Ok(postcard::to_stdvec(&Supplied { piece, keys: self.sensor_keys(), missed })
             .expect("a piece can be serialised"))
     }

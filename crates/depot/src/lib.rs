@@ -5,6 +5,7 @@
 
 mod archive;
 mod drill_down;
+pub mod fetch;
 mod full_disk;
 mod hearing;
 mod incarnations;
@@ -45,6 +46,7 @@ use tiertrack_protocol::{Cursor, DepotConfig, Effects, Event, Now, Route};
 use tiertrack_query::{Layout, Log, Millis, Time, Version};
 
 use self::archive::Archiver;
+use self::fetch::Fetcher;
 use self::full_disk::Unsaved;
 pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
 use self::look_back::LookingBack;
@@ -134,6 +136,7 @@ pub struct Depot<L> {
     /// Until the log has heard of restored roots, the last version of the fleet that means the same to them.
     shared_fleet: Option<Version>,
     supplier: Supplier,
+    fetcher: Fetcher,
     archiver: Archiver,
     /// Once a root has welcomed it without the time, how long it holds out for that.
     awaits_time_until: Option<Mono>,
@@ -187,6 +190,7 @@ impl<L: Log> Depot<L> {
             has_logged_heard: false,
             shared_fleet: None,
             supplier: Supplier::default(),
+            fetcher: Fetcher::default(),
             archiver: Archiver::default(),
             awaits_time_until: None,
             suspicion: Suspicion::new(now, log.last_time()),
@@ -275,6 +279,8 @@ impl<L: Log> Depot<L> {
         }
         self.upload_if_due(now.mono);
         self.answer_inquiry(now.mono);
+        let fetch_at =
+            self.fetcher.tend(now.mono, (&self.log, self.session.is_some()), &mut self.parents, &mut self.out);
         let supply_at = self.supply_if_due(now.mono);
         let archive_at = self.archive_if_due(now.mono);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
@@ -294,6 +300,7 @@ impl<L: Log> Depot<L> {
         });
         self.out.finish(
             dial_at
+                .min(fetch_at)
                 .min(supply_at)
                 .min(archive_at)
                 .min(report_at.unwrap_or(Mono::NEVER))

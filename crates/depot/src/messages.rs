@@ -15,14 +15,16 @@ impl<L: Log> Depot<L> {
         match event {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
-            Event::Connected(conn) => self.parents.connected(now.mono, conn, config, &mut self.out),
+            Event::Connected(conn) => {
+                self.parents.connected(now.mono, conn, config, &mut self.out);
+                self.fetcher.more_in_reach(conn);
+            }
             Event::Reached(conn) => self.parents.reached(now.mono, conn, &mut self.out),
             Event::Closed(conn) => self.parents.closed(conn),
             Event::Received(conn, bytes) => {
                 for message in self.parents.receive(now.mono, conn, bytes, &mut self.out) {
                     if let Err(why) = validate::from_hub_to_depot(&message, Horizon(now.wall.to_time())) {
-                        tracing::error!(why, "closing the link to a hub");
-                        self.parents.hang_up(now.mono, conn, &mut self.out);
+                        self.close_faulty(now.mono, conn, why);
                     }
                     // What came after a message that closed the link is not heard.
                     if self.parents.has(conn) {
@@ -33,6 +35,11 @@ impl<L: Log> Depot<L> {
         }
         self.session.take_if(|session| Some(session.conn) != self.parents.active());
         Ok(())
+    }
+
+    fn close_faulty(&mut self, mono: Mono, conn: Conn, why: validate::Fault) {
+        tracing::error!(why, "closing the link to a hub");
+        self.parents.hang_up(mono, conn, &mut self.out);
     }
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
@@ -50,7 +57,7 @@ impl<L: Log> Depot<L> {
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
-            HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) | HubToDepot::Reported(_) => {}
+            HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) => {}
             // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() => {}
             HubToDepot::Copy => {
@@ -91,6 +98,13 @@ impl<L: Log> Depot<L> {
             HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
             HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
+            HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
+            HubToDepot::Fetched { id, answer } => {
+                if let Err(why) = self.fetcher.hear(now.mono, conn, id, answer, &self.log) {
+                    self.close_faulty(now.mono, conn, why);
+                }
+            }
+            HubToDepot::MoreCopies => self.fetcher.more_in_reach(conn),
             HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
             HubToDepot::WantPiece { after, to } => self.hear_piece_wanted(conn, (after, to)),
             HubToDepot::Archived(archived) => self.hear_archived(conn, archived),

@@ -91,6 +91,8 @@ pub(super) struct Parents {
     turn_at: Mono,
     /// When it last heard from a hub that it was reporting to.
     served_at: Mono,
+    /// It is fetching from hubs that it has no other use for, and keeps those links until then.
+    fetches_until: Mono,
     /// When it could first have been served, until a hub has welcomed or refused it.
     unanswered_since: Option<Mono>,
 }
@@ -109,6 +111,7 @@ impl Parents {
             turn: Some(1),
             turn_at: fall_back_at,
             served_at: Mono::LONG_AGO,
+            fetches_until: Mono::LONG_AGO,
             unanswered_since: Some(fall_back_at),
         }
     }
@@ -132,6 +135,34 @@ impl Parents {
 
     pub fn hub_at(&self, conn: Conn) -> Option<&str> {
         Some(&self.hubs[self.links.get(&conn)?.hub].route.name)
+    }
+
+    /// The links whose hubs have answered.
+    pub fn open(&self) -> Vec<Conn> {
+        self.links.iter().filter(|(_, link)| link.clock.is_some()).map(|(&conn, _)| conn).collect()
+    }
+
+    /// Dials one more hub that may hold what the linked ones lack, unless all have been tried `since` then.
+    pub fn look_further(&mut self, mono: Mono, since: Mono, out: &mut Outbox) {
+        let is_connecting = |link: &HubLink| match link.stage {
+            Stage::Dialling => mono < link.dialled_at + DIAL_EVERY,
+            _ => link.clock.is_none() && mono < link.dialled_at + 2 * DIAL_LIFE,
+        };
+        let is_untried =
+            |&hub: &usize| self.hubs[hub].dialled_at < since && self.links.values().all(|link| link.hub != hub);
+        if let Some(hub) = (0..self.hubs.len().min(NEAREST)).find(is_untried)
+            && !self.links.values().any(|link| link.hub > 0 && is_connecting(link))
+        {
+            self.dial(mono, hub, out);
+        }
+        self.fetches_until = mono + GIVE_UP;
+    }
+
+    /// Call while a fetch goes on, so that no link which was dialled for it is closed.
+    pub fn keep_further_links(&mut self, mono: Mono) {
+        if mono < self.fetches_until {
+            self.fetches_until = mono + GIVE_UP;
+        }
     }
 
     /// The hub's clock, and whether it is known well enough to confirm in by.
@@ -165,6 +196,7 @@ impl Parents {
             | DepotToHub::Lost { .. }
             | DepotToHub::Offer { .. } => true,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
+            DepotToHub::Fetch(_) | DepotToHub::Totals(_) => false,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {
                 false
             }
@@ -443,7 +475,7 @@ impl Parents {
                 continue;
             }
             // There is always a way home.
-            if hub > 0 && proven >= STANDBYS {
+            if hub > 0 && proven >= STANDBYS && mono >= self.fetches_until {
                 self.close_where(out, |_, link| link.hub == hub);
                 continue;
             }

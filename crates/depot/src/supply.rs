@@ -14,6 +14,7 @@ use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY
 use tiertrack_protocol::{Conn, Cursor};
 use tiertrack_query::{Batch, Extract, Log, Mark, Stretch, Time};
 use tiertrack_records::Packer;
+use tiertrack_records::fetch::{Totals, TotalsId, TotalsPart};
 
 use super::Depot;
 use super::pace::Pace;
@@ -37,6 +38,10 @@ pub(super) struct Supplier {
     piece: Option<(Mono, Time)>,
     /// The cursor after which a backlog last held up a report. If that report never arrives, the next goes alone.
     delayed_at: Option<Time>,
+    /// The link that wants totals, and the offset that it has got to in those which are being sent.
+    wants_totals: Option<(Conn, u32)>,
+    /// With when their last part left.
+    totals: Option<(TotalsPart, Mono)>,
 }
 
 impl Supplier {
@@ -56,6 +61,12 @@ impl Supplier {
             self.pace.took(mono - sent_at);
         }
         self.asked.insert(conn, wanted);
+    }
+
+    pub fn ask_for_totals(&mut self, mono: Mono, conn: Conn, rest: Option<(TotalsId, u32)>) {
+        self.totals.take_if(|totals| rest.is_none_or(|rest| rest.0 != totals.0.id));
+        self.totals.iter().filter(|_| conn == self.measured).for_each(|totals| self.pace.took(mono - totals.1));
+        self.wants_totals = Some((conn, rest.filter(|_| self.totals.is_some()).map_or(0, |rest| rest.1)));
     }
 
     /// What the report from one cursor to another carries. The first of a session may end an outage.
@@ -86,7 +97,7 @@ impl<L: Log> Depot<L> {
         // The uplink is for the hub that it reports to, and there for a backlog's entries first.
         let may_answer = |conn: Conn| session.as_ref().is_none_or(|it| it.conn == conn && !it.is_uploading());
         let Some((&conn, &wanted)) = supplier.asked.iter().find(|(conn, _)| may_answer(**conn)) else {
-            return Mono::NEVER;
+            return self.supply_totals_if_due(mono);
         };
         if mono < supplier.next_at {
             return supplier.next_at;
@@ -104,7 +115,31 @@ impl<L: Log> Depot<L> {
                 self.note_failure(&error, "cannot read the log for a hub");
             }
         }
-        if self.supplier.asked.is_empty() { Mono::NEVER } else { self.supplier.next_at }
+        self.supplier.next_at
+    }
+
+    /// They can wait for everything else.
+    fn supply_totals_if_due(&mut self, mono: Mono) -> Mono {
+        let is_free =
+            |wants: &(Conn, u32)| self.session.as_ref().is_some_and(|it| it.conn == wants.0 && it.is_current());
+        let Some((conn, offset)) = self.supplier.wants_totals.filter(is_free) else { return Mono::NEVER };
+        if mono < self.supplier.next_at {
+            return self.supplier.next_at;
+        }
+        let totals =
+            self.supplier.totals.take().map(|it| it.0).or_else(|| self.confirmed_totals().map(TotalsPart::whole));
+        let Some(totals) = totals else { return Mono::NEVER };
+        let part = totals.part(offset, self.supplier.pace.bytes);
+        (self.supplier.wants_totals, self.supplier.next_at) = (None, mono + CHUNK_EVERY);
+        if totals.bytes.len() <= Totals::MOST_BYTES {
+            self.supplier.totals = (!part.is_last()).then_some((totals, mono));
+            self.parents.send(mono, conn, DepotToHub::Totals(part), &mut self.out);
+        }
+        Mono::NEVER
+    }
+
+    fn confirmed_totals(&self) -> Option<Totals> {
+        None
     }
 }
 

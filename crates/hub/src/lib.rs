@@ -5,7 +5,7 @@
 //!
 //! `depots` has its links downwards and `uplink` its links upwards. Between them, `cohort` holds what the depots have said
 //! and makes reports of it, and `allowance` decides how precise each depot must be. `copy` keeps the depots' records on its disk and
-//! on its watchers'.
+//! on its watchers', and `fetch` serves them back.
 
 mod allowance;
 mod archive;
@@ -13,6 +13,7 @@ mod cohort;
 mod copy;
 mod depots;
 mod enrolment;
+mod fetch;
 mod inquiries;
 mod revisions;
 mod uplink;
@@ -40,6 +41,7 @@ use self::depots::presence::Announcer;
 use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
 pub use self::enrolment::least_certificate_life;
+use self::fetch::Fetching;
 use self::inquiries::PendingInquiry;
 pub use self::uplink::Minute;
 use self::uplink::Uplink;
@@ -50,7 +52,7 @@ use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CLOCK_TOLERANCE, HUB_CLOCK_EVERY, LEADERLESS, UNKNOWN_DEBT_WAIT};
-use tiertrack_protocol::{Conn, Effects, Event, Horizon, Memory, Now, Route, Traffic, Tuning};
+use tiertrack_protocol::{Conn, Effects, Event, Horizon, Now, Route, Traffic, Tuning};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -111,7 +113,6 @@ pub struct Hub {
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
-    reported: Memory,
     remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     accounts: BTreeMap<DepotId, Account>,
@@ -134,6 +135,7 @@ pub struct Hub {
     archive: Option<Archiving>,
     archive_id: ArchiveId,
     copy: Copying,
+    fetching: Fetching,
     traffic: Traffic,
     out: Outbox,
 }
@@ -163,7 +165,6 @@ impl Hub {
             signposts: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
-            reported: Memory::default(),
             remains: Remains::new(),
             arriving: BTreeMap::new(),
             accounts: BTreeMap::new(),
@@ -183,6 +184,7 @@ impl Hub {
             archive: config.has_archive.then(Archiving::default),
             archive_id: ArchiveId::default(),
             copy: Copying::default(),
+            fetching: Fetching::default(),
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
@@ -197,17 +199,6 @@ impl Hub {
     /// Takes on the last run's [`Hub::dial_debt`], as it was `age` ago.
     pub fn with_dial_debt(mut self, bytes: u64, age: Duration) -> Hub {
         self.uplink.inherit_debt(bytes, age);
-        self
-    }
-
-    /// What depots have reported here, and to watched hubs. The driver should save it now and then, and give it to the next run.
-    /// Only a lost disk needs it, and it does no harm to lose it or to give an old one.
-    pub fn reported(&self) -> &Memory {
-        &self.reported
-    }
-
-    pub fn with_reported(mut self, reported: Memory) -> Hub {
-        self.reported = reported;
         self
     }
 
@@ -275,7 +266,7 @@ impl Hub {
         self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
         // The links that a hub dials have odd numbers.
         match event {
-            _ if self.watch.hear(self.clock, &event, &mut self.reported, &mut self.out) => {}
+            _ if self.watch.hear(self.clock, &event, &mut self.out) => {}
             Event::Tick => {}
             Event::Reached(conn) => self.uplink.reached(conn),
             Event::Connected(conn) => self.uplink.connected(self.clock, conn, &mut self.out),
@@ -292,7 +283,7 @@ impl Hub {
             Event::Received(conn, bytes) => self.receive(conn, bytes),
         }
         self.watch.shun(&self.revoked, &mut self.out);
-        let copy_at = self.tend_copy();
+        let copy_at = self.tend_copy().min(self.tend_fetches());
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;

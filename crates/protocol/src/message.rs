@@ -8,6 +8,7 @@ use tiertrack_query::{
     Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Extract, Layout, MeasureNo, QueryId, SensorNo, Spans,
     Time, Version,
 };
+use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
 
 use crate::archival::{Archived, Legend};
@@ -17,7 +18,7 @@ use crate::losses::LostRange;
 use crate::rejections::Rejections;
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
-use crate::{LastChanges, Lasts, Past, Reported};
+use crate::{LastChanges, Lasts, Past};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -93,6 +94,19 @@ pub enum DepotToHub {
     Records(Extract),
     /// Comes just before an opening, if the hub has an archive. It may come again.
     Legend(Legend),
+    /// On any link. Answered with [`HubToDepot::Fetched`].
+    Fetch(Fetch),
+    /// Answers [`HubToDepot::WantTotals`].
+    Totals(TotalsPart),
+}
+
+/// Asks for part of what is held under the depot's own name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub id: u32,
+    pub ask: Ask,
+    /// About how much of an answer its link can take.
+    pub bytes: u16,
 }
 
 /// The records with `after < logged_at <= to`.
@@ -240,14 +254,20 @@ pub enum HubToDepot {
     Declined(u64),
     /// Another process has this depot's name. Show that this one is still running at this time on the hub's clock.
     Challenge(Mono),
-    /// Comes before the answer to a hello: what other processes have reported to this hub under this depot's name.
-    Reported(Reported),
     /// Comes just before [`HubToDepot::Copy`], with the restore id of the roots that refuse it, and [`Place::may_be_original`].
     RefusedUnder(u64, bool),
     /// The readings that were named in the report that ends at this log time are not passed on, so those after it would be of no use.
     TallyCut(Time),
     /// Answered with one [`DepotToHub::Records`], on any link. It replaces any that has yet to be, and a welcome cancels it.
     WantRecords(Wanted),
+    /// For new totals, or for those with this id from this offset.
+    WantTotals(Option<(TotalsId, u32)>),
+    Fetched {
+        id: u32,
+        answer: Answer,
+    },
+    /// More may be within this hub's reach than when the depot last fetched from it.
+    MoreCopies,
     /// For the archive, the readings that count with `after < logged_at <= to`. It replaces any earlier ask.
     WantPiece {
         after: Time,

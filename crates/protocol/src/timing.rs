@@ -220,6 +220,18 @@ pub const MOVES_RETRY: Duration = Duration::from_secs(10);
 pub const CHUNK_EVERY: Duration = millis(20);
 /// How soon a depot tries again to read a piece from its log.
 pub const PIECE_RETRY: Duration = secs(5);
+
+/// A hub that is fetching for a depot waits this long for its own disk, and then as long for other hubs'. Each takes a few milliseconds.
+pub const SEARCH_A_DISK: Duration = millis(1500);
+/// It answers within this, which leaves the archive 5 s.
+pub const LONGEST_SEARCH: Duration = secs(8);
+/// A depot asks another hub too if one has not answered by then, and asks again those that had nothing. A piece takes half a second.
+pub const FETCH_ELSEWHERE: Duration = secs(2);
+/// A depot does without what nobody has supplied while it has had a link for this long. A hub restarts and is dialled again in about
+/// 6 s, and a depot must be current within 30.
+pub const HOLE_AFTER: Duration = secs(12);
+/// Hubs get totals each hour, so a search for the newest ends at any that are no older than this.
+pub const RECENT_TOTALS: Duration = secs(2 * 3600);
 /// How long a piece of a backlog waits for others to be stored with. The next one cannot come until it has been.
 pub const GATHER_BACKLOG: Duration = millis(500);
 

@@ -4,6 +4,7 @@
 //! connection, since a cold one for each report would cost ten times the bytes. Segments that release 0.3.0 packed are read with
 //! it too, so what it writes for a batch of readings can never change. `docs/formats/records.md` draws the bytes.
 
+pub mod fetch;
 mod model;
 
 use tiertrack_query::{Batch, MAX_BATCH, Reading, Record, Time};

@@ -29,8 +29,6 @@ pub struct Piece {
     pub marks: Option<(Mark, Mark)>,
     pub fleets: Fleets,
     pub records: Records,
-    /// What the depot saved of its open values, each with its log time, so that a rebuild need not read the log before that.
-    pub totals: Vec<(Time, Vec<u8>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,10 @@ use fastrand::Rng;
 use tiertrack_hub::{ArchiveReply, ArchiveRequest};
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Batch, DepotId, Mark, Millis, Reading, Time, Version};
+use tiertrack_query::{Batch, DepotId, Mark, Millis, Reading, Stretch, Time, Version};
+use tiertrack_records::fetch::{Answer, End, Totals, by_boot};
 use tiertrack_series::{Ranges, Records, Upload, readings_in};
+use tiertrack_store::{Limits, MemoryDisk, Origins};
 
 use super::action::Action;
 use super::clock::{EPOCH, Instant, NEVER};
@@ -32,11 +34,12 @@ const CATCH_UP: Millis = 10;
 /// How soon a write is tried again, or its answer offered again to a paused hub.
 const RETRY: Millis = 2000;
 
+/// A hub's request, of any kind.
 struct Write {
     hub: usize,
     /// Its hub has not restarted since.
     is_awaited: bool,
-    uploads: Vec<Upload>,
+    request: ArchiveRequest,
     due: Instant,
 }
 
@@ -65,6 +68,8 @@ pub struct Store {
     pub down_until: Instant,
     writes: Vec<Write>,
     shelves: Vec<Shelf>,
+    /// What it serves back. A hub's store answers the same asks.
+    logs: tiertrack_store::Store,
     /// Readings that were checked to be stored, and that were excused.
     pub found: u64,
     pub excused: u64,
@@ -105,7 +110,24 @@ impl Plan {
 impl Store {
     pub fn new(seed: u64) -> Store {
         let (writes, shelves, named) = Default::default();
-        Store { rng: Rng::with_seed(seed), down_until: -1, writes, shelves, found: 0, excused: 0, supplied: 0, named }
+        let logs = tiertrack_store::Store::open(Box::new(MemoryDisk::default()), Limits::DEFAULT)
+            .expect("that disk has no faults");
+        Store {
+            rng: Rng::with_seed(seed),
+            logs,
+            down_until: -1,
+            writes,
+            shelves,
+            found: 0,
+            excused: 0,
+            supplied: 0,
+            named,
+        }
+    }
+
+    fn keep(&mut self, depot: &str, stretches: Vec<Stretch>, totals: Option<Totals>) {
+        self.logs.write(vec![tiertrack_store::Write { depot: depot.to_owned(), origin: None, stretches, totals }]);
+        while self.logs.tend() {}
     }
 
     pub fn next_due(&self) -> Instant {
@@ -134,11 +156,9 @@ impl World {
     /// Call after each step of a hub.
     pub fn start_writes(&mut self, hub: usize) {
         for request in self.relays[hub].process.iter_mut().flat_map(|process| process.archive_requests()) {
-            if let ArchiveRequest::Store(uploads) = request {
-                let longest = pick(&mut self.store.rng, &[50, 50, 500, 3000]);
-                let due = self.now + self.store.rng.i64(1..longest);
-                self.store.writes.push(Write { hub, is_awaited: true, uploads, due });
-            }
+            let longest = pick(&mut self.store.rng, &[50, 50, 500, 3000]);
+            let due = self.now + self.store.rng.i64(1..longest);
+            self.store.writes.push(Write { hub, is_awaited: true, request, due });
         }
     }
 
@@ -146,19 +166,37 @@ impl World {
         let place = self.store.writes.iter().position(|write| write.due <= self.now).expect("one was due");
         let write = self.store.writes.remove(place);
         let (node, is_down) = (Node::Hub(write.hub), self.now < self.store.down_until);
+        let reply = match &write.request {
+            ArchiveRequest::Store(_) if is_down => None,
+            ArchiveRequest::Store(uploads) => Some(ArchiveReply::Stored { refused: self.shelve_all(uploads)? }),
+            &ArchiveRequest::Fetch { id, ref depot, ask } => {
+                let answer = if is_down { Answer::NOTHING } else { self.store.logs.fetch(depot, &Origins::All, ask) };
+                Some(ArchiveReply::Fetched { id, answer })
+            }
+            ArchiveRequest::Totals { depot, totals } if !is_down => {
+                self.store.keep(depot, Vec::new(), Some(totals.clone()));
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        match reply.filter(|_| self.net.host(node) != Host::Paused) {
+            _ if !write.is_awaited => {}
+            Some(reply) => return self.reply_from_archive(write.hub, reply),
+            None => self.store.writes.push(Write { due: self.now + RETRY, ..write }),
+        }
+        Ok(())
+    }
+
+    /// Returns the places of those that are refused.
+    fn shelve_all(&mut self, uploads: &[Upload]) -> Result<Vec<usize>> {
         let mut refused = Vec::new();
-        for (place, upload) in write.uploads.iter().enumerate().filter(|_| !is_down) {
+        for (place, upload) in uploads.iter().enumerate() {
             match self.shelve(upload) {
                 Err(error) if self.forger.is_none() => return Err(error),
                 outcome => refused.extend(outcome.is_err().then_some(place)),
             }
         }
-        if write.is_awaited && (is_down || self.net.host(node) == Host::Paused) {
-            self.store.writes.push(Write { due: self.now + RETRY, ..write });
-        } else if write.is_awaited {
-            return self.reply_from_archive(write.hub, ArchiveReply::Stored { refused });
-        }
-        Ok(())
+        Ok(refused)
     }
 
     fn shelve(&mut self, Upload { depot, sensors, piece }: &Upload) -> Result<()> {
@@ -169,6 +207,9 @@ impl World {
             let name = sensors.get(usize::from(reading.sensor)).filter(|name| !name.is_empty());
             name.context("the archive has a sensor with no name")
         };
+        if let Some((mark, _)) = piece.marks {
+            self.store.keep(depot, by_boot(End { mark, time: piece.after }, batches.to_vec()), None);
+        }
         if self.has_own_checker {
             for reading in batches.iter().flat_map(readings_in) {
                 self.store.named.insert((number, name_of(reading)?.clone(), reading.time));

@@ -55,7 +55,7 @@ impl Depot {
         let after = std::mem::replace(&mut self.last, batch.logged_at);
         let stretch = Stretch { parent: self.mark, after, batches: vec![batch] };
         self.mark = stretch.end();
-        Some(Write { depot: self.name.clone(), origin: None, stretches: vec![stretch] })
+        Some(Write { depot: self.name.clone(), origin: None, stretches: vec![stretch], totals: None })
     }
 }
 

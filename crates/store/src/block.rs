@@ -1,7 +1,8 @@
 //! A block: consecutive records of one boot, and where they lie.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Batch, Mark, Record, Stretch, Time};
+use tiertrack_query::{Batch, Mark, Stretch, Time};
+use tiertrack_records::fetch::{End, Totals, own_times};
 
 use crate::disk::FileNo;
 
@@ -43,6 +44,15 @@ impl Block {
         }
     }
 
+    /// It has no records, so it begins and ends at their mark and time.
+    pub fn of_totals(&Totals { time, mark, .. }: &Totals, place: Place) -> Block {
+        Block { parent: mark, end: mark, after: time, last: time, own_times: (Time::MAX, Time::MIN), place }
+    }
+
+    pub fn last_record(&self) -> End {
+        End { mark: self.end, time: self.last }
+    }
+
     /// The order in which a shelf keeps them.
     pub fn key(&self) -> (u64, u64) {
         (self.end.boot, self.end.count)
@@ -60,15 +70,6 @@ impl Block {
     pub fn stretch(&self, batches: Vec<Batch>) -> Stretch {
         Stretch { parent: self.parent, after: self.after, batches }
     }
-}
-
-/// Those of its readings, whether they are in order, late or pending.
-pub fn own_times(batch: &Batch) -> impl Iterator<Item = Time> {
-    let others = batch.others.iter().filter_map(|record| match record {
-        Record::Late { reading, .. } | Record::Pending { reading, .. } => Some(reading),
-        _ => None,
-    });
-    batch.readings.iter().chain(others).map(|reading| reading.time)
 }
 
 /// Whether a stretch is of one boot, in order of log time, and has no empty batch. Tracing then always ends.

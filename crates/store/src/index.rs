@@ -11,16 +11,31 @@ use crate::block::Block;
 const MOST_IN_SHELF: usize = 32_768;
 /// From one watched hub, or from all of this hub's own links. 3,000 depots take 150,000, and these take 80 MB.
 const MOST_FROM_ORIGIN: usize = 1 << 20;
-/// Twice as many as the links that a hub takes.
-const MOST_WATCHED_SHELVES: usize = 8192;
+/// Of both kinds, for twice as many depots as the links that a hub takes.
+const MOST_WATCHED_SHELVES: usize = 16_384;
 
 /// Names what one depot has sent, or what one watched hub says that it has. Shares go by this, so that a hub cannot use up
 /// the share of a depot that it merely names.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shelf {
     pub depot: String,
+    pub kind: Kind,
     /// The watched hub that passed it on.
     pub origin: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    Records,
+    Totals,
+}
+
+/// Whose shelves may be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origins {
+    All,
+    /// Those of the watched hub that passed them on, or with `None`, of the depot itself.
+    Only(Option<String>),
 }
 
 #[derive(Default)]
@@ -82,23 +97,26 @@ impl Index {
     }
 
     /// What the depot itself sent comes first.
-    fn of(&self, depot: &str) -> impl Iterator<Item = &[Block]> {
-        let first = Shelf { depot: depot.to_owned(), origin: None };
-        self.shelves.range(first..).take_while(move |(shelf, _)| shelf.depot == depot).map(|(_, own)| &own[..])
+    pub fn of(&self, depot: &str, kind: Kind, origins: &Origins) -> impl Iterator<Item = &[Block]> {
+        let first = Shelf { depot: depot.to_owned(), kind, origin: None };
+        let shelves = self.shelves.range(first..).take_while(move |(it, _)| it.depot == depot && it.kind == kind);
+        let is_open = move |shelf: &Shelf| !matches!(origins, Origins::Only(only) if *only != shelf.origin);
+        shelves.filter(move |(shelf, _)| is_open(shelf)).map(|(_, own)| &own[..])
     }
 
     /// The blocks that have the record with this mark.
-    pub fn holding(&self, depot: &str, mark: Mark) -> impl Iterator<Item = &Block> {
-        self.of(depot).flat_map(move |own| {
+    pub fn holding(&self, depot: &str, origins: &Origins, mark: Mark) -> impl Iterator<Item = &Block> {
+        self.of(depot, Kind::Records, origins).flat_map(move |own| {
             let later = &own[own.partition_point(|block| block.key() < (mark.boot, mark.count))..];
             later.iter().take_while(move |it| it.end.boot == mark.boot).filter(move |it| it.parent.count < mark.count)
         })
     }
 
     /// The last block of a mark's boot that ends before it.
-    pub fn last_before(&self, depot: &str, mark: Mark) -> Option<&Block> {
-        let lasts =
-            self.of(depot).flat_map(|own| own[..own.partition_point(|it| it.key() < (mark.boot, mark.count))].last());
+    pub fn last_before(&self, depot: &str, origins: &Origins, mark: Mark) -> Option<&Block> {
+        let lasts = self
+            .of(depot, Kind::Records, origins)
+            .flat_map(|own| own[..own.partition_point(|it| it.key() < (mark.boot, mark.count))].last());
         lasts.filter(|block| block.end.boot == mark.boot).max_by_key(|block| block.end.count)
     }
 }

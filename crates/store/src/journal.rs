@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch};
+use tiertrack_records::fetch::Totals;
 
 use crate::block::{Block, FULL_BLOCK, Place};
 use crate::disk::{Disk, FileNo, JOURNAL, file_name, is_damage};
@@ -17,7 +19,13 @@ use crate::index::{Index, Shelf};
 /// Its files are checked for damage in pieces of about this many bytes.
 const PIECE: u32 = 256 << 10;
 
-pub type Group = Vec<(Shelf, Stretch)>;
+pub type Group = Vec<(Shelf, Item)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Item {
+    Records(Stretch),
+    Totals(Totals),
+}
 
 /// What will become one table.
 pub struct Journal {
@@ -109,31 +117,39 @@ impl Journal {
         self.is_damaged.then_some(name)
     }
 
-    /// Makes a group readable. A stretch that carries on from a block of this journal joins it.
+    /// Makes a group readable.
     pub fn remember(&mut self, index: &mut Index, age: Duration, group: Group) {
         self.ages = Some(self.ages.map_or((age, age), |(first, last)| (first.min(age), last.max(age))));
-        for (shelf, stretch) in group {
-            let is_open =
-                |it: &Block| it.place.file == self.no && it.end.boot == stretch.boot() && it.count() < FULL_BLOCK;
-            let earlier = index.take(&shelf, stretch.parent, is_open);
-            let mut block = Block::of(&stretch, Place { file: self.no, len: 0, offset: self.slots.len() as u64 });
-            match earlier {
-                Some(Block { parent, after, own_times: (least, most), place, .. }) => {
-                    let own_times = (least.min(block.own_times.0), most.max(block.own_times.1));
-                    block = Block { parent, after, own_times, place, ..block };
-                }
-                None => self.slots.push(Vec::new()),
-            }
-            let slot = &mut self.slots[block.place.offset as usize];
-            let before = slot.len();
-            for batch in &stretch.batches {
-                postcard::to_io(batch, &mut *slot).expect("records can be serialised");
-            }
-            let bytes = (slot.len() - before + size_of::<Mark>() + shelf.depot.len()) as u64;
+        for (shelf, item) in group {
+            let next = Place { file: self.no, len: 0, offset: self.slots.len() as u64 };
+            let (block, bytes) = match item {
+                Item::Records(stretch) => self.remember_records(index, &shelf, &stretch, next),
+                Item::Totals(totals) => (Block::of_totals(&totals, next), self.slots.push_mut(totals.bytes).len()),
+            };
+            let bytes = (bytes + size_of::<Mark>() + shelf.depot.len()) as u64;
             *self.by_shelf.entry(shelf.clone()).or_default() += bytes;
             shelf.origin.iter().for_each(|hub| *self.by_hub.entry(hub.clone()).or_default() += bytes);
             index.insert(shelf, [block]);
         }
+    }
+
+    /// A stretch that carries on from a block of this journal joins it. Returns the block, and how many bytes it has gained.
+    fn remember_records(&mut self, index: &mut Index, shelf: &Shelf, stretch: &Stretch, next: Place) -> (Block, usize) {
+        let is_open = |it: &Block| it.place.file == self.no && it.end.boot == stretch.boot() && it.count() < FULL_BLOCK;
+        let mut block = Block::of(stretch, next);
+        match index.take(shelf, stretch.parent, is_open) {
+            Some(Block { parent, after, own_times: (least, most), place, .. }) => {
+                let own_times = (least.min(block.own_times.0), most.max(block.own_times.1));
+                block = Block { parent, after, own_times, place, ..block };
+            }
+            None => self.slots.push(Vec::new()),
+        }
+        let slot = &mut self.slots[block.place.offset as usize];
+        let before = slot.len();
+        for batch in &stretch.batches {
+            postcard::to_io(batch, &mut *slot).expect("records can be serialised");
+        }
+        (block, slot.len() - before)
     }
 
     /// Takes in a file that an earlier run wrote.
@@ -173,8 +189,12 @@ impl Journal {
         shelf.origin.as_ref().and_then(|hub| self.by_hub.get(hub)).copied().unwrap_or(0)
     }
 
+    pub fn slot(&self, place: Place) -> &[u8] {
+        &self.slots[place.offset as usize]
+    }
+
     pub fn batches(&self, place: Place) -> Vec<Batch> {
-        let (mut rest, mut batches) = (&self.slots[place.offset as usize][..], Vec::new());
+        let (mut rest, mut batches) = (self.slot(place), Vec::new());
         while let Ok((batch, more)) = postcard::take_from_bytes(rest) {
             batches.push(batch);
             rest = more;

@@ -8,10 +8,13 @@
 //! *table*, which has each depot's records together, compressed in *blocks*. Small tables are merged, so there are a few dozen.
 //! Memory holds the journal and one entry for each block. `docs/formats/store.md` draws the bytes.
 //!
+//! A depot's saved totals are kept in the same files, each as one block on a shelf beside its records.
+//!
 //! Whatever cannot be read is lacking, and can be asked for again. So no state of the disk stops a store from opening.
 
 mod block;
 mod disk;
+mod fetch;
 mod frame;
 mod index;
 mod journal;
@@ -26,6 +29,7 @@ mod upkeep;
 
 pub use block::split;
 pub use disk::{Disk, Folder};
+pub use index::Origins;
 pub use memory_disk::{Faults, MemoryDisk};
 pub use read::{Lack, Query, Trace};
 pub use service::{Reply, Request, RequestId};

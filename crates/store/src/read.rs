@@ -5,9 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Mark, Stretch, Time};
+use tiertrack_records::fetch::own_times;
 
 use crate::Store;
-use crate::block::{Block, Place, between, own_times};
+use crate::block::{Block, Place, between};
+use crate::index::{Kind, Origins};
 
 /// Asks for the records with `after < logged_at <= to`, in the log that ends at `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +66,8 @@ impl Store {
 
     /// For each depot that has sent its records here itself, the mark and log time of the latest.
     pub fn tips(&self) -> Vec<(String, Mark, Time)> {
-        let own = self.index.shelves().iter().filter(|(shelf, _)| shelf.origin.is_none());
+        let own =
+            self.index.shelves().iter().filter(|(shelf, _)| shelf.origin.is_none() && shelf.kind == Kind::Records);
         let latest = own.flat_map(|(shelf, blocks)| Some(shelf).zip(blocks.iter().max_by_key(|block| block.last)));
         latest.map(|(shelf, block)| (shelf.depot.clone(), block.end, block.last)).collect()
     }
@@ -108,13 +111,15 @@ impl Store {
         // The record with this mark was logged no later than this.
         let (mut mark, mut by) = (query.end, Time::MAX);
         while mark.count > 0 && by > query.after {
-            if let Some(block) = self.index.holding(&query.depot, mark).find(|it| !unreadable.contains(&it.place)) {
+            if let Some(block) =
+                self.index.holding(&query.depot, &Origins::All, mark).find(|it| !unreadable.contains(&it.place))
+            {
                 blocks.push((*block, mark.count));
                 (mark, by) = (block.parent, block.after);
                 continue;
             }
             // Records may share a log time, so the gap may begin at that of the last one held.
-            let earlier = self.index.last_before(&query.depot, mark);
+            let earlier = self.index.last_before(&query.depot, &Origins::All, mark);
             let after = earlier.map_or(-1, |block| block.last - 1).max(query.after);
             lacks.extend(Some(Lack { after, to: by.min(query.to), end: mark }).filter(|lack| lack.after < lack.to));
             (mark, by) = earlier.map_or((Mark::default(), -1), |block| (block.end, block.last));

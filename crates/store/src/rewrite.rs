@@ -12,7 +12,7 @@ use tiertrack_records::Packer;
 use crate::Store;
 use crate::block::{Block, FULL_BLOCK, Place, between};
 use crate::disk::{FileNo, is_damage};
-use crate::index::Shelf;
+use crate::index::{Kind, Shelf};
 use crate::table::Draft;
 
 pub struct Rewrite {
@@ -40,6 +40,10 @@ impl Rewrite {
             self.flush(store)?;
             return Ok(self.next_shelf(store));
         };
+        if let Some(shelf) = self.shelf.as_ref().filter(|shelf| shelf.kind == Kind::Totals) {
+            let Some(totals) = unless_damaged(store.load_totals(&block))? else { return Ok(true) };
+            return self.draft.push(&mut *store.disk, shelf, block, &totals.bytes).map(|()| true);
+        }
         let reached = self.reached.filter(|mark| mark.boot == block.end.boot).map_or(0, |mark| mark.count);
         if block.end.count <= reached {
             return Ok(true);

@@ -1,8 +1,9 @@
 //! The store as a hub sees it: requests that are answered later, so that no disk holds up its loop.
 
 use tiertrack_query::{Mark, Time};
+use tiertrack_records::fetch::{Answer, Ask};
 
-use crate::{Health, Query, Store, Trace, Write};
+use crate::{Health, Origins, Query, Store, Trace, Write};
 
 pub type RequestId = u64;
 
@@ -11,6 +12,7 @@ pub enum Request {
     Write(Write),
     Read(Query),
     Tips,
+    Fetch { depot: String, origins: Origins, ask: Ask },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +22,7 @@ pub enum Reply {
     Read(Trace),
     /// As from [`Store::tips`].
     Tips(Vec<(String, Mark, Time)>),
+    Fetched(Answer),
     Failed,
 }
 
@@ -30,7 +33,7 @@ impl Store {
         (replies, Health { failure: Some(error.to_string()), ..Health::default() })
     }
 
-    /// All the writes share one sync, and come before the reads. A read is answered only with what is durable.
+    /// All the writes share one sync, and come before the reads. A query is answered only with what is durable.
     pub fn serve(&mut self, requests: Vec<(RequestId, Request)>) -> Vec<(RequestId, Reply)> {
         let (mut ids, mut writes, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         for (id, request) in requests {
@@ -39,18 +42,18 @@ impl Store {
                     ids.push(id);
                     writes.push(write);
                 }
-                Request::Read(query) => reads.push((id, Some(query))),
-                Request::Tips => reads.push((id, None)),
+                read => reads.push((id, read)),
             }
         }
         let written =
             self.write(writes).into_iter().map(|is_kept| if is_kept { Reply::Written } else { Reply::Failed });
         let mut replies = Vec::from_iter(ids.into_iter().zip(written));
-        for (id, query) in reads {
-            let reply = match query {
-                None => Reply::Tips(self.tips()),
-                Some(query) if self.is_proven() => Reply::Read(self.read(&query)),
-                Some(_) => Reply::Failed,
+        for (id, read) in reads {
+            let reply = match read {
+                Request::Tips => Reply::Tips(self.tips()),
+                Request::Read(query) if self.is_proven() => Reply::Read(self.read(&query)),
+                Request::Fetch { depot, origins, ask } => Reply::Fetched(self.fetch(&depot, &origins, ask)),
+                Request::Read(_) | Request::Write(_) => Reply::Failed,
             };
             replies.push((id, reply));
         }

@@ -5,11 +5,12 @@ use std::io;
 use std::time::Duration;
 
 use tiertrack_query::Stretch;
+use tiertrack_records::fetch::Totals;
 
 use crate::block::{Block, is_sound};
 use crate::disk::{DRAFT, Disk, FileNo, JOURNAL, TABLE, damage, file_name, is_damage, parse_name};
-use crate::index::{Index, Shelf};
-use crate::journal::{Group, Journal};
+use crate::index::{Index, Kind, Shelf};
+use crate::journal::{Group, Item, Journal};
 use crate::table::{Table, read_frame};
 use crate::upkeep::Upkeep;
 
@@ -32,6 +33,7 @@ pub struct Write {
     /// The watched hub that passed them on.
     pub origin: Option<String>,
     pub stretches: Vec<Stretch>,
+    pub totals: Option<Totals>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -137,13 +139,15 @@ impl Store {
     /// Makes them durable, with one sync. Returns whether each was kept, whole.
     pub fn write(&mut self, writes: Vec<Write>) -> Vec<bool> {
         let (mut group, mut kept) = (self.unproven.clone(), Vec::new());
-        for Write { depot, origin, stretches } in writes {
-            let shelf = Shelf { depot, origin };
-            let has_room = self.has_room_for(&shelf);
+        for Write { depot, origin, stretches, totals } in writes {
+            let (is_sound, before) = (stretches.iter().all(is_sound), group.len());
+            let shelf = |kind| Shelf { depot: depot.clone(), kind, origin: origin.clone() };
+            group.extend(stretches.into_iter().map(|stretch| (shelf(Kind::Records), Item::Records(stretch))));
+            group.extend(totals.map(|totals| (shelf(Kind::Totals), Item::Totals(totals))));
+            let has_room = group[before..].iter().all(|(shelf, _)| self.has_room_for(shelf));
             self.health.refused += u64::from(!has_room);
-            kept.push(has_room && stretches.iter().all(is_sound));
-            if kept.last() == Some(&true) {
-                group.extend(stretches.into_iter().map(|stretch| (shelf.clone(), stretch)));
+            if !*kept.push_mut(has_room && is_sound) {
+                group.truncate(before);
             }
         }
         if group.is_empty() {
@@ -202,6 +206,12 @@ impl Store {
         let packed = self.load_packed(block)?;
         let batches = tiertrack_records::unpack(&packed).map_err(|_| damage("a block is malformed"));
         Ok(block.stretch(batches.inspect_err(|error| self.forget(block, error))?))
+    }
+
+    pub(crate) fn load_totals(&mut self, block: &Block) -> io::Result<Totals> {
+        let journal = self.journals().find(|journal| journal.no == block.place.file);
+        let bytes = journal.map(|it| it.slot(block.place).to_vec()).map_or_else(|| self.load_packed(block), Ok)?;
+        Ok(Totals { time: block.last, mark: block.end, bytes })
     }
 
     pub(crate) fn load_packed(&mut self, block: &Block) -> io::Result<Vec<u8>> {

@@ -60,6 +60,6 @@ async fn it_is_merged_beside_the_second_and_its_readings_have_no_log_times() {
 #[tokio::test]
 async fn the_second_format_is_read() {
     let (archive, log) = (in_folder(&sample("format-2")), Log::with_everything());
-    assert_eq!(archive.tail("d1", log.end(), -1).await.unwrap().batches, log.batches);
+    assert_eq!(crate::logs::tail(&archive, log.end(), -1).await.1, log.batches);
     assert_eq!(problems(&archive, &[]).await, [""; 0]);
 }

@@ -1,14 +1,14 @@
 //! A log comes back record for record, however it was cut into pieces and merged, and never mixed with a fork of it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use fastrand::Rng;
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
-use tiertrack_archive::{Archive, Compactor, Fleets, Piece, Records, Row, Tail, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Fleets, Piece, Records, Row, Upload, Wanted};
 use tiertrack_query::{Batch, Doubt, Heard, Mark, Reading, Record, Time};
+use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsPart};
 use tiertrack_series::readings_in;
 
 use crate::{HOUR, START, problems};
@@ -106,6 +106,22 @@ pub async fn rows(archive: &Archive, sensor: &str) -> Vec<Row> {
     selection.rows(sensor).try_concat().await.unwrap()
 }
 
+/// What was logged after a time, as far back as it can be traced, and the mark before that.
+pub async fn tail(archive: &Archive, end: Mark, after: Time) -> (Mark, Vec<Batch>) {
+    fetch(archive, end, Filter::between(after, Time::MAX)).await
+}
+
+async fn fetch(archive: &Archive, mark: Mark, filter: Filter) -> (Mark, Vec<Batch>) {
+    let (mut end, mut batches) = (End { mark, time: Time::MAX }, Vec::new());
+    while end.is_after(filter.after)
+        && let Answer::Records(traced) = archive.fetch("d1", Ask::Records { end, filter }).await.unwrap()
+    {
+        batches.splice(..0, traced.stretches.into_iter().flat_map(|stretch| stretch.batches));
+        end = traced.back_to;
+    }
+    (end.mark, batches)
+}
+
 async fn check_rows(archive: &Archive, log: &Log) {
     for name in ["a", "b", "c"] {
         let found =
@@ -120,8 +136,13 @@ async fn every_record_comes_back_in_log_order_and_every_reading_with_its_log_tim
         let (archive, log, rng) = (in_memory(), Log::with_everything(), &mut Rng::with_seed(seed));
         log.store(&archive, -1, rng).await;
         let (after, to) = (START + rng.i64(-HOUR..24 * HOUR), START + rng.i64(24 * HOUR..49 * HOUR));
-        let expected = Tail { parent: log.mark_at(after), batches: log.between(after, to), ..Tail::default() };
-        assert_eq!(archive.tail("d1", log.mark_at(to), after).await.unwrap(), expected, "seed {seed}");
+        let expected = (log.mark_at(after), log.between(after, to));
+        assert_eq!(tail(&archive, log.mark_at(to), after).await, expected, "seed {seed}");
+        for own_times in [None, Some((after + HOUR, to - HOUR))] {
+            let filter = Filter { after, to, own_times };
+            let expected = Vec::from_iter(log.batches.iter().filter(|batch| filter.admits(batch)).cloned());
+            assert_eq!(fetch(&archive, log.end(), filter).await.1, expected, "seed {seed}");
+        }
         check_rows(&archive, &log).await;
         assert_eq!(problems(&archive, &[("d1", START + 48 * HOUR)]).await, [""; 0]);
     }
@@ -147,7 +168,9 @@ async fn two_forks_of_a_log_are_never_mixed() {
             }
         }
         for log in [log, fork] {
-            assert_eq!(archive.tail("d1", log.end(), -1).await.unwrap().batches, log.batches, "seed {seed}");
+            assert_eq!(tail(&archive, log.end(), -1).await.1, log.batches, "seed {seed}");
+            let ends = archive.fetch("d1", Ask::Ends { archived_after: Some(parted_at) }).await.unwrap();
+            assert!(matches!(ends, Answer::Ends(ends) if ends.iter().any(|end| end.mark == log.end())), "seed {seed}");
         }
     }
 }
@@ -158,25 +181,33 @@ async fn a_log_is_read_back_only_as_far_as_it_is_whole() {
     let (lacks_from, lacks_to) = (START + 10 * HOUR, START + 11 * HOUR);
     archive.store("h1", vec![log.upload(-1, lacks_from), log.upload(lacks_to, START + 49 * HOUR)]).await.unwrap();
     merge(&archive).await;
-    let tail = archive.tail("d1", log.end(), -1).await.unwrap();
-    assert_eq!((tail.parent, tail.batches), (log.mark_at(lacks_to), log.between(lacks_to, Time::MAX)));
+    assert_eq!(tail(&archive, log.end(), -1).await, (log.mark_at(lacks_to), log.between(lacks_to, Time::MAX)));
     let unknown = Mark { boot: 3, ..log.end() };
-    assert_eq!(archive.tail("d1", unknown, -1).await.unwrap(), Tail { parent: unknown, ..Tail::default() });
+    assert_eq!(tail(&archive, unknown, -1).await, (unknown, Vec::new()));
+
+    let [earlier, end] = [lacks_from, lacks_to].map(|time| End { mark: log.mark_at(time), time });
+    let answer = archive.fetch("d1", Ask::Records { end, filter: Filter::between(-1, Time::MAX) }).await.unwrap();
+    assert_eq!(answer, Answer::Lacking { earlier: Some(earlier) });
 }
 
 #[tokio::test]
-async fn saved_totals_stay_with_their_log() {
-    let (archive, log) = (in_memory(), Log::with_everything());
-    let totals = BTreeMap::from_iter((1..4).map(|hour| (START + hour * HOUR, vec![hour as u8; 100])));
-    for (&time, bytes) in &totals {
-        let mut upload = log.upload(time - HOUR, time);
-        upload.piece.totals = vec![(time, bytes.clone())];
-        archive.store("h1", vec![upload]).await.unwrap();
+async fn the_newest_totals_by_a_time_are_found_unless_they_are_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, mark) = (crate::in_folder(folder.path()), Mark { count: 5, boot: u64::MAX });
+    let at = |hour: i64| Totals { time: START + hour * HOUR, mark, bytes: vec![hour as u8; 100] };
+    for hour in 1..4 {
+        archive.store_totals("d1", at(hour)).await.unwrap();
     }
-    merge(&archive).await;
-    assert_eq!(archive.tail("d1", log.mark_at(START + 3 * HOUR), START).await.unwrap().totals, totals);
-    let earlier = archive.tail("d1", log.mark_at(START + 5 * HOUR / 2), START + HOUR).await.unwrap();
-    assert_eq!(Vec::from_iter(earlier.totals.into_keys()), [START + 2 * HOUR]);
+    let newest =
+        async |depot, hour: i64| archive.fetch(depot, Ask::NewestTotals { by: START + hour * HOUR }).await.unwrap();
+    let whole = |hour| Answer::Totals(TotalsPart::whole(at(hour)));
+    assert_eq!([newest("d1", 2).await, newest("d1", 9).await], [whole(2), whole(3)]);
+    assert_eq!([newest("d1", 0).await, newest("d2", 9).await], [Answer::NOTHING; 2]);
+    assert_eq!(archive.fetch("d1", Ask::Totals { id: at(1).id(), offset: 50 }).await.unwrap(), whole(1));
+
+    std::fs::write(crate::files(folder.path()).into_iter().max().unwrap(), [9; 100]).unwrap();
+    assert_eq!(newest("d1", 9).await, whole(2));
+    assert_eq!(problems(&archive, &[]).await, [""; 0]);
 }
 
 #[tokio::test]

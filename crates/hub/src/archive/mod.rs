@@ -13,14 +13,16 @@ use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::timing::ARCHIVE_EVERY;
 use tiertrack_protocol::{Effects, Event, Now};
 use tiertrack_query::{DepotId, Time, Version};
+use tiertrack_records::fetch::{Answer, Ask, Totals};
 use tiertrack_series::{Moves, Upload};
 
 pub(crate) use self::pieces::Inbox;
 use self::pieces::Pieces;
 use self::progress::Times;
 use super::Hub;
+use crate::fetch::Holder;
 
-/// Work for whoever drives the hub. Each must be answered with one [`ArchiveReply`], however long that takes.
+/// Work for whoever drives the hub. Unless it says otherwise, each must be answered with one [`ArchiveReply`], however long that takes.
 #[derive(Debug)]
 pub enum ArchiveRequest {
     /// Try until they are durable.
@@ -29,18 +31,33 @@ pub enum ArchiveRequest {
     History { id: u64, sensor: String, stretches: Stretches },
     /// Try once.
     Moves(Box<Moves>),
+    /// Try once.
+    Fetch { id: u64, depot: String, ask: Ask },
+    /// Try once, and give no reply.
+    Totals { depot: String, totals: Totals },
 }
 
 #[derive(Debug)]
 pub enum ArchiveReply {
     /// All but those at these places, which were malformed.
-    Stored { refused: Vec<usize> },
+    Stored {
+        refused: Vec<usize>,
+    },
     /// `None` if the archive could not be read.
-    History { id: u64, recorded: Option<Recorded> },
+    History {
+        id: u64,
+        recorded: Option<Recorded>,
+    },
     /// Not the end of a request: the roots know of no archive, and the driver's has this id.
     Offer(u64),
     /// As in [`HubToRoot::MovesStored`], or `None` if they could not be stored.
-    Moves { lacks_homes: Option<bool> },
+    Moves {
+        lacks_homes: Option<bool>,
+    },
+    Fetched {
+        id: u64,
+        answer: Answer,
+    },
 }
 
 /// What the archive has of a history.
@@ -141,6 +158,7 @@ impl Hub {
             ArchiveReply::Moves { lacks_homes } => {
                 self.archive.iter_mut().for_each(|it| it.stored_moves = it.storing_moves.take().zip(lacks_homes))
             }
+            ArchiveReply::Fetched { id, answer } => self.hear_holder(id, Holder::Archive, answer),
             ArchiveReply::Stored { refused } => self.hear_stored(&refused),
         }
         self.step(now, Event::Tick)

@@ -182,11 +182,6 @@ impl Member {
         self.cursor
     }
 
-    /// Its sensors' last times, as exactly as it has said them.
-    pub fn exact_lasts(&self) -> Lasts {
-        self.lasts.with(&self.exact)
-    }
-
     pub fn interval(&self, key: Key<MeasureNo>) -> Option<Span> {
         self.intervals.get(key)
     }

@@ -2,7 +2,7 @@
 //!
 //! Durability is an input: the hub makes [`Request`]s of its store, and hears the [`Reply`]s later. `reports` holds a depot's
 //! report until its records are on disks, and `session` works out `copied_to` and what to ask the depot for. `watchers` passes
-//! records on to the hubs that watch this one, and `watched` is the other end of that.
+//! records on to the hubs that watch this one, and `watched` is the other end of that. `totals` gets what spares a rebuild most of the log.
 //!
 //! No answer depends on any of it. A disk that fails or hangs delays a report by [`COPY_WAIT`] at most, `copied_to` then trails
 //! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
@@ -10,24 +10,29 @@
 mod health;
 mod reports;
 mod session;
+mod totals;
 mod watched;
 mod watchers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{ANSWER, GIVE_UP};
 use tiertrack_protocol::{Conn, Effects, Event, Now};
-use tiertrack_query::Millis;
-use tiertrack_store::{Health, Query, Reply, Request, RequestId};
+use tiertrack_query::{Millis, Stretch};
+use tiertrack_records::fetch::{Answer, Ask};
+use tiertrack_store::{Health, Origins, Query, Reply, Request, RequestId, Write};
 
 use self::health::Faults;
 use self::reports::{Pending, Turn};
 pub(crate) use self::session::Fetch;
+use self::totals::Collecting;
 use self::watched::Watched;
 pub(crate) use self::watched::{Ack, Want};
 pub(crate) use self::watchers::Push;
 use self::watchers::{Tip, Watcher};
 use crate::Hub;
+use crate::fetch::{Holder, SearchId};
 use crate::watch::Heard;
 
 /// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms.
@@ -43,6 +48,8 @@ const REQUEST_WEIGHT: usize = 16;
 pub(crate) struct Copying {
     /// This hub's own, if it keeps a copy.
     name: Option<String>,
+    /// Its watchers have dialled this run of it by then.
+    watched_by: Mono,
     last_id: RequestId,
     requests: Vec<(RequestId, Request)>,
     /// The requests that the store has yet to answer, each with when it was made and its weight.
@@ -61,6 +68,7 @@ pub(crate) struct Copying {
 
     /// How far each depot has reported here.
     tips: BTreeMap<String, Tip>,
+    totals: BTreeMap<String, Collecting>,
     watchers: BTreeMap<Conn, Watcher>,
     watched: BTreeMap<Conn, Watched>,
 }
@@ -81,6 +89,11 @@ enum Purpose {
     Check(Conn),
     /// For a piece of the archive, under this number.
     Archive(RequestId),
+    KeepTotals,
+    /// To keep a piece of the refill with this number.
+    KeepRefilled(u64),
+    /// For a search of this hub's own, or of the hub at this link.
+    Fetch(Option<Conn>, SearchId),
 }
 
 impl Copying {
@@ -90,8 +103,13 @@ impl Copying {
     }
 
     fn request(&mut self, clock: Mono, purpose: Purpose, request: Request) {
-        let records =
-            if let Request::Write(write) = &request { write.stretches.iter().map(|it| it.len()).sum() } else { 0 };
+        let records = match &request {
+            Request::Write(Write { totals: Some(totals), .. }) => {
+                totals.bytes.len() / size_of::<tiertrack_query::Reading>()
+            }
+            Request::Write(write) => write.stretches.iter().map(Stretch::len).sum(),
+            _ => 0,
+        };
         if self.weight >= MOST_WAITING {
             return self.turned_away.push(purpose);
         }
@@ -116,7 +134,7 @@ impl Hub {
     /// Says that the driver will carry out [`Hub::store_requests`]. Otherwise the hub keeps no copy. Its `name`
     /// tells it which depots are at home here.
     pub fn with_store(mut self, name: &str) -> Hub {
-        self.copy.name = Some(name.to_owned());
+        (self.copy.name, self.copy.watched_by) = (Some(name.to_owned()), self.clock + GIVE_UP + ANSWER);
         self.copy.request(self.clock, Purpose::Tips, Request::Tips);
         self
     }
@@ -131,6 +149,7 @@ impl Hub {
         self.clock = now.mono + self.offset;
         if self.copy.faults.note(self.clock, health) {
             Vec::from_iter(self.copy.watched.keys().copied()).into_iter().for_each(|conn| self.check_all_again(conn));
+            self.doubt_totals();
         }
         for (id, reply) in replies {
             let (purpose, _, weight) = self.copy.unanswered.remove(&id).expect("a request is answered once");
@@ -141,16 +160,20 @@ impl Hub {
     }
 
     fn hear_store(&mut self, purpose: Purpose, reply: Reply) {
-        let (is_written, trace) = match reply {
+        let (is_written, trace, answer) = match reply {
             Reply::Tips(tips) => return self.hear_tips(tips),
-            Reply::Read(trace) => (false, Some(trace)),
-            reply => (reply == Reply::Written, None),
+            Reply::Read(trace) => (false, Some(trace), None),
+            Reply::Fetched(answer) => (false, None, Some(answer)),
+            reply => (reply == Reply::Written, None, None),
         };
         if is_written || trace.is_some() {
             self.offer_unsupplied();
         }
         match purpose {
-            Purpose::Tips => {}
+            Purpose::Tips | Purpose::KeepTotals => {}
+            Purpose::KeepRefilled(id) => self.refill_on(id, is_written),
+            Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::NOTHING)),
+            Purpose::Fetch(Some(conn), id) => self.answer_peer(conn, id, answer.unwrap_or(Answer::NOTHING)),
             Purpose::Keep(id) => self.hear_kept(id, None, is_written),
             Purpose::Survey(conn, session) => self.hear_survey(conn, session, trace),
             Purpose::Supply(conn, depot) => self.supply(conn, &depot, trace),
@@ -168,15 +191,45 @@ impl Hub {
         Some(id)
     }
 
+    /// Returns whether there is a store to answer.
+    pub(crate) fn fetch_from_store(
+        &mut self,
+        peer: Option<Conn>,
+        id: SearchId,
+        depot: &str,
+        origins: Origins,
+        ask: Ask,
+    ) -> bool {
+        if self.copy.name.is_some() {
+            self.copy.request(
+                self.clock,
+                Purpose::Fetch(peer, id),
+                Request::Fetch { depot: depot.to_owned(), origins, ask },
+            );
+        }
+        self.copy.name.is_some()
+    }
+
+    pub(crate) fn keep_refilled(&mut self, id: u64, depot: String, stretches: Vec<Stretch>) {
+        let write = Write { depot, origin: None, stretches, totals: None };
+        self.copy.request(self.clock, Purpose::KeepRefilled(id), Request::Write(write));
+    }
+
     /// Call in each step, before any report is made. Returns when to call again.
     pub(crate) fn tend_copy(&mut self) -> Mono {
         for heard in self.watch.take_heard() {
             match heard {
                 _ if self.copy.name.is_none() => {}
-                Heard::WatcherCame(conn) => self.greet_watcher(conn),
+                Heard::WatcherCame(conn) => {
+                    self.greet_watcher(conn);
+                    self.greet_peer(conn, None);
+                }
+                Heard::Watching(conn, hub) => self.greet_peer(conn, Some(hub)),
+                Heard::Fetch(conn, message) => self.hear_peer(conn, message),
                 Heard::Gone(conn) => {
                     self.copy.watched.remove(&conn);
                     self.forget_watcher(conn);
+                    self.forget_peer(conn);
                 }
                 Heard::Push(conn, hub, push) => self.hear_push(conn, hub, push),
                 Heard::Ack(conn, ack) => self.hear_ack(conn, ack),

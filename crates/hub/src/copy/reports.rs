@@ -85,6 +85,8 @@ impl Hub {
         };
         let cursor = member.latest().cursor();
         let session = Session::open(link.session(), cursor);
+        let depot = link.name().to_owned();
+        self.expect_totals(&depot, cursor);
         self.introduce(conn, cursor);
         self.copy.turns.entry(conn).or_default().session = Some(session);
         self.survey_if_due(conn);
@@ -124,8 +126,10 @@ impl Hub {
 
     fn pass_on(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         self.session(conn).into_iter().for_each(|session| report.cursor.copied_to = session.copied_to());
+        let cursor = report.cursor;
         self.hear_depot(conn, DepotToHub::Report(report))?;
         self.survey_if_due(conn);
+        self.collect_totals(conn, cursor, self.is_home_of(conn));
         self.ask_if_due(conn);
         Ok(())
     }
@@ -145,7 +149,11 @@ impl Hub {
             .pending
             .insert(id, Pending { conn, session, came_at: clock, part: Some(part), awaited, is_at_a_watcher: false });
         self.copy.deadlines.insert((clock + LONGEST_WRITE, id));
-        self.copy.request(clock, Purpose::Keep(id), Request::Write(Write { depot, origin: None, stretches }));
+        self.copy.request(
+            clock,
+            Purpose::Keep(id),
+            Request::Write(Write { depot, origin: None, stretches, totals: None }),
+        );
         Some(id)
     }
 
@@ -199,12 +207,26 @@ impl Hub {
         self.close_if_faulty(conn, heard.map_err(str::to_owned));
     }
 
+    fn is_home_of(&self, conn: Conn) -> bool {
+        let member = self.links.get(&conn).and_then(|link| self.members.get(&link.depot()?));
+        member.is_some_and(|member| Some(&member.home().name) == self.copy.name.as_ref())
+    }
+
+    /// Other hubs have given what they have of what a survey found to be lacking.
+    pub(crate) fn hear_refilled(&mut self, conn: Conn, number: u32) {
+        if let Some(session) = self.session(conn).filter(|session| session.number == number) {
+            session.note_refilled();
+            self.survey_if_due(conn);
+            let depot = self.links[&conn].name().to_owned();
+            self.have_watchers_check(&depot);
+        }
+    }
+
     fn survey_if_due(&mut self, conn: Conn) {
         let Some(link) = self.links.get(&conn) else { return };
         let (clock, damaged, depot, number) =
             (self.clock, self.copy.faults.damaged(), link.name().to_owned(), link.session());
-        let home = link.depot().and_then(|depot| self.members.get(&depot)).map(|member| &member.home().name);
-        let is_home = home == self.copy.name.as_ref();
+        let is_home = self.is_home_of(conn);
         if let Some(query) = self.session(conn).and_then(|session| session.survey(clock, &depot, is_home, damaged)) {
             self.copy.request(clock, Purpose::Survey(conn, number), Request::Read(query));
         }
@@ -221,6 +243,12 @@ impl Hub {
     /// Never before a session's first report, which ends an outage and must have the link to itself.
     fn ask_if_due(&mut self, conn: Conn) {
         let (clock, has_reported) = (self.clock, self.links.get(&conn).is_some_and(|link| link.is_flowing()));
+        let is_watched = clock >= self.copy.watched_by;
+        if let Some((number, lacks)) =
+            self.session(conn).filter(|_| is_watched).and_then(|it| Some((it.number, it.take_refill()?)))
+        {
+            self.refill(self.links[&conn].name().to_owned(), (conn, number), &lacks);
+        }
         let session = self.session(conn).filter(|_| has_reported);
         if let Some(wanted) = session.and_then(|session| session.next_ask(clock, clock - COPY_WAIT)) {
             self.send(conn, &HubToDepot::WantRecords(wanted));

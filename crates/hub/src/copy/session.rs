@@ -9,7 +9,7 @@ use tiertrack_protocol::message::Wanted;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Extract, Mark, Time};
 use tiertrack_series::Ranges;
-use tiertrack_store::{Query, Trace};
+use tiertrack_store::{Lack, Query, Trace};
 
 use super::SEED;
 
@@ -36,6 +36,7 @@ pub(super) struct Session {
     /// Not on this hub's disk. Each is asked for once.
     lacking: Ranges,
     survey: Survey,
+    refill: Refill,
     /// The depot has been asked, and its answer is not yet on a disk.
     asked: Option<Wanted>,
     is_answered: bool,
@@ -52,6 +53,16 @@ enum Survey {
     Due,
     Asked { damaged: u64, after: Time, to: Time, at: Mono },
     Done { damaged: u64 },
+}
+
+/// What is `lacking` is sought at other hubs before the depot is asked for it.
+#[derive(PartialEq)]
+enum Refill {
+    None,
+    Due(Vec<Lack>),
+    Running,
+    /// The next survey shows what is left.
+    Done,
 }
 
 /// When the depot will be asked for some records that the copy lacks.
@@ -100,6 +111,7 @@ impl Session {
             writing: Ranges::default(),
             lacking: Ranges::default(),
             survey: Survey::Due,
+            refill: Refill::None,
             asked: None,
             is_answered: false,
             resume: None,
@@ -178,7 +190,7 @@ impl Session {
             Survey::Asked { .. } => false,
             Survey::Done { damaged: known } => known != damaged || (is_home && !self.is_home),
         };
-        let end = self.mark.filter(|_| is_due)?;
+        let end = self.mark.filter(|_| is_due && self.refill != Refill::Running)?;
         let wanted = if is_home { -1 } else { self.least_since }.max(self.time - SEED);
         let after = self.uncopied.span().map_or(wanted, |span| span.0.min(wanted));
         (self.survey, self.is_home) = (Survey::Asked { damaged, after, to: self.time, at: clock }, is_home);
@@ -193,6 +205,23 @@ impl Session {
         // What was dropped for room would only be dropped again.
         self.lacking = lacks.within(&Ranges::of(if trace.is_over_share { self.least_since } else { -1 }, to));
         self.survey = Survey::Done { damaged };
+        self.refill = match self.refill {
+            Refill::None | Refill::Due(_) if !self.lacking.is_empty() && !trace.is_over_share => {
+                Refill::Due(trace.lacks)
+            }
+            _ => Refill::None,
+        };
+    }
+
+    pub fn take_refill(&mut self) -> Option<Vec<Lack>> {
+        let Refill::Due(lacks) = &mut self.refill else { return None };
+        let lacks = std::mem::take(lacks);
+        self.refill = Refill::Running;
+        Some(lacks)
+    }
+
+    pub fn note_refilled(&mut self) {
+        (self.refill, self.survey) = (Refill::Done, Survey::Due);
     }
 
     /// What `copied_to` waits for comes first, oldest first. But the store may have it, and is given a moment to say.
@@ -201,7 +230,8 @@ impl Session {
         if self.asked.is_some() || is_surveying || self.asks >= ASKS_IN_BEAT {
             return None;
         }
-        let wants = [(&self.uncopied, self.uncopied_at), (&self.lacking, self.lacking_at)];
+        let lacking_at = if self.refill == Refill::None { self.lacking_at } else { Mono::NEVER };
+        let wants = [(&self.uncopied, self.uncopied_at), (&self.lacking, lacking_at)];
         let first = |(times, at): (&Ranges, Mono)| times.without(&self.writing).iter().next().filter(|_| clock >= at);
         let (after, to) = wants.into_iter().find_map(first)?;
         let skip = self.resume.filter(|resume| resume.0 == after).map_or(0, |resume| resume.1);

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Conn;
-use tiertrack_protocol::validate::{check_extract, is_fit_to_pass_on};
+use tiertrack_protocol::validate::{check_extract, check_totals, is_name};
 use tiertrack_query::{Extract, Mark, Stretch, Time};
+use tiertrack_records::fetch::TotalsPart;
 use tiertrack_store::{Query, Request, RequestId, Trace, Write};
 
 use super::watchers::Tip;
 use super::{Purpose, Push, SEED};
 use crate::Hub;
-use crate::watch::frame;
 
 /// Twice as many as the links that a hub takes.
 const MOST_DEPOTS: usize = 8192;
@@ -56,15 +56,23 @@ impl Hub {
                 watched.wants.front_mut().into_iter().for_each(|want| want.after = want.after.max(to));
                 watched.wants.pop_front_if(|want| want.after >= want.to);
                 watched.wants.retain(|_| !watched.is_failing);
-                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, frame(&Ack::Want(want.clone()))));
+                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, Ack::Want(want.clone()).frame()));
+            }
+            Push::Totals { id, depot, totals } => {
+                if !is_name(&depot) || check_totals(&TotalsPart { id: totals.id(), ..TotalsPart::default() }).is_err() {
+                    return self.out.send(conn, Ack::Kept { id, is_kept: false }.frame());
+                }
+                let write =
+                    Write { depot: depot.clone(), origin: Some(hub), stretches: Vec::new(), totals: Some(totals) };
+                self.copy.request(self.clock, Purpose::KeepWatched(conn, id, depot), Request::Write(write));
             }
             Push::Records { id, depot, stretches } => {
-                let Some(stretches) = checked(stretches).filter(|_| is_fit_to_pass_on(&depot, &[])) else {
-                    return self.out.send(conn, frame(&Ack::Kept { id, is_kept: false }));
+                let Some(stretches) = checked(stretches).filter(|_| is_name(&depot)) else {
+                    return self.out.send(conn, Ack::Kept { id, is_kept: false }.frame());
                 };
                 stretches.iter().for_each(|stretch| watched.follow(&depot, stretch));
                 self.pass_on_if_own(&depot, stretches[0].batches[0].logged_at);
-                let write = Write { depot: depot.clone(), origin: Some(hub), stretches };
+                let write = Write { depot: depot.clone(), origin: Some(hub), stretches, totals: None };
                 self.copy.request(self.clock, Purpose::KeepWatched(conn, id, depot), Request::Write(write));
             }
         }
@@ -73,7 +81,7 @@ impl Hub {
 
     pub(super) fn hear_kept_for_watched(&mut self, conn: Conn, id: RequestId, depot: String, is_kept: bool) {
         let Some(watched) = self.copy.watched.get_mut(&conn) else { return };
-        self.out.send(conn, frame(&Ack::Kept { id, is_kept }));
+        self.out.send(conn, Ack::Kept { id, is_kept }.frame());
         watched.is_failing = !is_kept;
         if !is_kept && watched.tips.contains_key(&depot) {
             watched.unchecked.insert(depot);
@@ -107,7 +115,7 @@ impl Hub {
                 let want =
                     |it: tiertrack_store::Lack| Want { depot: depot.clone(), end: it.end, after: it.after, to: it.to };
                 watched.wants = lacks.into_iter().rev().map(want).collect();
-                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, frame(&Ack::Want(want.clone()))));
+                watched.wants.front().into_iter().for_each(|want| self.out.send(conn, Ack::Want(want.clone()).frame()));
             }
             None => {
                 watched.unchecked.insert(depot);
@@ -130,7 +138,7 @@ impl Watched {
     }
 
     fn note_tip(&mut self, depot: String, tip: Tip, is_next: bool) {
-        if is_fit_to_pass_on(&depot, &[]) && (self.tips.len() < MOST_DEPOTS || self.tips.contains_key(&depot)) {
+        if is_name(&depot) && (self.tips.len() < MOST_DEPOTS || self.tips.contains_key(&depot)) {
             self.unchecked.extend((!is_next).then(|| depot.clone()));
             self.tips.insert(depot, tip);
         }

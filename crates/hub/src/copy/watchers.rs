@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor};
 use tiertrack_query::{Mark, Stretch, Time};
+use tiertrack_records::fetch::Totals;
 use tiertrack_store::{Query, Request, RequestId, Trace};
 
 use super::{Ack, COPY_WAIT, Purpose, Want};
 use crate::Hub;
-use crate::watch::FromWatched;
 
 /// A watcher that has yet to answer for so many bytes is pushed no more. The largest hub sends 400 kB a second.
 const WINDOW: usize = 4 << 20;
@@ -31,6 +31,8 @@ pub(crate) struct Tip {
 pub(crate) enum Push {
     /// Answered with [`Ack::Kept`].
     Records { id: RequestId, depot: String, stretches: Vec<Stretch> },
+    /// The same, though any that are missed are not sent again.
+    Totals { id: RequestId, depot: String, totals: Totals },
     /// The watcher may have missed some of this depot's records.
     Tip { depot: String, tip: Tip },
     /// Ends the answer to a [`Want`]: all that this hub has of it has been pushed, up to this log time.
@@ -77,7 +79,7 @@ impl Hub {
         }
     }
 
-    fn have_watchers_check(&mut self, depot: &str) {
+    pub(super) fn have_watchers_check(&mut self, depot: &str) {
         self.copy.watchers.values_mut().for_each(|watcher| watcher.missed.extend([depot.to_owned()]));
         self.catch_all_up();
     }
@@ -137,6 +139,15 @@ impl Hub {
         awaited
     }
 
+    pub(super) fn push_totals(&mut self, depot: &str, totals: &Totals) {
+        let id = self.copy.next_id();
+        let frame = Push::Totals { id, depot: depot.to_owned(), totals: totals.clone() }.frame();
+        for (&conn, watcher) in self.copy.watchers.iter_mut().filter(|(_, watcher)| watcher.bytes < WINDOW) {
+            watcher.note_push(id, self.clock, frame.len());
+            self.out.send(conn, frame.clone());
+        }
+    }
+
     pub(super) fn hear_ack(&mut self, conn: Conn, ack: Ack) {
         let Some(watcher) = self.copy.watchers.get_mut(&conn) else { return };
         match ack {
@@ -156,7 +167,7 @@ impl Hub {
         };
         for depot in std::mem::take(&mut watcher.missed) {
             let Some(&tip) = self.copy.tips.get(&depot) else { continue };
-            self.out.send(conn, FromWatched::Copy(Push::Tip { depot, tip }).frame());
+            self.out.send(conn, Push::Tip { depot, tip }.frame());
         }
         if let Some(Want { depot, end, after, to }) = watcher.want.take_if(|_| !watcher.is_supplied) {
             watcher.is_supplied = true;
@@ -180,7 +191,7 @@ impl Hub {
         }
         if let Some(watcher) = self.copy.watchers.get_mut(&conn) {
             watcher.is_supplied = false;
-            self.out.send(conn, FromWatched::Copy(Push::Supplied(to)).frame());
+            self.out.send(conn, Push::Supplied(to).frame());
         }
     }
 }
@@ -193,5 +204,5 @@ impl Watcher {
 }
 
 fn frame_of(id: RequestId, depot: &str, stretches: Vec<Stretch>) -> Vec<u8> {
-    FromWatched::Copy(Push::Records { id, depot: depot.to_owned(), stretches }).frame()
+    Push::Records { id, depot: depot.to_owned(), stretches }.frame()
 }

@@ -35,8 +35,6 @@ use tiertrack_protocol::{Conn, DepotConfig, Digest, Peer};
 const MOST_LINKS: usize = 4096;
 /// Messages from one depot in one beat. An honest one sends one, or a few dozen while it catches up.
 const MOST_MESSAGES: u32 = 500;
-/// It keeps the trails of this many depots that have left it.
-const SPARE_TRAILS: usize = 128;
 /// No more depots than this arriving in a beat is no storm.
 const FEW_ARRIVALS: usize = 3;
 
@@ -107,6 +105,8 @@ pub(crate) struct DepotLink {
     messages: (i64, u32),
     lent_at: Mono,
     inbox: Inbox,
+    /// It has asked what is held under its name, since it was last told that there may be more.
+    pub has_fetched: bool,
     /// Encoded, and waiting for the next heartbeat.
     unsent: Vec<u8>,
     encoder: Encoder<HubToDepot>,
@@ -234,6 +234,7 @@ impl Hub {
             messages: (0, 0),
             lent_at: Mono::ZERO,
             inbox: Inbox::default(),
+            has_fetched: false,
             unsent: Vec::new(),
             encoder: Encoder::default(),
             decoder: Decoder::default(),
@@ -257,7 +258,9 @@ impl Hub {
             messages.into_iter().try_for_each(|(message, size)| {
                 let (total, earns) = match message {
                     DepotToHub::Report(_) => (&mut self.traffic.report, true),
-                    DepotToHub::Archive(_) => (&mut self.traffic.other, false),
+                    DepotToHub::Archive(_) | DepotToHub::Totals(_) | DepotToHub::Fetch(_) => {
+                        (&mut self.traffic.other, false)
+                    }
                     _ => (&mut self.traffic.other, true),
                 };
                 *total += size as u64;
@@ -339,7 +342,12 @@ impl Hub {
             DepotToHub::Report(report) => report.wants_heartbeat,
             message => !matches!(
                 message,
-                DepotToHub::Tell { .. } | DepotToHub::Archive(_) | DepotToHub::Legend(_) | DepotToHub::Echo(_)
+                DepotToHub::Tell { .. }
+                    | DepotToHub::Archive(_)
+                    | DepotToHub::Legend(_)
+                    | DepotToHub::Echo(_)
+                    | DepotToHub::Fetch(_)
+                    | DepotToHub::Totals(_)
             ),
         };
         let mut member = link.depot.and_then(|depot| self.members.get_mut(&depot));
@@ -349,7 +357,6 @@ impl Hub {
                 (link.hello_at, link.has_waiting, link.was_empty) = (clock, has_waiting, need == Need::Seeking(None));
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
-                self.tell_reported(conn);
             }
             (DepotToHub::Hello { .. }, _) | (_, Stage::New) => return Err("its hello is out of turn"),
             // One that was sent before the latest welcome arrived says nothing about that session.
@@ -413,6 +420,11 @@ impl Hub {
             (DepotToHub::Rejections { id, rejections }, _) => {
                 link.depot.into_iter().for_each(|depot| self.hear_rejections(depot, id, &rejections));
             }
+            (DepotToHub::Fetch(fetch), _) => {
+                link.has_fetched = true;
+                self.hear_fetch(conn, fetch)?;
+            }
+            (DepotToHub::Totals(part), _) => self.hear_totals(conn, part)?,
             (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,
             (DepotToHub::Archive(chunk), _) => self.hear_chunk(conn, chunk)?,
             _ => {} // From before the latest welcome.
@@ -435,13 +447,6 @@ impl Hub {
             is_rival(other, link) && (link.process == process || (link.depot.is_none() && Some(other) != spared))
         });
         Ok(())
-    }
-
-    fn tell_reported(&mut self, conn: Conn) {
-        let link = &self.links[&conn];
-        if let Some(reported) = self.reported.for_process(link.name(), link.process) {
-            self.post(conn, &HubToDepot::Reported(reported), true);
-        }
     }
 
     /// A depot that is slow to answer a call would be no better off here.
@@ -469,18 +474,13 @@ impl Hub {
         let is_overdrawn = pieces.is_none() && self.links[&conn].depot.is_some_and(|it| !self.charge(it, &report));
         let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
         let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
-        let (is_holding, sum) = (report.behind, report.sum);
+        let is_holding = report.behind;
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
         let is_cut = self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
-        self.reported.note(link.name(), link.process, member.latest().cursor(), self.restore_id);
-        self.watch.pass_on(link.name());
-        let trail = self.reported.trails.entry(link.peer.name.clone()).or_default();
-        trail.note(self.restore_id, member.latest().cursor(), &member.latest().exact_lasts(), sum);
-        tiertrack_protocol::trail::keep_at_most(&mut self.reported.trails, self.members.len() + SPARE_TRAILS);
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
@@ -542,9 +542,6 @@ impl Hub {
         let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
         let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
         let past = past.map(|past| if link.was_empty { past.without_long_tallies().into() } else { past });
-        let trails = self.reported.trails.get(link.name()).into_iter().chain(self.watch.trail_of(link.name()));
-        let trail =
-            trails.filter(|_| past.is_some() && !link.was_empty).cloned().reduce(tiertrack_protocol::Trail::joined);
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -570,7 +567,7 @@ impl Hub {
             labels,
             past,
             staged_through,
-            trail,
+            trail: None,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

@@ -5,8 +5,8 @@ use tiertrack_query::Span;
 use super::{Fault, Horizon, LONGEST_NAME, has_sane_losses, is_time, require};
 use crate::archival::Archived;
 use crate::message::{Home, HubHeartbeat, HubToDepot, Wanted, Welcome};
-use crate::past::{MOST_ERAS, MOST_MARKS, MOST_STARTS};
-use crate::{Cursor, DepotConfig, Era, Past, Reported, ReportedMark};
+use crate::past::{MOST_ERAS, MOST_STARTS};
+use crate::{Cursor, DepotConfig, Era, Past};
 
 /// A depot cannot know the root's horizon, and goes by its own wall clock. Even a clock that is years out keeps it from
 /// being led to a log time that no hub would accept a report of.
@@ -18,7 +18,6 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
             check_cursor(cursor, horizon).and_then(|()| check_past(past.as_deref(), **cursor))
         }
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
-        HubToDepot::Reported(Reported(marks)) => require(are_sane(marks, horizon), "what it remembers is at no time"),
         HubToDepot::Archived(Archived { to, supplied, missed }) => {
             let ends = supplied.iter().chain(missed).flat_map(|&(after, to)| [after, to]);
             require(ends.chain([*to]).all(is_time), "what it has archived is at no time")
@@ -28,17 +27,6 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
         }
         _ => Ok(()),
     }
-}
-
-/// Whether a depot would take these from a hub that has heard them from another, whatever its clock says.
-pub fn is_fit_to_pass_on(depot: &str, marks: &[ReportedMark]) -> bool {
-    depot.len() <= LONGEST_NAME && are_sane(marks, Horizon(0))
-}
-
-fn are_sane(marks: &[ReportedMark], horizon: Horizon) -> bool {
-    let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
-    let is_sane = |it: &ReportedMark| [it.seen_at, it.archived.0, it.archived.1].into_iter().all(is_logged);
-    marks.len() <= MOST_MARKS && marks.iter().all(is_sane)
 }
 
 fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {

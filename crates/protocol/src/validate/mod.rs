@@ -6,6 +6,7 @@
 //! that are set here.
 
 mod downward;
+mod fetch;
 mod records;
 mod upward;
 
@@ -14,7 +15,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
 
-pub use self::downward::{from_hub_to_depot, is_fit_to_pass_on};
+pub use self::downward::from_hub_to_depot;
+pub use self::fetch::{check_answer, check_ask, check_totals};
 pub use self::records::check_extract;
 pub use self::upward::from_hub_to_root;
 use crate::cursor::END_OF_TIME;
@@ -40,6 +42,10 @@ pub fn most_staged(rows: usize) -> usize {
 
 fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
     holds.then_some(()).ok_or(fault)
+}
+
+pub fn is_name(name: &str) -> bool {
+    name.len() <= LONGEST_NAME
 }
 
 /// Whether sums and differences of a few such times are safe.

@@ -5,21 +5,27 @@ use tiertrack_query::{Batch, Extract, MAX_VALUE, Reading, Record, Stretch};
 use super::{Fault, is_time, require};
 
 /// No log has as many records, and sums of such counts cannot overflow.
-const MOST_RECORDS: u64 = 1 << 56;
+pub(super) const MOST_RECORDS: u64 = 1 << 56;
 
 /// Whether a log could have given this. Its sensors' numbers are the log's own, so no layout bounds them.
 pub fn check_extract(extract: &Extract) -> Result<(), Fault> {
     let Extract { after, to, stretches } = extract;
     require(is_time(*after) && is_time(*to) && after <= to, "its records are of no range of log time")?;
     require(extract.len() <= Extract::MOST, "it sends too many records at once")?;
+    check_stretches(stretches)?;
+    let mut times = extract.batches().map(|batch| batch.logged_at);
+    let mut past = times.clone().filter(|time| time > to);
+    require(times.all(|time| time > *after), "its records' log times are out of order")?;
+    require(past.next().is_none_or(|first| past.all(|time| time == first)), "its records go on past their range")
+}
+
+pub(super) fn check_stretches(stretches: &[Stretch]) -> Result<(), Fault> {
     require(stretches.iter().all(is_one_boot), "a stretch of its records is malformed")?;
     require(stretches.is_sorted_by(|a, b| a.end().count <= b.parent.count), "its stretches are out of order")?;
-    let times = extract.batches().map(|batch| batch.logged_at);
-    let mut past = times.clone().filter(|time| time > to);
-    let is_in_range = times.clone().all(|time| time > *after && is_time(time));
-    require(is_in_range && times.is_sorted(), "its records' log times are out of order")?;
-    require(past.next().is_none_or(|first| past.all(|time| time == first)), "its records go on past their range")?;
-    require(extract.batches().all(has_sane_readings), "it has logged an impossible reading")
+    let batches = || stretches.iter().flat_map(|stretch| &stretch.batches);
+    let times = || batches().map(|batch| batch.logged_at);
+    require(times().all(is_time) && times().is_sorted(), "its records' log times are out of order")?;
+    require(batches().all(has_sane_readings), "it has logged an impossible reading")
 }
 
 fn is_one_boot(stretch: &Stretch) -> bool {

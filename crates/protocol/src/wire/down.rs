@@ -4,9 +4,11 @@ use std::mem::take;
 use std::sync::Arc;
 
 use tiertrack_query::Allowance;
+use tiertrack_records::fetch::{Answer, Traced};
 
 use super::coder::{Coder, Field};
 use super::depot_config::Common;
+use super::extract::Extracts;
 use super::mixer::context;
 use super::slot::Purpose;
 use super::sync::LastSync;
@@ -23,6 +25,7 @@ pub struct ToDepot {
     confirmed: Trend,
     wall_offset: Option<ClockOffset>,
     loan: u32,
+    fetched: Option<Box<Extracts>>,
     config: Arc<DepotConfig>,
 }
 
@@ -39,8 +42,9 @@ impl Format for HubToDepot {
     }
 
     fn code(&mut self, coder: &mut Coder, model: &mut ToDepot) {
-        let blanks =
-            [Self::blank(), HubToDepot::Lend { number: 0, slices: vec![] }, HubToDepot::Welcome(Box::default())];
+        let (lend, fetched) =
+            (HubToDepot::Lend { number: 0, slices: vec![] }, HubToDepot::Fetched { id: 0, answer: Answer::NOTHING });
+        let blanks = [Self::blank(), lend, HubToDepot::Welcome(Box::default()), fetched];
         if !coder.variant(blanks, self) {
             return;
         }
@@ -52,6 +56,14 @@ impl Format for HubToDepot {
                 amounts(coder, slices);
             }
             HubToDepot::Welcome(welcome) => model.welcome(coder, welcome),
+            HubToDepot::Fetched { id, answer } => {
+                coder.int(Field::Serial, &[1], 0, id);
+                if coder.variant([Answer::Records(Traced::default())], answer)
+                    && let Answer::Records(traced) = answer
+                {
+                    model.fetched.get_or_insert_default().code_traced(coder, traced);
+                }
+            }
             _ => {}
         }
     }

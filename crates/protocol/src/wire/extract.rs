@@ -1,7 +1,8 @@
-//! A depot's records on their way to its hub. Each extract nearly always carries on where the last one ended.
+//! A depot's records on their way to its hub, or back. Each extract nearly always carries on where the last one ended.
 
 use tiertrack_query::{Extract, Mark, Stretch, Time};
 use tiertrack_records::BatchCoder;
+use tiertrack_records::fetch::Traced;
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
@@ -24,6 +25,18 @@ impl Extracts {
         coder.int(Field::Records, &[on(0)], self.to.into(), after);
         coder.int(Field::Records, &[on(1)], cursor.unwrap_or(*after).into(), to);
         self.to = *to;
+        self.stretches(coder, cursor.is_some(), stretches);
+    }
+
+    /// These begin at their own start, and not where the last ended.
+    pub fn code_traced(&mut self, coder: &mut Coder, Traced { back_to, stretches }: &mut Traced) {
+        coder.plain(back_to);
+        self.end = (back_to.mark, back_to.time);
+        self.stretches(coder, false, stretches);
+    }
+
+    fn stretches(&mut self, coder: &mut Coder, is_report: bool, stretches: &mut Vec<Stretch>) {
+        let on = |part: u8| context!(Field::Records, is_report, part);
         coder.list(on(2), stretches, |coder, Stretch { parent, after, batches }| {
             let mut start = (*parent, *after);
             coder.usually(on(3), &self.end, &mut start);

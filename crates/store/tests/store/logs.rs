@@ -69,7 +69,7 @@ impl Log {
     }
 
     pub fn write(&self, place: usize) -> Write {
-        Write { depot: self.depot.clone(), origin: None, stretches: vec![self.stretches[place].clone()] }
+        Write { depot: self.depot.clone(), origin: None, stretches: vec![self.stretches[place].clone()], totals: None }
     }
 
     pub fn query(&self) -> Query {

@@ -13,7 +13,8 @@ use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wan
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
-use tokio::sync::{Notify, mpsc, watch};
+use tiertrack_records::fetch::Answer;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::node;
 
@@ -24,8 +25,12 @@ const RETRY: Duration = Duration::from_secs(2);
 const OFFER_ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 /// The root has stopped waiting for a history by then.
 const HISTORY_WITHIN: Duration = Duration::from_secs(7);
+/// A depot is told sooner that nothing was found, but a late answer is kept for its next ask.
+const FETCH_WITHIN: Duration = Duration::from_secs(120);
+/// Each may hold a day of one depot in memory.
+const MOST_FETCHES: usize = 4;
 
-/// The hub has one batch of uploads out at most, and the root limits its questions, so neither channel grows.
+/// The hub has one batch of uploads and a few fetches for each depot out at most, and the root limits its questions, so neither channel grows.
 pub struct Archiver {
     pub requests: mpsc::UnboundedSender<ArchiveRequest>,
     pub replies: mpsc::UnboundedReceiver<ArchiveReply>,
@@ -43,6 +48,7 @@ struct Worker {
     /// Objects stored since the last merge.
     unmerged: Cell<usize>,
     merge_is_due: Notify,
+    fetches: Semaphore,
     bytes: Counter,
     failures: Counter,
     damaged: Gauge,
@@ -58,13 +64,24 @@ impl Archiver {
         let ((requests, mut inbox), (outbox, replies)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (archive, (id, known)) = (location.map(Archive::open).transpose()?, watch::channel(None));
         let (hub, new_id, (unmerged, merge_is_due)) = (hub.into(), rand::random(), Default::default());
-        let worker =
-            Worker { archive, id: known, new_id, outbox, hub, unmerged, merge_is_due, bytes, failures, damaged };
+        let worker = Worker {
+            archive,
+            id: known,
+            new_id,
+            outbox,
+            hub,
+            unmerged,
+            merge_is_due,
+            fetches: Semaphore::new(MOST_FETCHES),
+            bytes,
+            failures,
+            damaged,
+        };
 
         std::thread::Builder::new().name("archive".into()).spawn(move || {
             node::block_on(async {
                 let serve = stream::poll_fn(|context| inbox.poll_recv(context))
-                    .for_each_concurrent(None, async |request| drop(worker.outbox.send(worker.serve(request).await)));
+                    .for_each_concurrent(None, |request| worker.serve(request));
                 tokio::select! {
                     () = serve => Ok(()),
                     () = worker.merge() => Ok(()),
@@ -76,8 +93,22 @@ impl Archiver {
 }
 
 impl Worker {
-    async fn serve(&self, request: ArchiveRequest) -> ArchiveReply {
-        match request {
+    async fn serve(&self, request: ArchiveRequest) {
+        let reply = match request {
+            ArchiveRequest::Totals { depot, totals } => {
+                let stored = async { self.checked().await?.store_totals(&depot, totals).await };
+                return stored.await.unwrap_or_else(|error| self.note_failure(&error, "store a depot's totals"));
+            }
+            ArchiveRequest::Fetch { id, depot, ask } => {
+                let fetched = async {
+                    let _turn = self.fetches.acquire().await;
+                    self.checked().await?.fetch(&depot, ask).await
+                };
+                let found = tokio::time::timeout(FETCH_WITHIN, fetched).await.ok();
+                let answer =
+                    found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a depot's log")).ok());
+                ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::NOTHING) }
+            }
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
             ArchiveRequest::Moves(moves) => {
                 let stored = async {
@@ -93,7 +124,8 @@ impl Worker {
                     found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a history")).ok());
                 ArchiveReply::History { id, recorded }
             }
-        }
+        };
+        self.outbox.send(reply).ok();
     }
 
     /// Tries until it works. Meanwhile the depots wait, with their readings on their own disks.

@@ -8,7 +8,6 @@ mod keeper;
 mod minute;
 mod readiness;
 mod relay;
-mod reported;
 mod revoked;
 
 use std::net::SocketAddr;
@@ -32,7 +31,6 @@ use self::dial_debt::DebtFile;
 use self::keeper::Keeper;
 use self::minute::MinuteFile;
 use self::relay::Relay;
-use self::reported::ReportedFile;
 use self::revoked::RevokedFile;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
@@ -122,26 +120,20 @@ pub fn run(
             None => hub.with_unknown_debt(),
         };
         let (revoked_file, revoked) = RevokedFile::open(&node.tls);
-        let (reported_file, reported) = ReportedFile::open(&node.data);
-        let mut hub = hub.with_reported(reported).with_revoked(revoked);
+        let mut hub = hub.with_revoked(revoked);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, (debt_file, minute_file), reported_file, revoked_file), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
+            () = drive((hub, (debt_file, minute_file), revoked_file), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, (mut debt_file, mut minute_file), mut reported_file, mut revoked_file): (
-        Hub,
-        (DebtFile, MinuteFile),
-        ReportedFile,
-        RevokedFile,
-    ),
+    (mut hub, (mut debt_file, mut minute_file), mut revoked_file): (Hub, (DebtFile, MinuteFile), RevokedFile),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     (mut archiver, mut keeper): (Archiver, Keeper),
@@ -167,7 +159,6 @@ async fn drive(
         minute_file.save(hub.minute(), clock::now());
         revoked_file.save(hub.revoked());
         links.apply(effects);
-        reported_file.save_if_due(hub.reported());
         // Each has a thread of its own, so that no depot's frame waits for another's.
         while let Some(frame) = hub.next_heavy_frame() {
             let done = done.clone();

@@ -1,0 +1,235 @@
+//! Fetching the log back from the copies that hubs and the archive hold.
+//!
+//! Any hub answers a depot about its own log, on any link and with no session. `walk` knows what one fetch must ask next, and
+//! `tries` whom to ask, and when nobody in reach has it. `strays` looks for what those copies hold off the log.
+//!
+//! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead.
+
+mod overlap;
+mod strays;
+mod tries;
+mod walk;
+
+use std::collections::BTreeMap;
+
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::io::Outbox;
+use tiertrack_protocol::message::{DepotToHub, Fetch};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, REDIAL_EVERY};
+use tiertrack_protocol::validate::{Fault, check_answer};
+use tiertrack_query::{Log, Mark, Stretch, Time};
+pub use tiertrack_records::fetch::Totals;
+use tiertrack_records::fetch::{Answer, End};
+
+use self::strays::Strays;
+use self::tries::Tries;
+use self::walk::Walk;
+use super::pace::Pace;
+use super::parents::Parents;
+
+/// A depot that can report dials other hubs for what it lacks no more often. Those handshakes come to about 25 kB.
+const LOOK_FURTHER_EVERY: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The log that had this mark at this time, back to where it meets this disk's, or else to its newest totals, or to its start.
+    /// It stops at a hole.
+    Rebuild { end: Mark, time: Time },
+    /// The same from the end of a gap in this disk's log, so any totals are from before `time`.
+    Gap { end: Mark, time: Time },
+    /// Of the log that ends at a mark, the batches with `after < logged_at <= to`. With `own_times`, only those that have a reading
+    /// from the first of those to the second. It goes on past a hole where it can.
+    Records { end: Mark, after: Time, to: Time, own_times: Option<(Time, Time)> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fetched {
+    /// The stretches carry on from this disk's log at this log time.
+    pub shared: Option<Time>,
+    /// Or from these.
+    pub totals: Option<Totals>,
+    /// In log order. What was logged together may come as several batches.
+    pub stretches: Vec<Stretch>,
+    /// In log order.
+    pub holes: Vec<Hole>,
+}
+
+/// Records that nobody in reach holds. They have `after < logged_at <= to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    /// The mark of the last.
+    pub end: Mark,
+    pub after: Time,
+    pub to: Time,
+    /// Where the same log can be fetched from again, if anywhere.
+    pub earlier: Option<End>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FetchId(u32);
+
+#[derive(Default)]
+pub struct Fetcher {
+    /// Numbers both fetches and asks.
+    last_id: u32,
+    running: BTreeMap<FetchId, (Walk, Tries)>,
+    done: BTreeMap<FetchId, Fetched>,
+    strays: Strays,
+    /// The latest ask and when it left, until it is answered.
+    awaited: Option<(u32, Mono)>,
+    next_at: Mono,
+    /// The link that last gave a piece, and what it has been seen to carry.
+    source: Option<Conn>,
+    pace: Pace,
+    has_news: bool,
+}
+
+impl Fetcher {
+    pub fn start(&mut self, want: Want) -> FetchId {
+        self.run(Walk::new(want))
+    }
+
+    fn run(&mut self, walk: Walk) -> FetchId {
+        let id = FetchId(self.next_id());
+        self.running.insert(id, (walk, Tries::default()));
+        id
+    }
+
+    fn next_id(&mut self) -> u32 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    /// `None` until it has finished.
+    pub fn take(&mut self, id: FetchId) -> Option<Fetched> {
+        self.done.remove(&id)
+    }
+
+    pub fn cancel(&mut self, id: FetchId) {
+        self.running.remove(&id);
+        self.done.remove(&id);
+    }
+
+    /// Records that a hub or the archive holds under this depot's name, and that are not in its log.
+    pub fn take_stranded(&mut self) -> Vec<Stretch> {
+        self.strays.take()
+    }
+
+    /// Call when the log has become another, or the roots have been restored. The archive may hold what followed this log time.
+    pub fn rebased(&mut self, at: Time) {
+        self.strays.restart(at).into_iter().for_each(|id| self.cancel(id));
+    }
+
+    /// Whether more copies have come within reach since the last call, so that a hole is worth fetching again.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Call when a link opens, or its hub says that it can reach more than before.
+    pub(super) fn more_in_reach(&mut self, conn: Conn) {
+        self.has_news = true;
+        self.strays.ask_again(conn);
+    }
+
+    pub(super) fn hear(&mut self, mono: Mono, conn: Conn, id: u32, answer: Answer, log: &dyn Log) -> Result<(), Fault> {
+        let asked_at = self.awaited.take_if(|awaited| awaited.0 == id).map(|awaited| awaited.1);
+        if let Some(ask) = self.strays.asked(conn, id) {
+            check_answer(ask, &answer)?;
+            self.strays.hear(conn, answer);
+            return Ok(());
+        }
+        let mut running = self.running.values_mut();
+        let Some((ask, walk, tries)) =
+            running.find_map(|it| Some((it.1.answered(mono, conn, id)?, &mut it.0, &mut it.1)))
+        else {
+            return Ok(());
+        };
+        check_answer(ask, &answer)?;
+        let is_piece = !matches!(&answer, Answer::Records(traced) if traced.is_empty());
+        if walk.take(answer, log) {
+            tries.note_progress();
+            if self.source.replace(conn) != Some(conn) {
+                self.pace = Pace::default();
+            }
+            // The last piece of anything may be short, and then shows nothing of the link.
+            let goes_on = walk.ask().is_some_and(|next| std::mem::discriminant(&next) == std::mem::discriminant(&ask));
+            asked_at.filter(|_| is_piece && goes_on).into_iter().for_each(|at| self.pace.took(mono - at));
+        }
+        self.finish(log);
+        Ok(())
+    }
+
+    fn finish(&mut self, log: &dyn Log) {
+        self.running.values_mut().for_each(|(walk, _)| walk.begin(log));
+        let finished = self.running.extract_if(.., |_, (walk, _)| walk.ask().is_none());
+        self.done.extend(finished.map(|(id, (walk, _))| (id, walk.into_fetched())));
+    }
+
+    /// Asks what is due. Strays are looked for only while the log `fits` the root's cursor. Returns when to call again.
+    pub(super) fn tend(
+        &mut self,
+        mono: Mono,
+        (log, fits): (&dyn Log, bool),
+        parents: &mut Parents,
+        out: &mut Outbox,
+    ) -> Mono {
+        let mut links = parents.open();
+        links.sort_by_key(|&conn| (Some(conn) != self.source, Some(conn) != parents.active()));
+        for (walk, tries) in self.running.values_mut() {
+            parents.keep_further_links(mono);
+            walk.begin(log);
+            if tries.follow_links(mono, &links) {
+                walk.seek_totals_again();
+            }
+            tries.follow_ask(walk.ask());
+            if tries.are_exhausted(mono) {
+                if tries.give_up() {
+                    walk.do_without();
+                    tries.follow_ask(walk.ask());
+                } else {
+                    parents.look_further(mono, mono - if fits { LOOK_FURTHER_EVERY } else { REDIAL_EVERY }, out);
+                }
+            }
+        }
+        let was_done = self.done.len();
+        self.finish(log);
+        let has_results = self.done.len() > was_done;
+        let has_strays = fits && self.follow_strays(log);
+        let ask_at = self.ask_if_due(mono, (&links, fits), parents, out);
+        let check_at = if self.running.is_empty() || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
+        if has_results || has_strays { mono } else { ask_at.min(check_at) }
+    }
+
+    fn ask_if_due(
+        &mut self,
+        mono: Mono,
+        (links, fits): (&[Conn], bool),
+        parents: &mut Parents,
+        out: &mut Outbox,
+    ) -> Mono {
+        let free_at = self.awaited.map_or(self.next_at, |awaited| awaited.1 + FETCH_ELSEWHERE);
+        let due = self.running.iter().filter_map(|(&fetch, it)| Some((Some(fetch), it.1.due(mono, links)?)));
+        let due = due.min_by_key(|it| it.0 == self.strays.fetch());
+        let Some((fetch, (conn, ask))) = due.or_else(|| Some((None, self.strays.due(mono, links).filter(|_| fits)?)))
+        else {
+            return Mono::NEVER;
+        };
+        if mono < free_at {
+            return free_at;
+        }
+        let id = self.next_id();
+        match fetch.and_then(|fetch| self.running.get_mut(&fetch)) {
+            Some((_, tries)) => tries.note_ask(mono, conn, id),
+            None => self.strays.note_ask(mono, conn, id),
+        }
+        // A link that has been slow to answer, or idle for a while, may no longer carry what it did.
+        if self.awaited.replace((id, mono)).is_some() || mono > self.next_at + 2 * FETCH_ELSEWHERE {
+            self.pace = Pace::default();
+        }
+        self.next_at = mono + CHUNK_EVERY;
+        let bytes = if Some(conn) == self.source { self.pace } else { Pace::default() }.bytes as u16;
+        parents.send(mono, conn, DepotToHub::Fetch(Fetch { id, ask, bytes }), out);
+        mono + FETCH_ELSEWHERE
+    }
+}

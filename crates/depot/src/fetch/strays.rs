@@ -1,0 +1,167 @@
+//! Finds what hubs and the archive hold under this depot's name that is not in its log.
+//!
+//! A report may reach a hub and never count, and its disk may then be lost. So the hub at each link is asked where the logs that it can
+//! reach end. Each end that is not on this log is fetched backward until it meets the log, and what lies between is offered to intake.
+//! To offer too much is harmless, so none of this outlasts the process.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{FETCH_ELSEWHERE, LONGEST_SEARCH};
+use tiertrack_query::{Log, Stretch, Time};
+use tiertrack_records::fetch::{Answer, Ask, End};
+
+use super::overlap::{Marks, drop_shared, marks_in, marks_in_log};
+use super::walk::Walk;
+use super::{FetchId, Fetched, Fetcher, Want};
+
+/// A longer stray is offered in parts of about so many records, newest first.
+const MOST_AT_ONCE: usize = 1 << 20;
+/// Ends that wait their turn, and boots that are remembered. Any hub can invent them.
+const MOST_ENDS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Strays {
+    /// The links that have been asked, each with the number and time of an ask that is unanswered.
+    asked: BTreeMap<Conn, Option<(u32, Mono)>>,
+    /// The archive holds only what has counted, so it has strays only after the roots have gone back. It is costly to ask.
+    archived_after: Option<Time>,
+    /// As time, count and boot. The oldest goes first, so that intake sees readings in order if it can.
+    ends: BTreeSet<(Time, u64, u64)>,
+    /// For each boot, the count up to which its records are on the log or have been offered.
+    settled: BTreeMap<u64, u64>,
+    current: Option<Stray>,
+    found: Vec<Stretch>,
+}
+
+/// One that is being followed back.
+struct Stray {
+    end: End,
+    fetch: FetchId,
+    /// What is known to be off the log, newest first.
+    off_log: Vec<Stretch>,
+    /// The piece before that, while the fetch is for the log's own records of that time.
+    unchecked: Option<Vec<Stretch>>,
+}
+
+impl Strays {
+    pub fn take(&mut self) -> Vec<Stretch> {
+        std::mem::take(&mut self.found)
+    }
+
+    /// Returns a fetch that is no longer wanted.
+    pub fn restart(&mut self, at: Time) -> Option<FetchId> {
+        let (fetch, archived_after) = (self.fetch(), Some(self.archived_after.map_or(at, |time| time.min(at))));
+        *self = Strays { archived_after, found: self.take(), ..Strays::default() };
+        fetch
+    }
+
+    pub fn fetch(&self) -> Option<FetchId> {
+        self.current.as_ref().map(|stray| stray.fetch)
+    }
+
+    pub fn ask_again(&mut self, conn: Conn) {
+        self.asked.remove(&conn);
+    }
+
+    fn ask(&self) -> Ask {
+        Ask::Ends { archived_after: self.archived_after }
+    }
+
+    pub fn due(&mut self, mono: Mono, links: &[Conn]) -> Option<(Conn, Ask)> {
+        let is_lost = |(_, at): (u32, Mono)| mono >= at + LONGEST_SEARCH + FETCH_ELSEWHERE;
+        self.asked.retain(|conn, asked| links.contains(conn) && !asked.is_some_and(is_lost));
+        links.iter().find(|conn| !self.asked.contains_key(conn)).map(|&conn| (conn, self.ask()))
+    }
+
+    pub fn note_ask(&mut self, mono: Mono, conn: Conn, id: u32) {
+        self.asked.insert(conn, Some((id, mono)));
+    }
+
+    /// What was asked under this number, if it was for ends.
+    pub fn asked(&self, conn: Conn, id: u32) -> Option<Ask> {
+        self.asked.get(&conn)?.filter(|asked| asked.0 == id).map(|_| self.ask())
+    }
+
+    pub fn hear(&mut self, conn: Conn, answer: Answer) {
+        self.asked.insert(conn, None);
+        if let Answer::Ends(ends) = answer {
+            ends.into_iter().for_each(|end| self.add(end));
+        }
+    }
+
+    fn add(&mut self, End { mark, time }: End) {
+        self.ends.extend((self.ends.len() < MOST_ENDS).then_some((time, mark.count, mark.boot)));
+    }
+
+    fn is_settled(&self, End { mark, time }: End, log: &dyn Log) -> bool {
+        let is_past = |it: &tiertrack_query::Mark| it.boot == mark.boot && it.count >= mark.count;
+        mark.count <= self.settled.get(&mark.boot).copied().unwrap_or(0)
+            || is_past(&log.tip().mark)
+            || marks_in_log(log, time, time).values().any(is_past)
+    }
+
+    fn settle(&mut self, End { mark, .. }: End) {
+        if self.settled.len() >= MOST_ENDS {
+            self.settled.clear();
+        }
+        let count = self.settled.entry(mark.boot).or_default();
+        *count = mark.count.max(*count);
+    }
+}
+
+impl Fetcher {
+    /// Takes one step, and returns whether it did.
+    pub(super) fn follow_strays(&mut self, log: &dyn Log) -> bool {
+        if let Some(fetch) = self.strays.fetch() {
+            let Some(fetched) = self.take(fetch) else { return false };
+            let stray = self.strays.current.take().expect("it has a fetch");
+            self.strays.current = self.follow(stray, fetched, log);
+            return true;
+        }
+        let next = if self.strays.found.is_empty() { self.strays.ends.pop_first() } else { None };
+        let Some((time, count, boot)) = next else { return false };
+        let end = End { mark: tiertrack_query::Mark { count, boot }, time };
+        if self.strays.is_settled(end, log) {
+            self.strays.settle(end);
+        } else {
+            let fetch = self.run(Walk::one_piece(end));
+            self.strays.current = Some(Stray { end, fetch, off_log: Vec::new(), unchecked: None });
+        }
+        true
+    }
+
+    /// Returns it, if there is further to go.
+    fn follow(&mut self, mut stray: Stray, fetched: Fetched, log: &dyn Log) -> Option<Stray> {
+        let (mut piece, fetched_marks) = match stray.unchecked.take() {
+            Some(piece) => (piece, Some(marks_in(&fetched.stretches))),
+            None => (fetched.stretches, None::<Marks>),
+        };
+        let Some((start, to)) = piece.first().map(End::before).zip(piece.last().map(|it| End::of(it).time)) else {
+            // Its earlier part is out of reach. It is not settled, so a later link tries again.
+            fetched.holes.iter().flat_map(|hole| hole.earlier).for_each(|end| self.strays.add(end));
+            self.strays.found.extend(stray.off_log.into_iter().rev());
+            return None;
+        };
+        let gap = log.gaps().into_iter().rfind(|gap| gap.after < to && start.time <= gap.to);
+        if let Some(gap) = gap.filter(|_| fetched_marks.is_none()) {
+            let end = log.tip_at(gap.to).map_or(log.tip().mark, |tip| tip.mark);
+            let fetch = self.start(Want::Records { end, after: (start.time - 1).max(-1), to, own_times: None });
+            return Some(Stray { fetch, unchecked: Some(piece), ..stray });
+        }
+        let mut marks = fetched_marks.unwrap_or_default();
+        marks.append(&mut marks_in_log(log, start.time, to));
+        let has_met = drop_shared(&mut piece, start, &marks).is_some() || self.strays.is_settled(start, log);
+        // Behind a hole the log cannot be traced, and all of its own past would pass for a stray.
+        let is_behind_hole = !has_met && !fetched.holes.is_empty();
+        stray.off_log.extend(piece.into_iter().rev().filter(|_| fetched.holes.is_empty()));
+        if has_met || is_behind_hole || stray.off_log.iter().map(Stretch::len).sum::<usize>() >= MOST_AT_ONCE {
+            self.strays.found.extend(stray.off_log.drain(..).rev());
+        }
+        if has_met && fetched.holes.is_empty() {
+            self.strays.settle(stray.end);
+        }
+        (!has_met && !is_behind_hole).then(|| Stray { fetch: self.run(Walk::one_piece(start)), ..stray })
+    }
+}

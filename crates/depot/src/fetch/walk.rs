@@ -1,0 +1,215 @@
+//! One fetch: how far back it has got, and what it must ask next.
+
+use tiertrack_protocol::cursor::END_OF_TIME;
+use tiertrack_protocol::timing::RECENT_TOTALS;
+use tiertrack_query::{Log, Stretch, Time};
+use tiertrack_records::fetch::{Answer, Ask, End, Filter, TotalsId, TotalsPart, Traced};
+
+use super::overlap::{drop_shared, marks_in_log, time_in_log};
+use super::{Fetched, Hole, Want};
+
+/// With no recent totals, it looks again after each so many records: an hour of 40 sensors.
+const SEEK_EVERY: usize = 150_000;
+/// A fetch is held in memory, at about 25 bytes a record. What is beyond this many is a hole, which another fetch can fill.
+const MOST_RECORDS: usize = 8 << 20;
+/// Totals that turn out to be of another log. Only a restore of the roots or a stolen key makes any.
+const MOST_FALSE_TOTALS: u8 = 8;
+
+pub(super) struct Walk {
+    filter: Filter,
+    /// What is still to be fetched ends here.
+    at: End,
+    /// The nearest that anyone has said it holds before that.
+    earlier: Option<End>,
+    /// Its lists are newest first.
+    fetched: Fetched,
+    records: usize,
+    goal: Goal,
+}
+
+enum Goal {
+    /// All that the filter admits.
+    Range,
+    OnePiece,
+    /// A place that a log can go on from.
+    Base(Base),
+    Reached,
+}
+
+struct Base {
+    /// This disk may already have the mark that the fetch starts from.
+    may_have_end: bool,
+    /// No later totals are of use.
+    by: Time,
+    is_seeking: bool,
+    /// The best so far, and what has come of them.
+    totals: Option<TotalsPart>,
+    false_totals: u8,
+}
+
+impl Base {
+    fn has_recent_totals(&self) -> bool {
+        self.totals.as_ref().is_some_and(|totals| totals.id.time >= self.by - RECENT_TOTALS)
+    }
+
+    fn reject_totals(&mut self) {
+        self.by = self.totals.take().map_or(self.by, |totals| totals.id.time - 1);
+        self.false_totals = self.false_totals.saturating_add(1);
+        self.is_seeking = self.false_totals < MOST_FALSE_TOTALS;
+    }
+}
+
+impl Walk {
+    pub fn new(want: Want) -> Walk {
+        let base =
+            |may_have_end, by| Goal::Base(Base { may_have_end, by, is_seeking: true, totals: None, false_totals: 0 });
+        match want {
+            Want::Rebuild { end, time } => Walk::from(End { mark: end, time }, base(true, time)),
+            Want::Gap { end, time } => Walk::from(End { mark: end, time }, base(false, time - 1)),
+            Want::Records { end, after, to, own_times } => {
+                let filter = Filter { after, to: to.min(END_OF_TIME - 1), own_times };
+                Walk { filter, ..Walk::from(End { mark: end, time: END_OF_TIME - 1 }, Goal::Range) }
+            }
+        }
+    }
+
+    /// For the last piece of the log that ends there.
+    pub fn one_piece(end: End) -> Walk {
+        Walk::from(end, Goal::OnePiece)
+    }
+
+    fn from(at: End, goal: Goal) -> Walk {
+        Walk { filter: Filter::between(-1, at.time), at, earlier: None, fetched: Fetched::default(), records: 0, goal }
+    }
+
+    /// Call before the first ask. It may need none.
+    pub fn begin(&mut self, log: &dyn Log) {
+        if let Goal::Base(base) = &mut self.goal
+            && std::mem::take(&mut base.may_have_end)
+        {
+            self.fetched.shared = time_in_log(log, self.at);
+        }
+        self.review();
+    }
+
+    /// `None` once it has finished.
+    pub fn ask(&self) -> Option<Ask> {
+        let (end, filter) = (self.at, self.filter);
+        Some(match &self.goal {
+            Goal::Reached => return None,
+            Goal::Base(base) if base.is_seeking => {
+                let first = self.fetched.stretches.last().and_then(|stretch| stretch.batches.first());
+                Ask::NewestTotals { by: first.map_or(base.by, |first| base.by.min(first.logged_at - 1)) }
+            }
+            Goal::Base(Base { totals: Some(totals), .. }) => match totals.id {
+                id if id.mark == end.mark => Ask::Totals { id, offset: totals.end() },
+                id => Ask::Records { end, filter: Filter { after: id.time, ..filter } },
+            },
+            _ => Ask::Records { end, filter },
+        })
+    }
+
+    /// Call when another hub can be asked.
+    pub fn seek_totals_again(&mut self) {
+        if let Goal::Base(base) = &mut self.goal {
+            base.is_seeking |= !base.has_recent_totals();
+        }
+    }
+
+    /// Takes an answer to [`Walk::ask`] that has been checked against it. Returns whether that is progress.
+    pub fn take(&mut self, answer: Answer, log: &dyn Log) -> bool {
+        let is_progress = match (answer, &mut self.goal) {
+            (Answer::Records(traced), _) => {
+                self.take_records(traced, log);
+                true
+            }
+            (Answer::Totals(part), Goal::Base(base)) if base.is_seeking => {
+                if base.totals.as_ref().is_none_or(|best| best.id.time < part.id.time) {
+                    base.totals = Some(part);
+                }
+                base.is_seeking = !base.has_recent_totals();
+                false
+            }
+            (Answer::Totals(part), Goal::Base(Base { totals: Some(totals), .. })) => totals.append(&part),
+            (Answer::Lacking { earlier }, _) => {
+                self.earlier = self.earlier.into_iter().chain(earlier).max_by_key(|end| end.mark.count);
+                false
+            }
+            _ => false,
+        };
+        self.review();
+        is_progress
+    }
+
+    fn take_records(&mut self, Traced { back_to, mut stretches }: Traced, log: &dyn Log) {
+        if matches!(self.goal, Goal::Base(_)) {
+            let to = stretches.last().map_or(back_to, End::of).time;
+            self.fetched.shared = drop_shared(&mut stretches, back_to, &marks_in_log(log, back_to.time, to));
+        }
+        let before = self.records;
+        self.records += stretches.iter().map(Stretch::len).sum::<usize>();
+        self.fetched.stretches.extend(stretches.into_iter().rev());
+        (self.at, self.earlier) = (back_to, None);
+        if matches!(self.goal, Goal::OnePiece) {
+            self.goal = Goal::Reached;
+        } else if self.records / SEEK_EVERY > before / SEEK_EVERY {
+            self.seek_totals_again();
+        }
+    }
+
+    /// Nobody in reach has what it is asking for.
+    pub fn do_without(&mut self) {
+        match (self.ask(), &mut self.goal) {
+            (Some(Ask::NewestTotals { .. }), Goal::Base(base)) => base.is_seeking = false,
+            (Some(Ask::Totals { .. }), Goal::Base(base)) => base.reject_totals(),
+            (Some(_), Goal::Range) => self.pass_hole(),
+            (Some(_), _) => {
+                self.pass_hole();
+                self.goal = Goal::Reached;
+            }
+            (None, _) => {}
+        }
+        self.review();
+    }
+
+    fn pass_hole(&mut self) {
+        let earlier = self.earlier.take();
+        let end = std::mem::replace(&mut self.at, earlier.unwrap_or(End::START));
+        // Records may share a log time, so the hole may begin at that of the last one held.
+        let (after, to) = ((self.at.time - 1).max(self.filter.after), end.time.min(self.filter.to));
+        self.fetched.holes.extend((after < to).then_some(Hole { end: end.mark, after, to, earlier }));
+    }
+
+    fn review(&mut self) {
+        if let Goal::Base(base) = &mut self.goal
+            && let Some(totals) = &base.totals
+        {
+            let TotalsId { time, mark, .. } = totals.id;
+            let is_complete = mark == self.at.mark && totals.is_last();
+            self.fetched.totals = is_complete.then(|| totals.clone().into_totals()).flatten();
+            if is_complete || (mark != self.at.mark && !self.at.is_after(time)) {
+                base.reject_totals();
+            }
+        }
+        if self.fetched.shared.is_some() || self.fetched.totals.is_some() || !self.at.is_after(self.filter.after) {
+            self.goal = Goal::Reached;
+        } else if self.records >= MOST_RECORDS && !matches!(self.goal, Goal::Reached) {
+            self.pass_hole();
+            self.goal = Goal::Reached;
+        }
+    }
+
+    pub fn into_fetched(self) -> Fetched {
+        let (mut fetched, mut end) = (self.fetched, None);
+        fetched.holes.reverse();
+        fetched.totals.take_if(|_| fetched.shared.is_some());
+        for stretch in std::mem::take(&mut fetched.stretches).into_iter().rev() {
+            let follows = end.replace(stretch.end()) == Some(stretch.parent) && stretch.parent.boot == stretch.boot();
+            match fetched.stretches.last_mut().filter(|_| follows) {
+                Some(last) => last.batches.extend(stretch.batches),
+                None => fetched.stretches.push(stretch),
+            }
+        }
+        fetched
+    }
+}

@@ -1,0 +1,166 @@
+//! Finds the answer to one ask. Each tier of holders is asked only if the last could not settle it, and is given a limited time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::message::Fetch;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{LONGEST_SEARCH, RECENT_TOTALS, SEARCH_A_DISK};
+use tiertrack_protocol::validate::check_answer;
+use tiertrack_records::fetch::{Answer, Ask};
+use tiertrack_store::Origins;
+
+use crate::{ArchiveRequest, Hub};
+
+/// Reading the archive is slow and is paid for, so one depot may have only so many asks there.
+const MOST_IN_ARCHIVE: usize = 3;
+
+pub(crate) type SearchId = u64;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Client {
+    Depot(Conn, Fetch),
+    Refill(u64),
+    /// To learn how old this hub's own totals of the depot are.
+    Totals,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Tier {
+    Store,
+    Peers,
+    Archive,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Holder {
+    Store,
+    Peer(Conn),
+    Archive,
+}
+
+#[derive(Default)]
+pub(super) struct Searches {
+    last_id: SearchId,
+    running: BTreeMap<SearchId, Search>,
+    /// When each is to go on to its next tier.
+    due: BTreeSet<(Mono, SearchId)>,
+    /// What the archive has yet to answer, though the search may have ended.
+    in_archive: BTreeMap<SearchId, (String, Ask)>,
+}
+
+struct Search {
+    depot: String,
+    ask: Ask,
+    client: Client,
+    /// The next is last.
+    tiers: Vec<Tier>,
+    /// Of the present tier. A late answer from an earlier one is still taken.
+    awaited: Vec<Holder>,
+    due_at: Mono,
+    best: Answer,
+}
+
+impl Search {
+    fn add(&mut self, answer: Answer) {
+        self.best = match (std::mem::replace(&mut self.best, Answer::NOTHING), answer) {
+            (Answer::Ends(known), Answer::Ends(more)) => Answer::ends([known, more].concat()),
+            (Answer::Totals(known), Answer::Totals(other)) if other.id.time > known.id.time => Answer::Totals(other),
+            (Answer::Lacking { earlier: known }, Answer::Lacking { earlier }) => {
+                Answer::Lacking { earlier: known.into_iter().chain(earlier).max_by_key(|end| end.mark.count) }
+            }
+            (Answer::Lacking { .. }, answer) | (answer, _) => answer,
+        };
+    }
+
+    fn is_settled(&self) -> bool {
+        match (self.ask, &self.best) {
+            (Ask::NewestTotals { by }, Answer::Totals(totals)) => totals.id.time >= by - RECENT_TOTALS,
+            (_, best) => matches!(best, Answer::Records(_) | Answer::Totals(_)),
+        }
+    }
+}
+
+impl Hub {
+    /// The client hears the outcome in a later call.
+    pub(super) fn search(&mut self, depot: String, ask: Ask, client: Client, tiers: RangeInclusive<Tier>) {
+        let (searches, due_at) = (&mut self.fetching.searches, self.clock);
+        searches.last_id += 1;
+        let tiers = [Tier::Archive, Tier::Peers, Tier::Store].into_iter().filter(|tier| tiers.contains(tier)).collect();
+        let search = Search { depot, ask, client, tiers, awaited: Vec::new(), due_at, best: Answer::NOTHING };
+        searches.running.insert(searches.last_id, search);
+        searches.due.insert((due_at, searches.last_id));
+    }
+
+    pub(crate) fn search_own_store(&mut self, depot: String, ask: Ask, client: Client) {
+        self.search(depot, ask, client, Tier::Store..=Tier::Store);
+    }
+
+    pub(crate) fn hear_holder(&mut self, id: SearchId, holder: Holder, answer: Answer) {
+        let searches = &mut self.fetching.searches;
+        let asked = if holder == Holder::Archive { searches.in_archive.remove(&id) } else { None };
+        let Some(search) = searches.running.get_mut(&id) else {
+            // Its depot will ask again, and may never wait long enough for another read.
+            if let Some((depot, ask)) = asked.filter(|asked| check_answer(asked.1, &answer).is_ok()) {
+                self.hear_late_answer(depot, ask, answer);
+            }
+            return;
+        };
+        match check_answer(search.ask, &answer) {
+            Ok(()) => search.add(answer),
+            Err(why) => tracing::warn!(depot = search.depot, why, "passing over a copy"),
+        }
+        search.awaited.retain(|&other| other != holder);
+        if search.is_settled() || search.awaited.is_empty() {
+            searches.due.remove(&(std::mem::replace(&mut search.due_at, self.clock), id));
+            searches.due.insert((self.clock, id));
+        }
+    }
+
+    /// Returns when to call again.
+    pub(super) fn tend_searches(&mut self) -> Mono {
+        while let Some((_, id)) = self.fetching.searches.due.first().copied().filter(|due| due.0 <= self.clock) {
+            self.fetching.searches.due.pop_first();
+            let mut search = self.fetching.searches.running.remove(&id).expect("only a search that is running is due");
+            let is_settled = search.is_settled();
+            let Some(tier) = search.tiers.pop().filter(|_| !is_settled) else {
+                self.end_search(search);
+                continue;
+            };
+            search.awaited = self.ask_tier(id, tier, &search.depot, search.ask);
+            let patience = if tier == Tier::Archive { LONGEST_SEARCH - 2 * SEARCH_A_DISK } else { SEARCH_A_DISK };
+            search.due_at = if search.awaited.is_empty() { self.clock } else { self.clock + patience };
+            self.fetching.searches.due.insert((search.due_at, id));
+            self.fetching.searches.running.insert(id, search);
+        }
+        self.fetching.searches.due.first().map_or(Mono::NEVER, |due| due.0)
+    }
+
+    /// Returns those who will answer.
+    fn ask_tier(&mut self, id: SearchId, tier: Tier, depot: &str, ask: Ask) -> Vec<Holder> {
+        match tier {
+            Tier::Store => {
+                Vec::from_iter(self.fetch_from_store(None, id, depot, Origins::All, ask).then_some(Holder::Store))
+            }
+            Tier::Peers => self.ask_peers(id, depot, ask),
+            Tier::Archive => {
+                let asked = &mut self.fetching.searches.in_archive;
+                let may_ask = ask != Ask::Ends { archived_after: None }
+                    && asked.values().filter(|it| it.0 == depot).count() < MOST_IN_ARCHIVE;
+                let Some(archive) = self.archive.as_mut().filter(|_| may_ask) else { return Vec::new() };
+                asked.insert(id, (depot.to_owned(), ask));
+                archive.requests.push(ArchiveRequest::Fetch { id, depot: depot.to_owned(), ask });
+                vec![Holder::Archive]
+            }
+        }
+    }
+
+    fn end_search(&mut self, Search { depot, ask, client, best, .. }: Search) {
+        match client {
+            Client::Depot(conn, fetch) => self.fetching.depots.note_found(depot, conn, fetch, best),
+            Client::Refill(id) => self.hear_refill(id, ask, best),
+            Client::Totals => self.hear_own_totals(&depot, &best),
+        }
+    }
+}
