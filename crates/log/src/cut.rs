@@ -34,7 +34,9 @@ impl Cuts {
             let Some(times) = name.strip_prefix(NAME).and_then(|rest| rest.strip_prefix('.')) else { continue };
             match Vec::from_iter(times.split('.').map(str::parse))[..] {
                 [Ok(after)] => cuts.open = cuts.open.max(Some(after)),
-                [Ok(after), Ok(to)] if after < to => cuts.ended.push(Gap { after, to, newest: -1 }),
+                [Ok(after), Ok(to)] if after < to => {
+                    cuts.ended.push(Gap { after, to, newest: -1, end: Default::default() })
+                }
                 _ => {}
             }
         }
@@ -43,7 +45,7 @@ impl Cuts {
 
     pub fn add(&mut self, disk: &dyn Disk, to: Time) -> io::Result<()> {
         folder::replace(disk, &format!("{NAME}.{}.{to}", to - 1), &[])?;
-        self.ended.push(Gap { after: to - 1, to, newest: -1 });
+        self.ended.push(Gap { after: to - 1, to, newest: -1, end: Default::default() });
         Ok(())
     }
 
@@ -54,6 +56,6 @@ impl Cuts {
         if let Err(error) = renamed.and_then(|()| disk.sync()) {
             tracing::warn!(%error, "cannot record where the damage at the log's end stops");
         }
-        self.ended.extend((after < to).then_some(Gap { after, to, newest: -1 }));
+        self.ended.extend((after < to).then_some(Gap { after, to, newest: -1, end: Default::default() }));
     }
 }

@@ -101,6 +101,7 @@ pub fn recover_sealed(disk: &dyn Disk, segments: Range<u64>, number: u64) -> io:
         after: last_time(&head, &batches),
         to: after.last_time.unwrap_or(-1),
         newest: after.newest.unwrap_or(-1),
+        end: Default::default(),
     };
     rewrite(disk, &file, head, &batches, gap).map(|()| true)
 }
@@ -170,7 +171,7 @@ fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>
     batches.extend([Batch::of_readings(to, boot, Vec::new())].into_iter().chain(later));
     // A depot takes no reading that is more than a minute ahead of it.
     let newest = head.checkpoint.newest.unwrap_or(-1).max(to.saturating_add(60_000));
-    rewrite(disk, &file, head, &batches, Gap { after, to, newest }).map(|()| true)
+    rewrite(disk, &file, head, &batches, Gap { after, to, newest, end: Default::default() }).map(|()| true)
 }
 
 /// Whether what follows the last good frame cannot have been acknowledged. It is then too short for a batch, or stops short of
@@ -301,8 +302,12 @@ fn last_time(head: &Head, batches: &[Batch]) -> Time {
 
 /// A head has room for one gap, so a second one is joined to the first.
 fn rewrite(disk: &dyn Disk, old: &[u8], head: Head, batches: &[Batch], new: Gap) -> io::Result<()> {
-    let join =
-        |old: Gap| Gap { after: old.after.min(new.after), to: old.to.max(new.to), newest: old.newest.max(new.newest) };
+    let join = |old: Gap| Gap {
+        after: old.after.min(new.after),
+        to: old.to.max(new.to),
+        newest: old.newest.max(new.newest),
+        ..new
+    };
     let gap = head.gap.map_or(new, join);
     let kept = batches.iter().filter(|batch| !gap.holds(batch.logged_at) || batch.is_empty());
     let file = encode(&Head { gap: Some(gap), ..head.clone() }, &Vec::from_iter(kept.cloned()));
@@ -372,8 +377,14 @@ mod tests {
             let path = tempfile::tempdir().unwrap();
             let disk = Arc::new(Directory::lock(path.path()).unwrap());
             let head = |number, checkpoint| Head { number, salt: 1, packed: false, checkpoint, gap: None };
-            rewrite(&*disk, &[], head(0, Checkpoint::default()), &batches[..8], Gap { after, to: 3, newest: 3 })
-                .unwrap();
+            rewrite(
+                &*disk,
+                &[],
+                head(0, Checkpoint::default()),
+                &batches[..8],
+                Gap { after, to: 3, newest: 3, end: Default::default() },
+            )
+            .unwrap();
             folder::replace(&*disk, &folder::segment_name(1), &encode(&head(1, saved.clone()), &batches[3..])).unwrap();
             let log = DiskLog::recovering(disk, 600).unwrap().reader();
             for (after, to) in (0..=9).flat_map(|after| (after..=9).map(move |to| (after, to))) {

@@ -46,7 +46,7 @@ pub(crate) fn trailer<T: DeserializeOwned>(rest: &[u8]) -> Result<(Option<T>, &[
 }
 
 /// Stands in a head that has facts, and no gap to put before them.
-const NO_GAP: Gap = Gap { after: 0, to: -1, newest: -1 };
+const NO_GAP: Gap = Gap { after: 0, to: -1, newest: -1, end: tiertrack_query::Mark { count: 0, boot: 0 } };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {

@@ -294,8 +294,8 @@ impl DiskLog {
         let head = |number| Head::read(&**disk, number);
         let mut gaps = Vec::new();
         if segments.start > 0 {
-            let Checkpoint { last_time, newest, .. } = head(segments.start)?.checkpoint;
-            gaps.push(Gap { after: -1, to: last_time.unwrap_or(-1), newest: newest.unwrap_or(-1) });
+            let Checkpoint { last_time, newest, tip } = head(segments.start)?.checkpoint;
+            gaps.push(Gap { after: -1, to: last_time.unwrap_or(-1), newest: newest.unwrap_or(-1), end: tip.mark });
         }
         for number in folder::marked_with_gaps(&**disk)?.into_iter().filter(|number| segments.contains(number)) {
             // A new head may have been made without the one before it, and a search would then pass over that damage.
@@ -463,11 +463,9 @@ impl Log for DiskLog {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the batch is too large"));
         }
         (*self.index.get_mut(), self.primed) = (None, None);
-        let (keep, mut readings) = (Recent::fits(batch.len()), Vec::new());
+        let kept = Recent::fits(batch.len()).then(|| KeptBatch::apply(&batch, &mut self.tip().clone())).flatten();
         let mut end = self.synced.end.clone();
-        end.apply(&batch, |replayed| readings.extend(keep.then_some(replayed)))
-            .map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
-        let before = (self.tip().mark, self.tip().facts.clone());
+        end.apply(&batch, |_| ()).map_err(|fault: Fault| io::Error::new(io::ErrorKind::InvalidInput, fault))?;
 
         let disk = self.synced.disk.clone();
         let written = self.making_room(|log| {
@@ -485,10 +483,10 @@ impl Log for DiskLog {
         self.length.iter_mut().filter(|_| !batch.is_empty()).for_each(|length| length.sync_if_due(logged_at));
         self.sealed.take_if(|_| sealed::remove(&*disk).is_ok());
         self.cuts.end(&*disk, logged_at - 1);
-        if !keep {
-            self.recent = Recent::starting_after(Some(logged_at));
-        } else if !batch.is_empty() {
-            self.recent.push(KeptBatch { logged_at, boot, readings: readings.into(), others: batch.others, before });
+        match kept {
+            None => self.recent = Recent::starting_after(Some(logged_at)),
+            Some(kept) if !batch.is_empty() => self.recent.push(kept),
+            Some(_) => {}
         }
         Ok(())
     }
@@ -586,8 +584,12 @@ impl Log for DiskLog {
         };
         folder::bury(&**disk, first - 1)?;
         segments.start = first;
-        let trimmed =
-            Gap { after: -1, to: checkpoint.last_time.unwrap_or(-1), newest: checkpoint.newest.unwrap_or(-1) };
+        let trimmed = Gap {
+            after: -1,
+            to: checkpoint.last_time.unwrap_or(-1),
+            newest: checkpoint.newest.unwrap_or(-1),
+            end: checkpoint.tip.mark,
+        };
         self.gaps.retain(|gap| gap.to > trimmed.to);
         self.gaps.insert(0, trimmed);
         // Memory must forget what the disk has, or answers would depend on which of them gave it.

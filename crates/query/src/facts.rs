@@ -2,16 +2,18 @@
 //!
 //! Values can depend on such a record however old it is. So these are part of every checkpoint, and outlast trimming and damage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Heard, PendingSpans, Record, SensorNo, SensorRun, Time, Version};
+use crate::{Break, Heard, PendingSpans, Record, SensorNo, SensorRun, Time, Version};
 
 /// Forgetting the oldest only brings the next into force early. They take about 10 bytes each, in every segment's head.
 const MOST_HEARD: usize = 256;
 /// In runs of sensors, at about 11 bytes each. A rule looks back a day, so only the last few matter.
 const MOST_PERIOD_CHANGES: usize = 16_384;
+/// A cursor names only the last few, and the root keeps the rest.
+const MOST_LOST: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
@@ -31,6 +33,15 @@ pub struct Facts {
     /// The stays that moves had ended by this version are released.
     #[serde(default)]
     pub released: Version,
+    /// For each sensor that has had a late reading, the log time of the last.
+    #[serde(default)]
+    pub late: BTreeMap<SensorNo, Time>,
+    /// The first and last log time of each range that was destroyed before it counted, in the order of their records.
+    #[serde(default)]
+    pub lost: Vec<(Time, Time)>,
+    /// All other facts are of the log since then.
+    #[serde(default)]
+    pub broke: Option<Break>,
 }
 
 impl Facts {
@@ -51,8 +62,12 @@ impl Facts {
             Record::Pending { .. } => self.pending.keep(logged_at),
             &Record::Resolved(resolved) => self.pending.resolve(logged_at, resolved),
             &Record::Release(version) => self.released = version,
+            Record::Late { reading, .. } => drop(self.late.insert(reading.sensor, logged_at)),
+            &Record::Lost { from, to } => self.lost.push((from, to)),
+            &Record::Break { newest } => self.broke = Some(Break { logged_at, newest }),
             _ => {}
         }
+        self.lost.drain(..self.lost.len().saturating_sub(MOST_LOST));
         self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));
         self.period_changes.drain(..self.period_changes.len().saturating_sub(MOST_PERIOD_CHANGES));
         (self.count, self.last_at) = (self.count.saturating_add(1), Some(logged_at));

@@ -1,11 +1,16 @@
 //! What the evaluator and the depot need from a log of readings.
 
+mod line;
+mod own_time;
+
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::line::{Base, Cut, Filling, Rebased};
+pub use self::own_time::{Found, Side, Sought};
 use crate::{Batch, Facts, Record, SensorNo, Time};
 
 /// The largest magnitude of a reading, in thousandths.
@@ -43,9 +48,17 @@ pub struct Remnant {
     pub is_whole: bool,
 }
 
+/// Where counting last started afresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Break {
+    pub logged_at: Time,
+    /// No reading that was logged before it is later than this.
+    pub newest: Time,
+}
+
 /// Tells one log's prefix from another's. A boot appends to only one log, so two prefixes of equal length that end in
 /// the same boot are the same prefix.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     /// Records ever logged, trimmed ones included.
     pub count: u64,
@@ -65,7 +78,7 @@ pub struct Tip {
 }
 
 impl Tip {
-    /// How many of its records are readings in order.
+    /// How many of its records since the last break are readings in order.
     pub fn readings(&self) -> u64 {
         self.mark.count.saturating_sub(self.facts.count)
     }
@@ -73,6 +86,15 @@ impl Tip {
     /// The log time of its last record.
     pub fn last_logged_at(&self) -> Option<Time> {
         self.last.iter().flatten().map(|last| last.logged_at).max().max(self.facts.last_at)
+    }
+
+    /// No reading so far is later than this.
+    pub fn newest(&self) -> Option<Time> {
+        self.last.iter().flatten().map(|last| last.time).max().max(self.facts.broke.map(|it| it.newest))
+    }
+
+    pub fn last_of(&self, sensor: SensorNo) -> Option<Logged> {
+        *self.last.get(usize::from(sensor))?
     }
 
     /// Takes in a batch, showing each reading in order to `each`. Returns whether each was its sensor's newest, as it must be.
@@ -90,7 +112,14 @@ impl Tip {
             }
             each(Replayed { reading, previous });
         }
-        batch.others.iter().for_each(|record| Arc::make_mut(&mut self.facts).apply(batch.logged_at, record));
+        for (place, record) in (batch.readings.len() as u64..).zip(&batch.others) {
+            // Disks with and without the log before a break must agree from there on.
+            if let Record::Break { .. } = record {
+                self.last.clear();
+                self.facts = Arc::new(Facts { count: self.mark.count.saturating_add(place), ..Facts::default() });
+            }
+            Arc::make_mut(&mut self.facts).apply(batch.logged_at, record);
+        }
         self.mark = self.mark.after(batch);
         true
     }
@@ -112,26 +141,35 @@ impl Floor {
     }
 }
 
-/// A stretch of a log whose batches are gone, because it was trimmed or damaged: those with `after < logged_at <= to`.
+/// A stretch of a log that was trimmed, damaged or never fetched. Its batches are those with `after < logged_at <= to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
     pub after: Time,
     pub to: Time,
     /// No reading in it had a later time than this.
     pub newest: Time,
+    /// The mark of its last record.
+    #[serde(skip)]
+    pub end: Mark,
 }
 
 impl Gap {
+    /// The one that ends at `tip`.
+    pub fn up_to(after: Time, tip: &Tip) -> Gap {
+        let to = tip.last_logged_at().unwrap_or(-1);
+        Gap { after: after.min(to - 1), to, newest: tip.newest().unwrap_or(-1), end: tip.mark }
+    }
+
     pub fn holds(self, logged_at: Time) -> bool {
         self.after < logged_at && logged_at <= self.to
     }
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the readings around log time {0} were trimmed or damaged")]
+#[error("the readings around log time {0} are not on this disk")]
 struct Gone(Time);
 
-/// The error for work that needs what a [`Gap`] held. Trying again cannot help.
+/// The error for work that needs what a [`Gap`] held. Trying again cannot help until that is filled.
 pub fn gone(logged_at: Time) -> io::Error {
     io::Error::new(io::ErrorKind::NotFound, Gone(logged_at))
 }
@@ -140,13 +178,24 @@ pub fn is_gone(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<Gone>())
 }
 
+/// The gap that a [`gone`] error is about, or else the last before it.
+pub fn gap_in(error: &io::Error, log: &dyn Log) -> Option<Gap> {
+    let &Gone(time) = error.get_ref()?.downcast_ref()?;
+    log.gaps().into_iter().rfind(|gap| gap.after < time)
+}
+
+/// Called with each batch's log time, its readings in order, and its other records.
+pub type RecordVisitor<'a> = dyn FnMut(Time, &[Replayed], &[Record]) -> ControlFlow<()> + 'a;
+
 /// Called with each batch and its log time.
 pub type Visitor<'a> = dyn FnMut(Time, &[Replayed]) -> ControlFlow<()> + 'a;
 
 /// Called with each batch and the mark before it.
 pub type BatchVisitor<'a> = dyn FnMut(Mark, &Batch) -> ControlFlow<()> + 'a;
 
-/// A depot's log. Every write is durable when it returns, and a write that fails leaves no trace in what is read.
+/// A depot's log: one **line** of records, which may have gaps, and the **branches** that it has left behind.
+///
+/// Every write is durable when it returns, and a write that fails leaves no trace in what is read.
 pub trait Log {
     /// Appends one atomic batch. `logged_at` never falls, and each sensor's times rise.
     /// A batch with no records is a seal: it only moves [`Log::last_time`].
@@ -167,7 +216,16 @@ pub trait Log {
     fn tip_at(&self, time: Time) -> io::Result<Tip>;
 
     /// Visits, in order, the readings of each kept batch with `after < logged_at <= to` that has any. Cheap for recent times.
-    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()>;
+    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
+        self.replay_all(after, to, &mut |logged_at, readings, _| {
+            if readings.is_empty() { ControlFlow::Continue(()) } else { visit(logged_at, readings) }
+        })
+    }
+
+    /// The same for every kept batch, with its other records.
+    fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
+        self.replay(after, to, &mut |logged_at, readings| visit(logged_at, readings, &[]))
+    }
 
     /// The same for the batches as they were written, with all their records.
     fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()>;
@@ -178,6 +236,90 @@ pub trait Log {
 
     /// Whether the log has exactly this reading. Cheap when called for each reading of a batch that is sent again.
     fn contains(&self, reading: Reading) -> io::Result<bool>;
+
+    /// The nearest among the kept readings, late ones included. It is cheap when called for one neighbour after another.
+    fn nearest_kept(&self, _sought: Sought) -> io::Result<Option<Logged>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// A sensor's last reading in the checkpoint that ends one of the gaps.
+    fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
+        Ok(self.tip_at(gap.to)?.last_of(sensor))
+    }
+
+    /// Looks for a reading by its own time, anywhere on the line.
+    fn find(&self, sensor: SensorNo, time: Time) -> io::Result<Found> {
+        own_time::find(self, sensor, time)
+    }
+
+    /// A sensor's newest reading that is older than `time`, of those logged by `logged_by` and since the last break by then. It is
+    /// [`gone`] if a gap may hold a nearer one.
+    fn reading_before(&self, sensor: SensorNo, time: Time, logged_by: Time) -> io::Result<Option<Logged>> {
+        own_time::neighbour(self, sensor, time, Side::Before, logged_by)
+    }
+
+    /// Likewise its oldest that is newer.
+    fn reading_after(&self, sensor: SensorNo, time: Time, logged_by: Time) -> io::Result<Option<Logged>> {
+        own_time::neighbour(self, sensor, time, Side::After, logged_by)
+    }
+
+    /// It has no totals.
+    fn base_at(&self, time: Time) -> io::Result<Base> {
+        Ok(Base { time, tip: self.tip_at(time)?, totals: None })
+    }
+
+    /// Whether the record with this mark and log time is known to be on the line.
+    fn holds(&self, mark: Mark, logged_at: Time) -> io::Result<bool> {
+        line::holds(self, mark, logged_at)
+    }
+
+    /// The log time up to which this line is known to be the start of one that has all these marks, or -1.
+    fn shared_with(&self, marks: &[Mark]) -> io::Result<Time> {
+        line::shared_with(self, marks)
+    }
+
+    /// The last mark of any of these boots that the line is known to have.
+    fn last_mark_of(&self, _boots: &[u64]) -> io::Result<Option<Mark>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// In one atomic switch, leaves behind what was logged after `shared`, jumps over a gap to `base`, and appends `batches`. With no
+    /// base, the log time goes back to `shared`. [`Rebased::plan`] says what is refused.
+    fn rebase(&mut self, _shared: Time, _base: Option<&Base>, _batches: &[Batch]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Shrinks or closes each gap whose end is reached by `batches`, which follow `base`. Returns whether there was one.
+    fn fill(&mut self, _base: &Base, _batches: &[Batch]) -> io::Result<bool> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// The branches that have yet to be offered, in the order in which they were logged and left. Each fits in memory.
+    fn branches(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
+    /// As much of a branch as can be read, without seals.
+    fn branch(&self, _id: u64) -> io::Result<Vec<Batch>> {
+        Ok(Vec::new())
+    }
+
+    /// Until the next [`Log::mark_offered`], a crash may take back the last appends. So none of them may be acknowledged or reported.
+    fn defer_syncs(&mut self) {}
+
+    /// It stays on the disk, and is offered again if a rebase leaves behind a gap, in which its readings may have been.
+    fn mark_offered(&mut self, _id: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// In order. They stand until they are forgotten.
+    fn cuts(&self) -> Vec<Cut> {
+        Vec::new()
+    }
+
+    fn forget_cuts(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Lets the log forget batches logged before `time`. Tips at `time` and later are unaffected.
     fn trim(&mut self, time: Time) -> io::Result<()>;
@@ -215,7 +357,7 @@ pub trait Log {
         false
     }
 
-    /// In order of their starts. They may overlap. What was trimmed is the first, and is after -1.
+    /// In order, and apart. What was trimmed is the first, and is after -1.
     fn gaps(&self) -> Vec<Gap>;
 
     /// Stretches in which damage may have taken batches off what was then the end of the log. They hold none now, and the log
@@ -269,6 +411,17 @@ pub trait Log {
     }
 }
 
+impl Batch {
+    /// Its readings that count: those in order, and then the late ones.
+    pub fn counted(&self) -> impl Iterator<Item = Reading> {
+        let late = self
+            .others
+            .iter()
+            .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
+        self.readings.iter().chain(late).copied()
+    }
+}
+
 /// A batch that is kept in memory, with what it takes to undo it.
 #[derive(Clone, Debug)]
 pub struct KeptBatch {
@@ -278,6 +431,8 @@ pub struct KeptBatch {
     pub others: Vec<Record>,
     /// Of the log before it.
     pub before: (Mark, Arc<Facts>),
+    /// Each sensor's last reading before it, if it has a break.
+    broken: Option<Vec<Option<Logged>>>,
 }
 
 impl KeptBatch {
@@ -285,7 +440,9 @@ impl KeptBatch {
     pub fn apply(batch: &Batch, tip: &mut Tip) -> Option<KeptBatch> {
         let (before, mut readings) = ((tip.mark, tip.facts.clone()), Vec::with_capacity(batch.readings.len()));
         let (logged_at, boot, others) = (batch.logged_at, batch.boot, batch.others.clone());
+        let broken = others.iter().any(|it| matches!(it, Record::Break { .. })).then(|| tip.last.clone());
         tip.apply(batch, |it| readings.push(it)).then(|| KeptBatch {
+            broken,
             logged_at,
             boot,
             readings: readings.into(),
@@ -297,6 +454,9 @@ impl KeptBatch {
     /// Takes `tip` back to before this batch, which was its last.
     pub fn undo(&self, tip: &mut Tip) {
         (tip.mark, tip.facts) = self.before.clone();
+        if let Some(last) = &self.broken {
+            return tip.last.clone_from(last);
+        }
         for undone in self.readings.iter().rev() {
             tip.last[usize::from(undone.reading.sensor)] = undone.previous;
         }

@@ -5,27 +5,99 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use crate::{Batch, BatchVisitor, Gap, KeptBatch, Log, Reading, Remnant, SensorNo, Time, Tip, Visitor, gone};
+use crate::{
+    Base, Batch, BatchVisitor, Cut, Filling, Found, Gap, KeptBatch, Log, Logged, Mark, Reading, Rebased, RecordVisitor,
+    Remnant, SensorNo, Sought, Time, Tip, gone,
+};
+
+/// Few, so that a crash can come between the branches of one rebase.
+const BATCHES_IN_A_BRANCH: usize = 16;
 
 /// A clone stands for a copy of the disk.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct MemoryLog {
-    batches: Vec<Entry>,
-    tip: Tip,
-    last_time: Option<Time>,
-    trimmed: Option<Gap>,
-    /// Their batches stay in `batches`, to give later tips as a checkpoint would, but are never shown.
-    damaged: Vec<Gap>,
+    /// The line. The first starts from the empty log, though it may have no batches.
+    runs: Vec<Run>,
+    /// By sensor, the readings of those in order of time.
+    by_own_time: Vec<Vec<Logged>>,
+    /// Each with whether it has been offered.
+    branches: BTreeMap<u64, (Vec<Batch>, bool)>,
+    cuts: Vec<Cut>,
+    damaged_files: u16,
     totals: Option<Vec<u8>>,
     note: Option<Vec<u8>>,
     remnants: BTreeMap<SensorNo, Remnant>,
 }
 
+/// Consecutive batches: all that the line has from `start` up to the log time `to`.
+#[derive(Clone, Debug)]
+struct Run {
+    start: Tip,
+    to: Time,
+    /// What a gap just before it would be, but for where that starts.
+    behind: Gap,
+    batches: Vec<Entry>,
+    end: Tip,
+}
+
 #[derive(Clone, Debug)]
 struct Entry {
     kept: KeptBatch,
-    /// The newest reading time in this batch or any before it.
+    /// The newest reading time in this batch or any before it in its run.
     newest: Time,
+}
+
+impl Run {
+    fn new(Base { time, tip, .. }: Base, batches: &[Batch]) -> Run {
+        let mut run =
+            Run { start: tip.clone(), to: time, behind: Gap::up_to(time, &tip), batches: Vec::new(), end: tip };
+        batches.iter().for_each(|batch| run.push(batch));
+        run
+    }
+
+    fn push(&mut self, batch: &Batch) {
+        assert!(self.to <= batch.logged_at, "log time fell from {} to {}", self.to, batch.logged_at);
+        self.to = batch.logged_at;
+        if !batch.is_empty() {
+            let earlier = self.batches.last().map_or(-1, |batch| batch.newest);
+            let newest = batch.counted().map(|reading| reading.time).fold(earlier, Time::max);
+            let kept = KeptBatch::apply(batch, &mut self.end).expect("each sensor's times must rise");
+            self.batches.push(Entry { kept, newest });
+        }
+    }
+
+    fn after(&self, time: Time) -> &[Entry] {
+        &self.batches[self.batches.partition_point(|batch| batch.kept.logged_at <= time)..]
+    }
+
+    fn tip_at(&self, time: Time) -> Tip {
+        let mut tip = self.end.clone();
+        self.after(time).iter().rev().for_each(|batch| batch.kept.undo(&mut tip));
+        tip
+    }
+
+    /// Ends at `time`, and returns the rest.
+    fn split_off(&mut self, time: Time) -> Run {
+        let (tip, kept) = (self.tip_at(time), self.batches.len() - self.after(time).len());
+        let (behind, batches) = (Gap::up_to(time, &tip), self.batches.split_off(kept));
+        let (to, end) = (std::mem::replace(&mut self.to, time), std::mem::replace(&mut self.end, tip.clone()));
+        Run { start: tip, to, behind, batches, end }
+    }
+}
+
+impl Default for MemoryLog {
+    fn default() -> MemoryLog {
+        MemoryLog {
+            runs: vec![Run::new(Base::default(), &[])],
+            by_own_time: Vec::new(),
+            branches: BTreeMap::new(),
+            cuts: Vec::new(),
+            damaged_files: 0,
+            totals: None,
+            note: None,
+            remnants: BTreeMap::new(),
+        }
+    }
 }
 
 impl MemoryLog {
@@ -33,28 +105,24 @@ impl MemoryLog {
         MemoryLog::default()
     }
 
-    /// Loses the kept batches with `after < logged_at <= to`, as if their file had been set aside. Returns the gap, which
+    /// Loses the kept batches with `after < logged_at <= to`, as if their file had been set aside. Returns that stretch, which
     /// ends at the last of them, unless there are none.
     pub fn damage(&mut self, after: Time, to: Time) -> Option<Gap> {
-        let last = self.after(after).iter().rfind(|batch| batch.kept.logged_at <= to && self.is_sound(batch))?;
-        let gap = Gap { after, to: last.kept.logged_at, newest: last.newest };
-        self.damaged.push(gap);
+        let gap = self.remove(after, to)?;
+        self.damaged_files = self.damaged_files.saturating_add(1);
         Some(gap)
     }
 
-    /// The same, as if they had been in the last file: the log then goes on as if it had never had them.
+    /// The same, as if they had been in the last file at a start. The line is cut there, and the later batches are left behind.
     pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
-        let (tip, last_time) = (self.tip_at(after).ok()?, self.last_time);
-        if self.damaged.iter().any(|gap| gap.to > after) {
+        if self.gaps().iter().any(|gap| gap.to >= after) || self.tip_at(after).is_err() {
             return None;
         }
         let gap = self.damage(after, to)?;
-        let later = self.batches.split_off(self.batches.len() - self.after(after).len());
-        (self.tip, self.last_time) = (tip, None);
-        for batch in later.iter().filter(|batch| batch.kept.logged_at > gap.to) {
-            self.append_batch(batch.kept.as_written()).ok()?;
-        }
-        self.last_time = last_time;
+        let is_open = self.between(gap.to, Time::MAX).next().is_none();
+        self.rebase(after, None, &[]).expect("a line can always be cut back");
+        self.cuts.push(Cut { after, to: gap.to, is_open });
+        self.cuts.sort_unstable();
         Some(gap)
     }
 
@@ -63,60 +131,83 @@ impl MemoryLog {
         MemoryLog { note: None, totals: self.totals.filter(|_| !or_totals), ..self }
     }
 
-    fn is_sound(&self, batch: &Entry) -> bool {
-        !self.damaged.iter().any(|gap| gap.holds(batch.kept.logged_at))
+    fn remove(&mut self, after: Time, to: Time) -> Option<Gap> {
+        let to = self.between(after, to).last()?.logged_at;
+        let gap = Gap::up_to(after, &self.tip_at(to).ok()?);
+        let (later, _) = (self.split_off(to), self.split_off(after));
+        self.runs.extend(later);
+        // Only the batches of a run, or its being at either end, give it a place on a disk.
+        let (mut place, last) = (0.., self.runs.len() - 1);
+        self.runs
+            .retain(|run| place.next().is_some_and(|place| place == 0 || place == last) || !run.batches.is_empty());
+        self.by_own_time.iter_mut().for_each(|readings| readings.retain(|it| !gap.holds(it.logged_at)));
+        Some(gap)
     }
 
-    fn after(&self, time: Time) -> &[Entry] {
-        &self.batches[self.batches.partition_point(|batch| batch.kept.logged_at <= time)..]
+    /// Ends the line at `time`, and returns the rest.
+    fn split_off(&mut self, time: Time) -> Vec<Run> {
+        let mut later = self.runs.split_off(self.runs.partition_point(|run| run.behind.to <= time).max(1));
+        later.splice(..0, self.runs.last_mut().filter(|last| time <= last.to).map(|last| last.split_off(time)));
+        later
+    }
+
+    fn last_run(&self) -> &Run {
+        self.runs.last().expect("there is always a run")
     }
 
     fn between(&self, after: Time, to: Time) -> impl Iterator<Item = &KeptBatch> {
-        let batches = self.after(after).iter().take_while(move |batch| batch.kept.logged_at <= to);
-        batches.filter(|batch| self.is_sound(batch)).map(|batch| &batch.kept)
+        let batches = self.runs.iter().flat_map(move |run| run.after(after)).map(|batch| &batch.kept);
+        batches.take_while(move |batch| batch.logged_at <= to)
     }
 
-    /// The kept batches that may hold a reading of `reading_time` or later.
-    fn reaching(&self, reading_time: Time) -> &[Entry] {
-        &self.batches[self.batches.partition_point(|batch| batch.newest < reading_time)..]
+    fn index(&mut self, batches: &[Batch]) {
+        let mut unsorted = BTreeMap::new();
+        for batch in batches {
+            for Reading { sensor, time, value } in batch.counted() {
+                let sensor = usize::from(sensor);
+                self.by_own_time.resize(self.by_own_time.len().max(sensor + 1), Vec::new());
+                let readings = &mut self.by_own_time[sensor];
+                if readings.last().is_some_and(|last| last.time > time) {
+                    let from = unsorted.entry(sensor).or_insert(readings.len());
+                    *from = readings[..*from].partition_point(|it| it.time <= time);
+                }
+                readings.push(Logged { logged_at: batch.logged_at, time, value });
+            }
+        }
+        unsorted.into_iter().for_each(|(sensor, from)| self.by_own_time[sensor][from..].sort_by_key(|it| it.time));
     }
 }
 
 impl Log for MemoryLog {
     fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
-        let logged_at = batch.logged_at;
-        assert!(self.last_time <= Some(logged_at), "log time fell from {:?} to {logged_at}", self.last_time);
-        self.last_time = Some(logged_at);
-        if !batch.is_empty() {
-            let earlier = self.batches.last().map_or(-1, |batch| batch.newest);
-            let newest = batch.readings.iter().map(|reading| reading.time).fold(earlier, Time::max);
-            let kept = KeptBatch::apply(&batch, &mut self.tip).expect("each sensor's times must rise");
-            self.batches.push(Entry { kept, newest });
-        }
+        self.runs.last_mut().expect("there is always a run").push(&batch);
+        self.index(&[batch]);
         Ok(())
     }
 
     fn last_time(&self) -> Option<Time> {
-        self.last_time
+        Some(self.last_run().to).filter(|&time| time >= 0)
     }
 
     fn tip(&self) -> &Tip {
-        &self.tip
+        &self.last_run().end
     }
 
     fn tip_at(&self, time: Time) -> io::Result<Tip> {
-        let is_trimmed = self.trimmed.is_some_and(|gap| time < gap.to);
-        if is_trimmed || self.damaged.iter().any(|gap| gap.after < time && time < gap.to) {
-            return Err(gone(time));
+        for (place, run) in self.runs.iter().enumerate().rev() {
+            let tip = (time >= run.behind.to).then(|| run.tip_at(time));
+            if let Some(tip) = tip.filter(|tip| !tip.is_of_hole()) {
+                return Ok(tip);
+            }
+            if self.runs[..place].last().is_some_and(|before| before.end.mark != run.behind.end && time > before.to) {
+                return Err(gone(time));
+            }
         }
-        let mut tip = self.tip.clone();
-        self.after(time).iter().rev().for_each(|batch| batch.kept.undo(&mut tip));
-        Ok(tip)
+        Ok(Tip::default())
     }
 
-    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        let mut batches = self.between(after, to).filter(|batch| !batch.readings.is_empty());
-        let _ = batches.try_for_each(|batch| visit(batch.logged_at, &batch.readings));
+    fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
+        let _ = self.between(after, to).try_for_each(|batch| visit(batch.logged_at, &batch.readings, &batch.others));
         Ok(())
     }
 
@@ -126,21 +217,80 @@ impl Log for MemoryLog {
     }
 
     fn before(&self, reading_time: Time) -> Time {
-        self.reaching(reading_time).first().map(|batch| batch.kept.logged_at).or(self.last_time).unwrap_or(0) - 1
+        let first_in = |run: &Run| {
+            run.batches.get(run.batches.partition_point(|it| it.newest < reading_time)).map(|it| it.kept.logged_at)
+        };
+        self.runs.iter().find_map(first_in).or(self.last_time()).unwrap_or(0) - 1
     }
 
     fn contains(&self, reading: Reading) -> io::Result<bool> {
-        let batches = self.reaching(reading.time).iter().filter(|batch| self.is_sound(batch));
-        let mut readings = batches.flat_map(|batch| batch.kept.readings.iter());
-        let first = readings.find(|kept| kept.reading.sensor == reading.sensor && kept.reading.time >= reading.time);
-        Ok(first.is_some_and(|kept| kept.reading == reading))
+        Ok(matches!(self.find(reading.sensor, reading.time)?, Found::There(it) if it.value == reading.value))
+    }
+
+    fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {
+        Ok(self.by_own_time.get(usize::from(sought.sensor)).and_then(|readings| sought.among(readings)))
+    }
+
+    fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
+        Ok(self.runs.iter().find(|run| run.start.mark == gap.end).ok_or_else(|| gone(gap.to))?.start.last_of(sensor))
+    }
+
+    fn last_mark_of(&self, boots: &[u64]) -> io::Result<Option<Mark>> {
+        let mut marks =
+            self.runs.iter().flat_map(|run| run.batches.iter().map(|it| it.kept.before.0).chain([run.end.mark]));
+        Ok(marks.rfind(|mark| boots.contains(&mark.boot)))
+    }
+
+    fn rebase(&mut self, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<()> {
+        let Rebased { kept, start, leaves_gap, .. } = Rebased::plan(self, shared, base, batches)?;
+        self.branches.values_mut().for_each(|(_, is_offered)| *is_offered &= !leaves_gap);
+        let left = Vec::from_iter(self.between(kept.time, Time::MAX).map(KeptBatch::as_written));
+        let ids = self.branches.last_key_value().map_or(0, |(id, _)| id + 1)..;
+        self.branches.extend(ids.zip(left.chunks(BATCHES_IN_A_BRANCH).map(|batches| (batches.to_vec(), false))));
+        self.split_off(kept.time);
+        self.by_own_time.iter_mut().for_each(|readings| readings.retain(|it| it.logged_at <= kept.time));
+        self.runs.push(Run::new(start, batches));
+        self.index(batches);
+        self.totals = base.and_then(|base| base.totals.clone()).or(self.totals.take());
+        Ok(())
+    }
+
+    fn fill(&mut self, base: &Base, batches: &[Batch]) -> io::Result<bool> {
+        let fillings = Filling::plan(self, base, batches)?;
+        let is_any = !fillings.is_empty();
+        for Filling { gap, start, batches } in fillings {
+            let place = self.runs.partition_point(|run| run.behind.end.count < gap.end.count);
+            self.runs.insert(place, Run::new(start, batches));
+            self.index(batches);
+        }
+        Ok(is_any)
+    }
+
+    fn branches(&self) -> Vec<u64> {
+        self.branches.iter().filter(|(_, (_, is_offered))| !is_offered).map(|(&id, _)| id).collect()
+    }
+
+    fn branch(&self, id: u64) -> io::Result<Vec<Batch>> {
+        Ok(self.branches.get(&id).map(|(batches, _)| batches.clone()).unwrap_or_default())
+    }
+
+    fn mark_offered(&mut self, id: u64) -> io::Result<()> {
+        self.branches.entry(id).and_modify(|(_, is_offered)| *is_offered = true);
+        Ok(())
+    }
+
+    fn cuts(&self) -> Vec<Cut> {
+        self.cuts.clone()
+    }
+
+    fn forget_cuts(&mut self) -> io::Result<()> {
+        self.cuts.clear();
+        Ok(())
     }
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
-        let old = self.batches.partition_point(|batch| batch.kept.logged_at < time);
-        if let Some(last) = self.batches.drain(..old).next_back() {
-            self.trimmed = Some(Gap { after: -1, to: last.kept.logged_at, newest: last.newest });
-        }
+        self.remove(-1, time - 1);
+        self.branches.retain(|_, (batches, is_offered)| !*is_offered || batches.iter().any(|it| it.logged_at >= time));
         Ok(())
     }
 
@@ -163,13 +313,12 @@ impl Log for MemoryLog {
     }
 
     fn gaps(&self) -> Vec<Gap> {
-        let mut gaps: Vec<Gap> = self.trimmed.iter().chain(&self.damaged).copied().collect();
-        gaps.sort_unstable();
-        gaps
+        let apart = self.runs.iter().zip(&self.runs[1..]).filter(|(run, next)| run.end.mark != next.behind.end);
+        apart.map(|(run, next)| Gap { after: run.to.min(next.behind.to - 1), ..next.behind }).collect()
     }
 
     fn damaged_files(&self) -> u16 {
-        u16::try_from(self.damaged.len()).unwrap_or(u16::MAX)
+        self.damaged_files
     }
 
     fn save_totals(&mut self, _: Time, totals: &[u8]) -> io::Result<()> {

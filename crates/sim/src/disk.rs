@@ -2,7 +2,10 @@
 
 use std::io;
 
-use tiertrack_query::{Batch, BatchVisitor, Gap, Log, Mark, MemoryLog, Reading, Remnant, SensorNo, Time, Tip, Visitor};
+use tiertrack_query::{
+    Base, Batch, BatchVisitor, Cut, Gap, Log, Logged, Mark, MemoryLog, Reading, RecordVisitor, Remnant, SensorNo,
+    Sought, Time, Tip,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
@@ -164,8 +167,49 @@ impl Log for Disk {
         self.log.tip_at(time)
     }
 
-    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        self.log.replay(after, to, visit)
+    fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
+        self.log.replay_all(after, to, visit)
+    }
+
+    fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {
+        self.log.nearest_kept(sought)
+    }
+
+    fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
+        self.log.last_before_end_of(gap, sensor)
+    }
+
+    fn last_mark_of(&self, boots: &[u64]) -> io::Result<Option<Mark>> {
+        self.log.last_mark_of(boots)
+    }
+
+    fn rebase(&mut self, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<()> {
+        self.write(|disk| disk.log.rebase(shared, base, batches))
+    }
+
+    fn fill(&mut self, base: &Base, batches: &[Batch]) -> io::Result<bool> {
+        let mut has_filled = false;
+        self.write(|disk| disk.log.fill(base, batches).map(|it| has_filled = it)).map(|()| has_filled)
+    }
+
+    fn branches(&self) -> Vec<u64> {
+        self.log.branches()
+    }
+
+    fn branch(&self, id: u64) -> io::Result<Vec<Batch>> {
+        self.log.branch(id)
+    }
+
+    fn mark_offered(&mut self, id: u64) -> io::Result<()> {
+        self.check_power().and_then(|()| self.log.mark_offered(id))
+    }
+
+    fn cuts(&self) -> Vec<Cut> {
+        self.log.cuts()
+    }
+
+    fn forget_cuts(&mut self) -> io::Result<()> {
+        self.check_power().and_then(|()| self.log.forget_cuts())
     }
 
     fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {

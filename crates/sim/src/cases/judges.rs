@@ -51,7 +51,7 @@ fn an_empty_disk_may_reject_nothing_newer_than_all_that_is_covered_and_its_doubt
 fn a_duplicate_may_be_rejected_only_if_its_own_batch_is_gone() {
     let world = network(1, 1);
     let (truth, logged) = (&world.oracle.truths[0], world.oracle.truths[0].facts[10].logged);
-    let gone_to = |to| vec![tiertrack_query::Gap { after: -1, to, newest: -1 }];
+    let gone_to = |to| vec![tiertrack_query::Gap { after: -1, to, newest: -1, end: Default::default() }];
     let verdicts = [logged.logged_at, logged.logged_at - 1].map(|to| rejection(truth, logged.reading, gone_to(to)));
     assert_eq!(verdicts, [Some(vec![]), None]);
 }
