@@ -3,7 +3,7 @@
 **Problem.** The simulator's truth follows the product: it models floors, doubts and resets, and excuses what they lose. So it passed runs in which most back-filled readings
 never counted. The redesign of recovery needs a judge that was written before it, and that cannot be bent to fit it.
 
-**Choice.** A second judge, [`distinct`](../crates/sim/src/distinct/mod.rs), runs once a network is at rest. It takes the covered readings as a bag, sorts each stay by the readings' own
+**Choice.** A second judge, `distinct`, runs once a network is at rest. It takes the covered readings as a bag, sorts each stay by the readings' own
 times, and works out every settled window, `latest` and true run from nothing. It has six terms and no excuses. Where the *plan* has a fault that the product does not
 yet survive, a breach is counted under `unmet`. `--all-terms` makes it a violation. The redesign is done when `Plan::outruns` is deleted.
 

@@ -8,7 +8,6 @@ use tiertrack_root::{Change, Command};
 
 use super::clock::EPOCH;
 use super::delivery::{Delivery, Disorder};
-use super::disk::Disk;
 use super::excursions::Rule;
 use super::hub_disks::DiskFault;
 use super::net::{Host, Trouble};
@@ -16,7 +15,6 @@ use super::oracle::Edit;
 use super::question::{LONGEST_FOR, Question};
 use super::roster::{Node, Roster};
 use super::sensors::Temper;
-use super::truth::History;
 use super::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::Subcommand)]
@@ -118,6 +116,10 @@ pub enum Action {
     Restore {
         depot: usize,
     },
+    /// The same, and keep the disk that it had as its backup.
+    Swap {
+        depot: usize,
+    },
     /// Kill a depot, and give it an empty disk.
     Wipe {
         depot: usize,
@@ -130,10 +132,14 @@ pub enum Action {
     Displace {
         depot: usize,
     },
+    /// Send a depot's readings to its copy as well or instead, from now on.
+    FeedCopy {
+        depot: usize,
+    },
     StopCopy {
         depot: usize,
     },
-    /// Have a depot's gateways send their last minute of readings again.
+    /// Have each device that a depot has had send it all of its memory.
     Resend {
         depot: usize,
     },
@@ -310,7 +316,6 @@ impl World {
             self.faulted_at = Some(now);
             self.failures =
                 if action.is_failure_above_depots() { [Some(now), self.failures[0]] } else { self.failures };
-            self.stop_unproven_copies();
         }
         match action {
             Action::Kill { node } => self.stop(node, Host::Dead),
@@ -352,15 +357,21 @@ impl World {
             Action::Tear { depot, durable } => self.sites[depot].disk().fails_in_write = Some(durable),
             Action::FillDisk { depot } => (self.sites[depot].disk().full, self.sites[depot].was_full) = (true, true),
             Action::FreeDisk { depot } => self.sites[depot].disk().full = false,
-            Action::Backup { depot } => {
-                self.sites[depot].backup = Some((self.sites[depot].disk().copy(), self.oracle.truths[depot].backup()));
+            Action::Backup { depot } => self.sites[depot].backup = Some(self.sites[depot].image()),
+            Action::Restore { depot } => {
+                self.replace_disk(depot, self.sites[depot].backup.clone().unwrap_or_default())?
             }
-            Action::Restore { depot } => self.replace_disk(depot, self.sites[depot].backup.clone().unwrap_or_default()),
-            Action::Wipe { depot } => self.replace_disk(depot, Default::default()),
+            Action::Swap { depot } => {
+                let image = self.sites[depot].image();
+                let backup = self.sites[depot].backup.replace(image);
+                self.replace_disk(depot, backup.unwrap_or_default())?;
+            }
+            Action::Wipe { depot } => self.replace_disk(depot, Default::default())?,
             Action::StartCopy { depot } => self.start_copy(depot)?,
             Action::Displace { depot } => self.displace(depot)?,
+            Action::FeedCopy { depot } => self.copies.get_mut(&depot).into_iter().for_each(|copy| copy.is_fed = true),
             Action::StopCopy { depot } => self.stop_copy(depot),
-            Action::Resend { depot } => self.sites[depot].sensors.resends = true,
+            Action::Resend { depot } => self.sites[depot].resends = true,
             Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
             Action::ArchiveDown { millis } => self.store.down_until = now + millis,
             Action::HubDisk { hub, fault } => self.hit_hub_disk(hub, fault),
@@ -380,12 +391,6 @@ impl World {
         Ok(())
     }
 
-    fn replace_disk(&mut self, depot: usize, (disk, history): (Disk, History)) {
-        self.stop(Node::Depot(depot), Host::Off);
-        *self.sites[depot].disk() = disk;
-        self.oracle.truths[depot].replace_disk(history);
-    }
-
     fn outage(&mut self, millis: Millis) -> Result<()> {
         let end = self.now + millis;
         while self.now < end {
@@ -402,7 +407,7 @@ impl World {
         self.store.down_until = self.store.down_until.min(self.now);
         self.control.roots.iter_mut().for_each(|root| root.isolated_until = 0);
         self.sprung = None;
-        let displaced = (0..self.sites.len()).filter(|&depot| self.oracle.truths[depot].rival.is_some());
+        let displaced = (0..self.sites.len()).filter(|&depot| self.has_rival(depot));
         Vec::from_iter(displaced).into_iter().for_each(|depot| self.stop_copy(depot));
         for site in &mut self.sites {
             (site.disk().full, site.disk().fails_in_write) = (false, None);

@@ -18,7 +18,6 @@ use tiertrack_store::{Limits, MemoryDisk, Origins};
 
 use super::action::Action;
 use super::clock::{EPOCH, Instant, NEVER};
-use super::gap::Gaps;
 use super::hub_copies::{Line, lines};
 use super::net::Host;
 use super::oracle::Demands;
@@ -274,8 +273,7 @@ impl World {
                 let is_stored = Some(line.1) > to || shelf.records.contains(&line.0);
                 ensure!(is_stored, "the archive lacks a record of the covered log: {line:?}, {source:?}");
             }
-            let gaps = shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
-            self.oracle.gaps.extend(gaps);
+            shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
 
             let lag = source.covered_to.unwrap_or(EPOCH) - source.archived_to.unwrap_or(EPOCH);
             let leaps = source.covered_to > shelf.covered_to.map(|before| before + 10_000);
@@ -296,21 +294,18 @@ impl World {
         facts.filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))).count()
     }
 
-    /// For a network at rest. Returns the gaps that it met.
-    pub fn check_all_archived(&self) -> Result<Gaps> {
-        let mut gaps = Gaps::new();
+    /// For a network at rest.
+    pub fn check_all_archived(&self) -> Result<()> {
         for depot in self.oracle.roster.working_depots().filter(|_| self.plan.has_archive) {
             let (checked, facts) = (self.store.shelves[depot].checked, &self.oracle.truths[depot].facts);
             ensure!(checked == facts.len(), "a reading was never archived: d{depot} {:?}", facts[checked]);
             // A copy may have passed over what the depot's own disk has.
             for fact in facts.iter().filter(|it| !self.store.shelves[depot].stored.contains(&key(it.logged))) {
-                let gap = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
-                gaps.extend(
-                    gap.with_context(|| format!("a reading on the disk was never archived: d{depot} {fact:?}"))?,
-                );
+                let may_be_lost = self.oracle.truths[depot].may_have_lost(&fact.logged, false);
+                ensure!(may_be_lost, "a reading on the disk was never archived: d{depot} {fact:?}");
             }
         }
-        Ok(gaps)
+        Ok(())
     }
 }
 
@@ -322,8 +317,7 @@ impl Shelf {
         had_room: bool,
         found: &mut u64,
         excused: &mut u64,
-    ) -> Result<Gaps> {
-        let mut gaps = Gaps::new();
+    ) -> Result<()> {
         ensure!(source.archived_to >= self.shown, "archived_to moved backward: from {:?}", self.shown);
         ensure!(source.archived_to <= source.covered_to, "archived_to has passed covered_to");
         self.shown = source.archived_to;
@@ -342,13 +336,16 @@ impl Shelf {
             let at = fact.logged.logged_at;
             // A disk that has come back owes what another passed over, until the archive gets past its reset.
             let is_owed = self.checked <= self.checked_at_backup && self.shown <= source.reset_at;
-            let gap = truth.may_have_lost(&fact.logged, had_room).or(is_owed.then_some(None));
-            gaps.extend(gap.with_context(|| format!("the archive lacks a reading: {:?}", fact.logged))?);
+            ensure!(
+                truth.may_have_lost(&fact.logged, had_room) || is_owed,
+                "the archive lacks a reading: {:?}",
+                fact.logged
+            );
             let is_owned_up_to = Ranges::of(at - 1, at).without(&self.lost).is_empty();
             ensure!(is_owned_up_to, "the archive hides that it lacks a reading: {:?}", fact.logged);
             ensure!(source.unarchived.is_some_and(|it| it.to >= at), "a loss is not shown: {:?}", fact.logged);
             *excused += 1;
         }
-        Ok(gaps)
+        Ok(())
     }
 }

@@ -1,9 +1,8 @@
-//! Copies of depots: a second machine with a depot's key and an image of its disk, but no sensors.
+//! Copies of depots, or *clones*: a second machine with a depot's key and an image of its disk.
 //!
-//! A copy that starts while its original is away cannot be told from a restore, which is another action. So a copy is
-//! switched on only in a quiet spell, and off again if a fault comes before the root has seen both running. From then
-//! on it stays through every fault. It must never be welcomed, and the oracle sees to it that the original loses nothing.
-//! A copy that starts during an outage is among the [faults around a reset](super::resets).
+//! Nobody asks which is the original, and the two may take turns. The oracle sees to it that the readings of both count once. A copy that
+//! starts in a quiet spell must also be found out, and must not make its depot stale. One that starts during an outage is a *rival*, among the
+//! [faults around a rebase](super::resets).
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -22,11 +21,16 @@ use super::world::World;
 const QUIET_BEFORE: Millis = 12_000;
 /// The time in which an undisturbed root must name the depot as copied.
 const NOTICED_WITHIN: Millis = 40_000;
+/// The time in which a copy that has readings must have had its turn, though hubs be throttled.
+const TURN_WITHIN: Millis = 20 * 60_000;
 
 pub struct Copy {
     pub site: Site,
     /// When it was switched on, if nothing has happened since.
     undisturbed_since: Option<Instant>,
+    is_rival: bool,
+    /// Gateways send to it too.
+    pub is_fed: bool,
 }
 
 impl Plan {
@@ -38,6 +42,7 @@ impl Plan {
             self.steps.iter_mut().for_each(|step| step.0 += lead);
             self.steps.extend(rng.bool().then_some((10_000, Action::Backup { depot })));
             self.steps.push((rng.i64(20_000..24_000), Action::StartCopy { depot }));
+            self.steps.extend(rng.bool().then(|| (rng.i64(24_000..40_000), Action::FeedCopy { depot })));
             self.steps.sort_by_key(|step| step.0);
         }
         self
@@ -58,23 +63,51 @@ impl World {
         self.switch_on_copy(depot, Some(self.now))
     }
 
+    /// The same at any time.
+    pub fn displace(&mut self, depot: usize) -> Result<()> {
+        self.stop_copy(depot);
+        self.switch_on_copy(depot, None)
+    }
+
     /// With `undisturbed_since`, the copy must also be found out in good time.
     pub fn switch_on_copy(&mut self, depot: usize, undisturbed_since: Option<Instant>) -> Result<()> {
         let mut site = Site::new(&mut self.rng, &self.plan, &self.oracle.roster, depot);
-        let original = &mut self.sites[depot];
-        *site.disk() = original.backup.as_ref().map(|(disk, _)| disk.copy()).unwrap_or_else(|| original.disk().copy());
-        site.feed_at = NEVER;
-        self.copies.insert(depot, Copy { site, undisturbed_since });
+        let (original, events) = (&self.sites[depot], &mut self.oracle.truths[depot].events);
+        (*site.disk(), site.holdings) = original.backup.clone().unwrap_or_else(|| original.image());
+        (events.disk_faults, events.was_cloned) = (events.disk_faults + 1, true);
+        (site.feed_at, site.disk_number) = (NEVER, events.disk_faults);
+        self.copies
+            .insert(depot, Copy { site, undisturbed_since, is_rival: undisturbed_since.is_none(), is_fed: false });
         self.start(Node::Copy(depot))
     }
 
-    /// Call at each fault.
-    pub fn stop_unproven_copies(&mut self) {
-        self.copies.values_mut().for_each(|copy| copy.undisturbed_since = None);
-        let is_unproven = |copy: &Copy| copy.site.process.as_ref().is_some_and(|process| !process.is_copy());
-        let refused = self.copies.iter().filter(|&(&no, _)| self.oracle.truths[no].rival.is_none());
-        let unproven: Vec<_> = refused.filter(|(_, copy)| is_unproven(copy)).map(|(&no, _)| no).collect();
-        unproven.into_iter().for_each(|depot| self.stop(Node::Copy(depot), Host::Off));
+    pub fn stop_copy(&mut self, depot: usize) {
+        if self.copies.get(&depot).is_some_and(|copy| copy.site.process.is_some()) {
+            self.stop(Node::Copy(depot), Host::Off);
+            // The depot has had no way in, if the copy had its place.
+            let had_place = self.oracle.truths[depot].speaker == self.copies[&depot].site.disk_number;
+            self.progress.interrupt(self.now, |other| other == depot && had_place);
+        }
+    }
+
+    pub fn has_rival(&self, depot: usize) -> bool {
+        self.copies.get(&depot).is_some_and(|copy| copy.is_rival && copy.site.process.is_some())
+    }
+
+    /// Call once the sensors have stopped. Runs each copy until what only it holds has counted, and then switches it off for good.
+    pub fn drain_copies(&mut self) -> Result<()> {
+        for depot in Vec::from_iter(self.copies.keys().copied()) {
+            let give_up_at = self.now + TURN_WITHIN;
+            while let Some(owed) = self.copies[&depot].site.holdings.first_owed(&self.oracle.ledger)
+                && !self.oracle.roster.depots[depot].retired
+            {
+                ensure!(self.now < give_up_at, "a reading on a clone was never counted: c{depot} has {owed:?}");
+                self.start(Node::Copy(depot)).and_then(|()| self.run_for(4000))?;
+            }
+            self.stop_copy(depot);
+            self.survey_paths();
+        }
+        Ok(())
     }
 
     pub fn check_copies(&mut self) -> Result<()> {
@@ -84,13 +117,11 @@ impl World {
             ensure!(has_copy, "a depot with no copy is said to have one: {node}");
         }
         for (&depot, copy) in &mut self.copies {
-            let Some(process) = &copy.site.process else { continue };
-            let hub = process.status(copy.site.clock.now(self.now)).hub;
-            ensure!(
-                hub.is_none() || self.oracle.truths[depot].rival.is_some(),
-                "a copy was welcomed: of d{depot}, by {hub:?}"
-            );
-            if named.contains(&Node::Depot(depot)) || !self.shown.0.throttled.is_empty() {
+            if named.contains(&Node::Depot(depot))
+                || !self.shown.0.throttled.is_empty()
+                || self.faulted_at > copy.undisturbed_since
+                || copy.site.process.is_none()
+            {
                 copy.undisturbed_since = None;
             }
             let is_overdue = copy.undisturbed_since.is_some_and(|since| self.now - since > NOTICED_WITHIN);
@@ -101,10 +132,5 @@ impl World {
 
     pub fn copy(&mut self, depot: usize) -> &mut Site {
         &mut self.copies.get_mut(&depot).expect("only a copy that was made is named").site
-    }
-
-    /// How many copies have been told that they are refused, and are still running.
-    pub fn refused_copies(&self) -> u64 {
-        self.copies.values().filter_map(|copy| copy.site.process.as_ref()).filter(|it| it.is_copy()).count() as u64
     }
 }

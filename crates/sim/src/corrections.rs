@@ -39,11 +39,21 @@ impl Plan {
         let (end, depots) =
             (self.steps.last().map_or(0, |step| step.0).min(120_000) + 30_000, plan.roster.depots.len());
         for _ in 0..if self.ending == Ending::Calm { 0 } else { rng.u32(1..=6) } {
-            let (at, depot, sensor) = (rng.i64(0..end), rng.usize(0..depots), rng.usize(0..4));
+            let (at, depot, sensor) = (rng.i64(0..end), rng.usize(0..depots), pick(rng, &[0, 0, 1, 1, 2, 3]));
             let (node, later) = (Node::Depot(depot), at + pick(rng, &[300, 3000, 25_000]));
             let action = match rng.u32(0..12) {
                 0..3 => Action::Relabel { depot, sensor },
-                3..6 => Action::MoveSensor { depot, sensor, to: rng.usize(0..depots) },
+                3..6 => {
+                    let to = rng.usize(0..depots);
+                    // A logger dumps its memory wherever it is heard, and some are only lent.
+                    for depot in [depot, to] {
+                        plan.steps.extend(rng.bool().then(|| (at + rng.i64(0..20_000), Action::Resend { depot })));
+                    }
+                    let back =
+                        Action::MoveSensor { depot: to, sensor: plan.roster.depots[to].sensors.len(), to: depot };
+                    plan.steps.extend((rng.u32(0..4) == 0).then_some((later, back)));
+                    Action::MoveSensor { depot, sensor, to }
+                }
                 6 => Action::RelabelDepot { depot },
                 7 => Action::ToggleColumn,
                 8 => Action::SetProfile { depot, sensor, seed: rng.usize(..1000) },
@@ -123,7 +133,14 @@ impl Roster {
     fn put(&mut self, depot: usize, mut sensor: Sensor) {
         (sensor.labels.region, sensor.labels.depot) = (self.depots[depot].region, Node::Depot(depot).to_string());
         let profiles = vec![(None, sensor.profile_in(Version::MAX))];
-        self.depots[depot].sensors.push(Sensor { retired: false, added: None, retired_in: None, profiles, ..sensor });
+        self.depots[depot].sensors.push(Sensor {
+            retired: false,
+            added: None,
+            retired_in: None,
+            moved_at: None,
+            profiles,
+            ..sensor
+        });
     }
 
     fn restart_sensors(&mut self, depot: usize) {

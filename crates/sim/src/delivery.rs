@@ -7,6 +7,8 @@ use super::action::Action;
 use super::pick;
 use super::plan::Plan;
 
+const MOST_WAITING: usize = 300;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disorder {
     /// A logger sends what it reads now, and later its memory, newest first and a few at a time.
@@ -29,6 +31,11 @@ pub struct Delivery {
 impl Delivery {
     pub fn new(seed: u64, disorder: Disorder) -> Delivery {
         Delivery { rng: Rng::with_seed(seed), disorder, batches_left: 0, is_keeping: false, waiting: Vec::new() }
+    }
+
+    /// A batch that the depot did not answer is sent again later, as far as there is room to keep it.
+    pub fn retry(&mut self, batch: &[Reading]) {
+        self.waiting.extend(batch.iter().take(MOST_WAITING.saturating_sub(self.waiting.len())));
     }
 
     /// What is sent when the sensors have just read `batch`.
@@ -56,17 +63,16 @@ impl Delivery {
 }
 
 impl Plan {
-    /// One seed in eight has another world, with its own faults, in which some depots' gateways keep no order.
-    pub fn with_disorder(&self) -> Option<Plan> {
+    /// In half of the seeds, half of the depots' gateways keep no order, from the start or from some time on.
+    pub fn with_disorder(mut self) -> Plan {
         let rng = &mut Rng::with_seed(self.seed ^ 0x0d15_04de);
-        (rng.u32(0..8) == 0).then_some(())?;
-        let others = [self.with_everything(), self.with_resets(), self.with_corrections(), Some(self.clone())];
-        let mut plan = others.into_iter().flatten().next()?;
-        for depot in (0..self.roster.depots.len()).filter(|&depot| depot < 2 || depot % 2 == 0) {
+        for depot in 0..if rng.bool() { self.roster.depots.len() } else { 0 } {
             let disorder = pick(rng, &[Disorder::BackFill, Disorder::Shuffled, Disorder::Repeated]);
-            plan.steps.insert(0, (0, Action::Disorder { depot, disorder }));
+            let at = pick(rng, &[0, 0, 20_000, 45_000]).min(self.steps.last().map_or(0, |step| step.0));
+            self.steps.extend(rng.bool().then_some((at, Action::Disorder { depot, disorder })));
+            self.steps.sort_by_key(|step| step.0);
         }
-        Some(plan)
+        self
     }
 }
 

@@ -1,8 +1,12 @@
 //! Promise 7, checked after every command: the root lists exactly the excursions of the readings that it covers.
 //!
 //! The runs are followed forward over every covered reading, from the first. So this shares nothing with a depot, which
-//! looks back from a cursor and keeps only the end of each run.
+//! looks back from a cursor and keeps only the end of each run. A stay whose readings have not all come in order is held to the
+//! terms of [`disorder`].
 
+mod disorder;
+
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +15,7 @@ use tiertrack_protocol::Cursor;
 use tiertrack_query::{DepotId, Millis, Profile, RuleId, RuleTerms, RuleText, Time, Version};
 use tiertrack_root::{Excursion, State};
 
+use self::disorder::{Listing, Runs, Shown};
 use super::action::Action;
 use super::clock::{DAY, Instant};
 use super::gap::{Gap, Gaps};
@@ -93,9 +98,9 @@ struct Run {
 /// One rule at one depot.
 #[derive(Clone, Default)]
 struct Trail {
-    /// How many of the depot's covered readings and resets have been followed.
+    /// How many of the depot's covered readings and breaks have been followed.
     facts: usize,
-    resets: usize,
+    breaks: usize,
     /// How far it was covered at the last check.
     covered_to: Time,
     /// How far it was covered when the rule was made.
@@ -116,6 +121,8 @@ struct Trail {
     end: Option<RuleEnd>,
     /// The rule has ended, and the root does not give it to this depot. So it must be for none of the sensors that there were.
     is_dropped: bool,
+    /// By stay, as of the last check: what was listed, and how many readings there were and whether it was over, if they were out of order.
+    listings: Vec<(Listing, Option<(usize, bool)>)>,
 }
 
 #[derive(Clone)]
@@ -155,8 +162,8 @@ pub struct Excursions {
     changes: u64,
     /// By depot, as of the last edit before it heard of its retirement, if it has.
     reached: Vec<Reached>,
-    /// By depot: how many were checked in full, how many of those were cut, and how many readings that are gone excuse.
-    tallies: Vec<[u64; 3]>,
+    /// By depot: how many were checked in full, how many of those were cut, how many need not be listed, and how many were of readings out of order.
+    tallies: Vec<[u64; 4]>,
     pub gaps: Gaps,
 }
 
@@ -237,13 +244,13 @@ impl Excursions {
     }
 
     /// What is listed under the other rules of one rule's name.
-    fn twins(&self, no: usize, listed: &[Listed]) -> Twins {
+    fn twins(&self, no: usize, listed: &[Listing], entry: &Depot) -> Twins {
         let (others, mut twins) = (self.rulings.iter().zip(listed).enumerate(), Twins::new());
         for (_, (_, listed)) in
             others.filter(|(other, (ruling, _))| *other != no && ruling.name == self.rulings[no].name)
         {
-            for (&key, excursion) in listed {
-                twins.entry(key).or_default().push(excursion.end.map(|end| (end, excursion.is_cut)));
+            for (&(sensor, start), &shown) in listed {
+                twins.entry((entry.first_of_stay(sensor), start)).or_default().push(shown);
             }
         }
         twins
@@ -251,28 +258,32 @@ impl Excursions {
 
     pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let total = |at: usize| self.tallies.iter().map(|tally| tally[at]).sum();
-        ["excursions_checked", "excursions_cut", "excursions_excused"].into_iter().zip((0..).map(total))
+        ["excursions_checked", "excursions_cut", "excursions_excused", "excursions_out_of_order"]
+            .into_iter()
+            .zip((0..).map(total))
     }
 
     pub fn check(&mut self, state: &State, scene: &Scene) -> Result<()> {
         let (record, depots) = (state.excursions(), scene.truths.len());
         let has_changed = std::mem::replace(&mut self.changes, record.changes()) != record.changes();
         self.checked_at.resize(depots, None);
-        self.tallies.resize(depots, [0; 3]);
+        self.tallies.resize(depots, [0; 4]);
         for depot in 0..depots {
             let cursor = state.cursor(depot as DepotId);
             let at = Some((cursor.time, cursor.looked_back(), scene.released >> depot & 1 == 1));
             if std::mem::replace(&mut self.checked_at[depot], at) == at && !has_changed && !scene.is_at_rest {
                 continue;
             }
-            self.tallies[depot] = [0; 3];
-            let mut listed = vec![Listed::new(); self.rulings.len()];
+            self.tallies[depot] = [0; 4];
+            let mut listed = vec![Listing::new(); self.rulings.len()];
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
-                of_rule.insert((id.sensor.into(), id.start), excursion);
+                let &Excursion { end, is_cut, extremes, .. } = excursion;
+                of_rule.insert((id.sensor.into(), id.start), Shown { start: id.start, end, is_cut, extremes });
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
-            let twins = Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed)));
+            let twins =
+                Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed, &scene.roster.depots[depot])));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots, Trail::default);
                 let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
@@ -288,10 +299,8 @@ impl Excursions {
     }
 }
 
-/// By sensor and start.
-type Listed<'a> = BTreeMap<(usize, Time), &'a Excursion>;
-/// The same, with how each has ended.
-type Twins = BTreeMap<(usize, Time), Vec<Option<(Time, bool)>>>;
+/// By stay and start.
+type Twins = BTreeMap<(usize, Time), Vec<Shown>>;
 
 impl Ruling {
     /// Makes this the depot in hand, and takes its word for where the rule has ended, if that is where it may.
@@ -325,6 +334,26 @@ impl Ruling {
         trail.covered_to = truth.covered_to;
         (self.since, self.until) = (trail.since.or(self.shown_since), trail.until);
         Ok(())
+    }
+
+    /// The first number of a sensor's *spell*: the part of its stay in which the rule has read the same labels.
+    fn spell_of(&self, entry: &Depot, sensor: usize) -> usize {
+        let reads_alike =
+            |&it: &usize| self.rule.condition.reads_alike(&entry.sensors[it].labels, &entry.sensors[sensor].labels);
+        entry.before_relabel(sensor).filter(reads_alike).map_or(sensor, |earlier| self.spell_of(entry, earlier))
+    }
+
+    /// A depot's sensors, where the first of each spell lasts for all of it.
+    fn spells<'a>(&self, entry: &'a Depot) -> Cow<'a, [Sensor]> {
+        let mut spells = Cow::Borrowed(&entry.sensors[..]);
+        for (no, sensor) in entry.sensors.iter().enumerate() {
+            if let Some(first) = Some(self.spell_of(entry, no)).filter(|&first| first != no) {
+                let first = &mut spells.to_mut()[first];
+                first.retired_in = sensor.retired_in;
+                first.profiles.extend(&sensor.profiles);
+            }
+        }
+        spells
     }
 
     /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
@@ -377,7 +406,8 @@ impl Ruling {
     /// Takes in what has been covered since the last call.
     fn follow(&mut self, depot: usize, cursor: Cursor, scene: &Scene) -> Result<()> {
         let (mut trail, truth) = (std::mem::take(&mut self.trails[depot]), &scene.truths[depot]);
-        let Depot { sensors, retired, .. } = &scene.roster.depots[depot];
+        let entry @ Depot { retired, .. } = &scene.roster.depots[depot];
+        let sensors = &*self.spells(entry);
         let end = |trail: &mut Trail, sensor: usize, time: Time, is_cut: bool| {
             let run =
                 trail.running.remove(&sensor).filter(|run| self.is_excursion(run, &sensors[sensor]) != Some(false));
@@ -386,15 +416,15 @@ impl Ruling {
         let cut_all = |trail: &mut Trail, time| {
             Vec::from_iter(trail.running.keys().copied()).into_iter().for_each(|sensor| end(trail, sensor, time, true));
         };
-        // A reset is a step by itself. What a rule had yet to look at has gone with the disk. That may be only what was
+        // A break is a step by itself. What a rule had yet to look at is in the hole. That may be only what was
         // covered before the rule was made.
-        if std::mem::replace(&mut trail.resets, truth.resets.len()) < truth.resets.len() {
-            let (reset_at, _) = truth.resets[truth.resets.len() - 1];
-            cut_all(&mut trail, reset_at);
+        if std::mem::replace(&mut trail.breaks, truth.breaks.len()) < truth.breaks.len() {
+            let (broke_at, _) = truth.breaks[truth.breaks.len() - 1];
+            cut_all(&mut trail, broke_at);
             if trail.is_looking_back {
                 trail.ended.clear();
             }
-            let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= reset_at);
+            let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= broke_at);
             let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];
             let is_promised = |Fact { logged, previous, .. }: &Fact| {
                 let (sensor, previous) = (&sensors[usize::from(logged.reading.sensor)], previous.map(|it| it.value));
@@ -417,8 +447,7 @@ impl Ruling {
         }
         if trail.heard_at.is_some() {
             for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
-                let (logged, sensor) = (fact.logged, usize::from(fact.logged.reading.sensor));
-                // Another disk may have heard of a retirement before this one did.
+                let (logged, sensor) = (fact.logged, self.spell_of(entry, fact.logged.reading.sensor.into()));
                 // A rule is still for a sensor that was retired before it, but for what the depot had been covered to then.
                 let is_over = |&shown_at: &Time| logged.logged_at <= shown_at;
                 if self.until.is_some_and(|until| logged.logged_at > until)
@@ -428,10 +457,6 @@ impl Ruling {
                     continue;
                 }
                 self.wait_until(trail.running.get_mut(&sensor), &sensors[sensor], logged.logged_at - 1, true);
-                let last = trail.running.get(&sensor).and_then(|run| run.readings.last()).map(|it| it.reading.time);
-                if let Some(last) = last.filter(|_| fact.previous.is_none()) {
-                    end(&mut trail, sensor, last, true);
-                }
                 if self.rule.condition.holds(
                     &sensors[sensor].labels,
                     logged.reading.value,
@@ -453,9 +478,6 @@ impl Ruling {
                         run.has_stood = Some(true);
                     }
                     end(&mut trail, sensor, logged.reading.time, false);
-                }
-                if fact.is_overtaken {
-                    end(&mut trail, sensor, logged.reading.time, true);
                 }
             }
         }
@@ -484,73 +506,121 @@ impl Ruling {
     }
 
     fn judge(
-        &self,
+        &mut self,
         depot: usize,
-        (mut listed, twins): (Listed, &Twins),
+        (mut listed, twins): (Listing, &Twins),
         scene: &Scene,
-        tally: &mut [u64; 3],
+        tally: &mut [u64; 4],
         gaps: &mut Gaps,
     ) -> Result<()> {
-        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
+        let sensors = self.spells(entry);
         if trail.is_looking_back {
             ensure!(listed.is_empty(), "an excursion is listed before its depot has looked back");
-            let sensors = &scene.roster.depots[depot].sensors;
             let is_due = |(&sensor, run): (&usize, &Run)| self.is_excursion(run, &sensors[sensor]) == Some(true);
             gaps.extend((!trail.ended.is_empty() || trail.running.iter().any(is_due)).then_some(Gap::ListedLate));
             return Ok(());
         }
-        for (&(sensor, _), excursion) in listed.iter().filter(|(_, excursion)| excursion.end.is_none()) {
-            ensure!(trail.running.contains_key(&sensor), "an excursion is left open: sensor {sensor}, {excursion:?}");
-        }
-        let holes = truth.holes(self.since.is_some());
-        // Whether a hole in these log times excuses a wrong verdict. What restored roots no longer find in a trimmed log is no gap.
-        let mut excuse = |(from, to): (Time, Time)| {
-            let hit = holes.iter().filter(|(hole, _)| hole.after < to && from <= hole.to).map(|it| it.1).min();
-            gaps.extend((hit == Some(true)).then_some(Gap::ExcursionWrongAfterDamage));
-            hit.is_some()
-        };
+        let all = listed.len();
+        let disordered = self.judge_disorder(depot, &mut listed, twins, scene)?;
+        tally[3] += (all - listed.len()) as u64;
+
+        let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
+        let count = listed.len();
+        let mut listed = Listing::from_iter(listed.into_iter().map(|(id, it)| (by_spell(id), it)));
+        ensure!(listed.len() == count, "an excursion is listed twice: under two numbers, among {listed:?}");
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for run in trail.ended.iter().chain(trail.running.values()) {
-            if let Err(error) = self.compare(depot, run, &mut listed, twins, scene, tally) {
-                ensure!(excuse(truth.span_of_run(&run.readings[0], &run.readings[run.readings.len() - 1])), error);
-                tally[2] += 1;
+            let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
+            let breaks = truth.breaks.partition_point(|it| it.0 < first.logged_at);
+            if !disordered.contains(&(entry.first_of_stay(sensor), breaks)) {
+                let spell = self.spell_of(entry, sensor);
+                self.compare(depot, (run, spell, &sensors[spell]), &mut listed, twins, scene, tally)?;
             }
         }
-        // A run that has lost its start begins later, and one that has lost the reading that ended it carries on.
-        for (&(sensor, start), excursion) in &listed {
-            let own = truth.facts.iter().map(|it| &it.logged).filter(|it| usize::from(it.reading.sensor) == sensor);
-            let mut own = own.filter(|it| (start..=excursion.end.unwrap_or(Time::MAX)).contains(&it.reading.time));
-            let span = own.next().map(|first| truth.span_of_run(first, own.next_back().unwrap_or(first)));
-            let is_excused = span.is_some_and(&mut excuse);
-            ensure!(is_excused, "an excursion is listed that did not happen: {:?}", ((sensor, start), excursion));
-        }
+        ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
         Ok(())
+    }
+
+    /// Checks the stays whose readings have not all come in order, and takes their excursions out of `listed`. Returns the first number of
+    /// each, and how many breaks came before it.
+    fn judge_disorder(
+        &mut self,
+        depot: usize,
+        listed: &mut Listing,
+        twins: &Twins,
+        scene: &Scene,
+    ) -> Result<Vec<(usize, usize)>> {
+        let (trail, truth, entry) = (&mut self.trails[depot], &scene.truths[depot], &scene.roster.depots[depot]);
+        trail.listings.resize_with(truth.stays.len(), Default::default);
+        let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
+        let mut disordered = Vec::new();
+        for (stay, (before, checked)) in truth.stays.iter().zip(&mut trail.listings) {
+            let is_its = |&(sensor, start): &(usize, Time)| {
+                entry.first_of_stay(sensor) == stay.first_number
+                    && stay.by_time.binary_search_by_key(&start, |&it| truth.facts[it].logged.reading.time).is_ok()
+            };
+            let own = Listing::from_iter(listed.iter().filter(|it| is_its(it.0)).map(|(&id, &it)| (id, it)));
+            disorder::check_growth(before, &own)?;
+            if !stay.came_in_order {
+                disordered.push((stay.first_number, stay.breaks));
+                listed.retain(|id, _| !own.contains_key(id));
+                let mut numbers = (0..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == stay.first_number);
+                let fleet = truth.version_at(truth.covered_to);
+                let is_over = self.until.is_some()
+                    || stay.breaks < truth.breaks.len()
+                    || scene.released >> depot & 1 == 1
+                    || numbers.all(|no| entry.sensors[no].retired_in.is_some_and(|version| version <= fleet));
+                let state = Some((stay.by_time.len(), is_over));
+                if std::mem::replace(checked, state) != state || *before != own || scene.is_at_rest {
+                    let is_under_it = |Fact { logged, .. }: &Fact| {
+                        self.until.is_none_or(|until| logged.logged_at <= until)
+                            && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
+                    };
+                    let facts =
+                        stay.by_time.iter().map(|&index| (index, &truth.facts[index])).filter(|it| is_under_it(it.1));
+                    let since = if is_promised { self.since } else { Some(Time::MAX) };
+                    let runs =
+                        Runs { rule: &self.rule, sensors: &entry.sensors, facts: facts.collect(), since, is_over };
+                    let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
+                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()))?;
+                }
+            }
+            *before = own;
+        }
+        Ok(disordered)
     }
 
     /// Checks one run, and takes its excursion out of `listed`.
     fn compare(
         &self,
         depot: usize,
-        run: &Run,
-        listed: &mut Listed,
+        (run, sensor, spell): (&Run, usize, &Sensor),
+        listed: &mut Listing,
         twins: &Twins,
         scene: &Scene,
-        tally: &mut [u64; 3],
+        tally: &mut [u64; 4],
     ) -> Result<()> {
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
-        let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
-        let verdict = self.is_excursion(run, &scene.roster.depots[depot].sensors[sensor]);
+        let (first, stay) = (run.readings[0], scene.roster.depots[depot].first_of_stay(sensor));
+        let verdict = self.is_excursion(run, spell);
         if verdict == Some(false) {
             return Ok(());
         }
         // A new rule looks back only as far as a log must be kept, which here is seconds.
-        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.trimmed_to());
+        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.events.trimmed_to);
         // Nor need it look back for more than a day.
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
         let a_day_back = last_before.map(|it| it.reading.time - DAY);
         let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
         let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
-        let twins =
-            Vec::from_iter(starts.clone().filter_map(|(_, it)| twins.get(&(sensor, it.reading.time))).flatten());
+        let twins = Vec::from_iter(
+            starts
+                .clone()
+                .filter_map(|(_, it)| twins.get(&(stay, it.reading.time)))
+                .flatten()
+                .map(|it| it.end.map(|end| (end, it.is_cut))),
+        );
         let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
         let Some((skipped, excursion)) = found else {
             // A run that two rules of one name both find is listed under one of them, for as long as they agree on it.
@@ -562,10 +632,10 @@ impl Ruling {
             let agrees = |twin: Option<(Time, bool)>| {
                 twin == run.end || is_cut(run.end) && (twin.is_none() || is_cut(twin) || went_on(twin))
             };
-            if twins.iter().any(|&&twin| agrees(twin)) {
+            if twins.iter().any(|&twin| agrees(twin)) {
                 return Ok(());
             }
-            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.trimmed_to());
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.trimmed_to);
             let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
             let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
             let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
@@ -578,10 +648,10 @@ impl Ruling {
         // One that became an excursion only after its rule had been changed is cut when it did.
         let by_rule = run.rule_ended_at.map_or(Time::MAX, |time| time.max(start + self.rule.held_for));
         let end = run.end.map(|(end, is_cut)| (end.min(by_rule).max(start), is_cut));
-        let is_twice = !excursion.is_cut && twins.contains(&&end) && skipped == 0 && !is_trimmed;
+        let is_twice = !excursion.is_cut && twins.contains(&end) && skipped == 0 && !is_trimmed;
         ensure!(!is_twice, "an excursion is listed twice: {}", describe());
         // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
-        let is_told = truth.has_gone_back && scene.roster.depots[depot].sensors[sensor].retired_in.is_some();
+        let is_told = truth.events.roots_were_restored && spell.retired_in.is_some();
         let last = run.readings[run.readings.len() - 1].logged_at;
         let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
         ensure!(

@@ -26,11 +26,13 @@ pub enum Family {
 
 impl Family {
     fn has(self, action: Action) -> bool {
-        use Action::{BringBack, Damage, Displace, Restore, StartCopy, Wipe};
+        use Action::{BringBack, Damage, Displace, Restore, StartCopy, Swap, Wipe};
         match self {
             Family::DepotDisks => {
-                matches!(action, Wipe { .. } | Restore { .. } | Damage { .. } | BringBack { node: Node::Depot(_) })
-                    || Family::Clones.has(action)
+                matches!(
+                    action,
+                    Wipe { .. } | Swap { .. } | Restore { .. } | Damage { .. } | BringBack { node: Node::Depot(_) }
+                ) || Family::Clones.has(action)
             }
             Family::Clones => matches!(action, StartCopy { .. } | Displace { .. }),
             Family::HubDisks => matches!(action, Action::HubDisk { .. }),
@@ -49,6 +51,7 @@ impl Plan {
     pub fn without(mut self, families: &[Family]) -> Plan {
         self.steps.retain(|step| !families.iter().any(|family| family.has(step.1)));
         self.unruly_sensors &= !families.contains(&Family::Disorder);
+        self.rebuilt_at_rest.take_if(|_| families.contains(&Family::DepotDisks));
         self
     }
 }

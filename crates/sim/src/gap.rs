@@ -7,36 +7,12 @@ use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
-    /// An acknowledged reading is on a disk, and is listed as lost instead of counting:
-    /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
-    ReadingInDoubt,
-    /// After a lost disk, a reading was rejected though it is newer than all that its sensor has had covered:
-    /// `known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too`
-    RejectedInDoubt,
-    /// A reading that counted from one disk is never archived, though the depot's present disk has it too, and lists it as lost:
-    /// `known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it`
-    UnarchivedThoughOnDisk,
-    /// A sensor started afresh, since its depot could not tell that no other disk had counted a reading in between:
-    /// `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally`
-    AfreshInDoubt,
-    /// A backup has readings that damage destroyed, but they do not come to count, or to be archived:
-    /// `known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start`
-    DamageOutlastsBackup,
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
-    /// A depot was reset for damage to covered readings that its saved totals did not stand in for:
-    /// `known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot`
-    ResetForDamage,
     /// A depot was covered past what confirms an excursion, and had yet to look back for its rule:
     /// `known_issue_a_depot_that_looks_back_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
-    /// An excursion is missing or wrong, and damage has taken covered readings of its run or beside it:
-    /// `known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion`
-    ExcursionWrongAfterDamage,
-    /// Restored roots heard of a lost disk only after they had counted from the next, and a hub had been away:
-    /// `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`
-    ResetShownLate,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// a limit that docs/api.md states, and that `a_link_that_is_always_slow_errs_towards_stale` shows
     StaleEarlyOnSlowLink,

@@ -123,6 +123,11 @@ impl HubCopies {
         self.taken.get(&hub).map_or(0, Vec::len)
     }
 
+    /// The depot, the boot and the counts of each write that a hub's disk has taken, and that the plan has spared.
+    pub fn spared(&self, hub: usize) -> impl Iterator<Item = (usize, u64, (u64, u64))> {
+        self.taken.get(&hub).into_iter().flatten().filter(|it| it.3).map(|it| (it.0, it.1, it.2))
+    }
+
     /// The plan may have destroyed all but so many of them.
     pub fn destroy_after(&mut self, hub: usize, writes: usize) {
         self.taken.entry(hub).or_default().iter_mut().skip(writes).for_each(|taken| taken.3 = false);

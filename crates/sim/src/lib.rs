@@ -17,15 +17,17 @@ mod copies;
 mod corrections;
 mod delivery;
 mod disk;
-mod distinct;
 mod excursions;
 mod expected;
 mod families;
 mod gap;
+mod gateways;
+mod holes;
 pub mod hostile;
 mod hub_copies;
 mod hub_disks;
 mod ingress;
+mod ledger;
 mod look_backs;
 mod mixtures;
 mod net;
@@ -46,6 +48,7 @@ mod script;
 mod sensors;
 mod site;
 mod storage;
+mod survivors;
 mod tap;
 mod timekeeping;
 mod trial;
@@ -90,11 +93,6 @@ pub struct Args {
     /// Count this known gap as a violation, to find and shrink the seeds that meet it.
     #[arg(long, value_name = "GAP")]
     pub forbid: Vec<Gap>,
-    // Shows what is left to build for readings in any order, lost disks and moves. Off because most seeds fail with it. Turn it on
-    // to work on those. See journal/distinct-readings.md.
-    /// Hold the product to every term about distinct readings, under every fault.
-    #[arg(long)]
-    pub all_terms: bool,
     // Shows which faults a failure needs. Off because it tests less. Turn it on to sort many failures by cause. See
     // journal/distinct-readings.md.
     /// Leave these families of faults out of every world.
@@ -130,14 +128,14 @@ pub fn run(args: Args) -> Result<bool> {
         println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
     let first = outcome.violations.first().map(|violation| violation.0);
-    let never_met = storage::never_met(args.seeds, &outcome.exercised).filter(|_| args.without.is_empty());
+    let never_met = trial::never_met(args.seeds, &outcome.exercised).filter(|_| args.without.is_empty());
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
-    let Outcome { exercised, excused, unmet, expected_failures, .. } = outcome;
+    let Outcome { exercised, excused, expected_failures, .. } = outcome;
     println!(
         "{}",
         json!({"seeds": args.seeds, "violations": violations, "violating_seed": first, "excused": excused,
-            "unmet": unmet, "expected_failures": expected_failures, "exercised": exercised})
+            "expected_failures": expected_failures, "exercised": exercised})
     );
     Ok(violations == 0)
 }
@@ -147,8 +145,6 @@ struct Outcome {
     exercised: Counts,
     /// By known gap, how many seeds met it.
     excused: Counts,
-    /// By term about distinct readings, how many seeds breached it where the product is not yet held to it.
-    unmet: Counts,
     /// By known issue, how many seeds failed as `expected` lists.
     expected_failures: Counts,
     /// In order of seed.
@@ -157,10 +153,8 @@ struct Outcome {
 
 impl Outcome {
     fn and(mut self, later: Outcome) -> Outcome {
-        let totals = [&mut self.exercised, &mut self.excused, &mut self.unmet, &mut self.expected_failures];
-        for (totals, counts) in
-            totals.into_iter().zip([later.exercised, later.excused, later.unmet, later.expected_failures])
-        {
+        let totals = [&mut self.exercised, &mut self.excused, &mut self.expected_failures];
+        for (totals, counts) in totals.into_iter().zip([later.exercised, later.excused, later.expected_failures]) {
             counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
         }
         self.violations.extend(later.violations);
@@ -171,25 +165,25 @@ impl Outcome {
 fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan {
         forbidden: args.forbid.clone(),
-        demands_all_terms: args.all_terms,
-        ..Plan::random(seed).with_copy().with_rules().with_archive().with_hub_disks()
+        rebuilt_at_rest: seed.is_multiple_of(7).then_some(seed as usize / 7 % 2),
+        ..Plan::random(seed).with_copy().with_rules().with_archive().with_hub_disks().with_disorder()
     };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =
         plan.with_wrong_boots().into_iter().chain(plan.with_storage_faults()).chain(plan.with_richer_queries());
     let others = others.chain(plan.with_corrections()).chain(plan.with_history()).chain(plan.with_resets());
     let others = others.chain(plan.with_everything()).chain(plan.with_root_clock_steps());
-    let others = others.chain(plan.with_overload()).chain(plan.with_disorder());
+    let others = others.chain(plan.with_overload());
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
     let mut outcome =
         plans.map(|plan| run_plan(args, plan.without(&args.without))).fold(Outcome::default(), Outcome::and);
     if args.without.is_empty() {
-        outcome = outcome.and(rewind(args, seed)).and(rewind_with_lost_disks(args, seed));
+        outcome = outcome.and(rewind(args, seed));
     }
-    outcome.excused.values_mut().chain(outcome.unmet.values_mut()).for_each(|plans| *plans = 1);
+    outcome.excused.values_mut().for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
-    if args.tune.is_empty() && args.forbid.is_empty() && args.without.is_empty() && !args.all_terms {
+    if args.tune.is_empty() && args.forbid.is_empty() && args.without.is_empty() {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
@@ -202,13 +196,6 @@ fn rewind(args: &Args, seed: u64) -> Outcome {
             let exercised = count.map(|count| (rewinds::OUTCOME.to_owned(), count)).into_iter().collect();
             Outcome { exercised, ..Outcome::default() }
         }
-        Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
-    }
-}
-
-fn rewind_with_lost_disks(args: &Args, seed: u64) -> Outcome {
-    match trial::guard(|| rewinds::lost_disks::run_seed(seed, args.trace)) {
-        Ok(gaps) => Outcome { excused: count(&gaps), ..Outcome::default() },
         Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
     }
 }
@@ -228,9 +215,7 @@ fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
         println!("{plan}");
     }
     match trial::run(&plan, args.trace) {
-        Ok(Summary { exercised, gaps, unmet }) => {
-            Outcome { exercised, excused: count(&gaps), unmet: count(&unmet), ..Outcome::default() }
-        }
+        Ok(Summary { exercised, gaps }) => Outcome { exercised, excused: count(&gaps), ..Outcome::default() },
         Err(violation) => Outcome { violations: vec![(seed, violation)], ..Outcome::default() },
     }
 }
@@ -245,9 +230,8 @@ mod tests {
     use super::*;
 
     fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, all_terms, without, tune, cores) = Default::default();
-        let outcome =
-            run_seed(&Args { seeds: 1, first, trace, shrink, forbid, all_terms, without, tune, cores }, first);
+        let (trace, shrink, forbid, without, tune, cores) = Default::default();
+        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, tune, cores }, first);
         assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0], "seed {first}");
     }
 

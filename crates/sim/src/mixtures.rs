@@ -49,7 +49,7 @@ impl Plan {
     fn episode(&self, rng: &mut Rng, depot: usize, restores: bool) -> Vec<Action> {
         let node = Node::Depot(depot);
         let (cut, mend, start) = (Action::cut(node, None), Action::Mend { node }, Action::Start { node });
-        let loss = pick(rng, &[Action::Restore { depot }, Action::Restore { depot }, Action::Wipe { depot }]);
+        let loss = pick(rng, &[Action::Restore { depot }, Action::Swap { depot }, Action::Wipe { depot }]);
         let damage = Action::Damage { depot, percent: pick(rng, &[0, 50, 90, 100]), batches: pick(rng, &[1, 3, 20]) };
         let (displace, stop_copy) = (Action::Displace { depot }, Action::StopCopy { depot });
         match rng.u32(0..if restores { 14 } else { 10 }) {
@@ -58,8 +58,8 @@ impl Plan {
             3 => vec![cut, loss, start, Action::Resend { depot }, mend],
             4 => vec![damage],
             5 => vec![cut, damage, mend],
-            6 => vec![cut, displace, mend, stop_copy],
-            7 => vec![displace, cut, mend, stop_copy],
+            6 => vec![cut, displace, Action::FeedCopy { depot }, mend, stop_copy],
+            7 => vec![displace, pick(rng, &[Action::FeedCopy { depot }, cut]), cut, mend, stop_copy],
             8 => vec![Action::Reboot { depot, error: pick(rng, &CLOCK_ERRORS) }, Action::SetClock { node, error: 0 }],
             9 => {
                 let (node, error) = (self.any_node(rng), pick(rng, &CLOCK_ERRORS));

@@ -11,6 +11,7 @@ use tiertrack_root::State;
 use super::clock::Instant;
 use super::excursions::{self, Excursions, Rule};
 use super::gap::{Gap, Gaps};
+use super::ledger::Ledger;
 use super::question::{Bound, Question};
 use super::roster::Roster;
 use super::rows::{Scene, Watch};
@@ -46,6 +47,7 @@ pub struct Oracle {
     pub roster: Roster,
     /// By depot.
     pub truths: Vec<DepotTruth>,
+    pub ledger: Ledger,
     watches: BTreeMap<String, Watch>,
     pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
@@ -61,6 +63,7 @@ pub struct Oracle {
     pub slow_sensors_not_silent: u64,
     pub rows_checked: u64,
     pub rows_held: u64,
+    pub rows_superseded: u64,
     pub gaps: Gaps,
 }
 
@@ -72,6 +75,7 @@ impl Oracle {
         };
         Oracle {
             truths: roster.depots.iter().map(|_| DepotTruth::new()).collect(),
+            ledger: Ledger::default(),
             watches: questions.iter().map(watch).collect(),
             excursions: Excursions::new(rules),
             retirements: BTreeMap::new(),
@@ -82,13 +86,14 @@ impl Oracle {
             slow_sensors_not_silent: 0,
             rows_checked: 0,
             rows_held: 0,
+            rows_superseded: 0,
             gaps: Gaps::new(),
             roster,
         }
     }
 
     /// `time` is the root's when it was asked, and `state` the root's once it was made.
-    pub fn edited(&mut self, edit: Edit, time: Time, state: &State) {
+    pub fn edited(&mut self, edit: Edit, time: Time, moved_at: Option<Time>, state: &State) -> Result<()> {
         let version = state.catalog().version;
         if matches!(edit, Edit::Put(..) | Edit::Rule(_, Some(_))) {
             (0..self.truths.len()).for_each(|depot| self.note_heard(depot, state));
@@ -96,7 +101,6 @@ impl Oracle {
         match edit {
             Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
             Edit::Put(name, question) => {
-                self.truths.iter_mut().for_each(|truth| truth.must_look_back |= question.looks_back());
                 let since = question.every.map(|every| (time / every + 1) * every);
                 let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
                 self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
@@ -109,9 +113,8 @@ impl Oracle {
             Edit::Fleet(mut roster) => {
                 roster.commit(version);
                 self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };
-                for depot in roster.working_depots().filter(|&depot| self.released >> depot & 1 == 1) {
-                    self.truths[depot].returns += 1;
-                }
+                let has_moves = roster.note_moves(version, moved_at);
+                ensure!(!has_moves || moved_at >= Some(time), "moved_at is wrong: {moved_at:?}, and asked at {time}");
                 for (depot, entry) in roster.depots.iter().enumerate() {
                     for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
                         self.retirements.entry((depot, sensor)).or_insert((version, time));
@@ -122,11 +125,7 @@ impl Oracle {
                 self.roster = roster;
             }
         }
-    }
-
-    /// In the order of their answers.
-    pub fn questions(&self) -> impl Iterator<Item = &Question> {
-        self.watches.values().map(Watch::question)
+        Ok(())
     }
 
     fn note_heard(&mut self, depot: usize, state: &State) {
@@ -149,6 +148,7 @@ impl Oracle {
         self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
         (self.watches, self.excursions, self.version) = (backup.watches, backup.excursions, backup.version);
         self.heard = backup.heard;
+        self.ledger.go_back_to(backup.ledger);
     }
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
@@ -173,8 +173,12 @@ impl Oracle {
                 |range: &(Time, Time)| released >> depot & 1 == 1 && range.0 > source.covered_to.unwrap_or(-1);
             let covered = source.lost.split_last().filter(|(last, _)| is_beyond(last));
             let covered = covered.map(|(_, rest)| Source { lost: rest.to_vec(), ..source.clone() });
-            self.truths[depot].follow(covered.as_ref().unwrap_or(source), state.cursor(depot as DepotId))?;
-            self.gaps.extend(&self.truths[depot].gaps);
+            let (truth, entry) = (&mut self.truths[depot], &self.roster.depots[depot]);
+            truth.events.was_let_go |= released >> depot & 1 == 1;
+            let cursor = state.cursor(depot as DepotId);
+            let outcome = truth.follow(covered.as_ref().unwrap_or(source), cursor, entry, &mut self.ledger);
+            outcome.with_context(|| format!("{source:?}"))?;
+            truth.receipts.check(source, &self.ledger)?;
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");
             } else {
@@ -218,6 +222,7 @@ impl Oracle {
             self.gaps.extend(&watch.gaps);
             self.rows_checked += answer.rows.len() as u64;
             self.rows_held += held as u64;
+            self.rows_superseded += answer.rows.iter().filter(|row| super::rows::is_superseded(row)).count() as u64;
         }
         self.check_excursions(now, state, false)
     }
@@ -242,8 +247,7 @@ impl Oracle {
         let entry = &self.roster.depots[depot];
         let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
         for (number, sensor) in shown().filter(|_| !is_retired) {
-            let fact = truth.current_chain(number, truth.covered_to).next();
-            let (name, last) = (&sensor.name, fact.map(|fact| fact.logged));
+            let (name, last) = (&sensor.name, truth.chain(number, truth.covered_to).next().map(|fact| fact.logged));
             // The depot may have heard of a later profile than its cursor's.
             let later = sensor.profiles.iter().filter(|it| it.0 > Some(source.fleet)).map(|it| it.1);
             let graces = later
@@ -257,9 +261,7 @@ impl Oracle {
                 }
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.
-                    // A period goes by `logged_at`, and "a reading that is logged again gets a later `logged_at`".
-                    let is_redated = most > 0 && fact.is_some_and(|fact| fact.is_logged_again);
-                    let is_really_recent = |last: Logged| is_redated || now - last.at <= most * 20 / 19 + 10_000;
+                    let is_really_recent = |last: Logged| now - last.at <= most * 20 / 19 + 10_000;
                     let is_recent = |last: Logged| {
                         // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
                         let is_dated_ahead = most > 0 && last.logged_at > time;

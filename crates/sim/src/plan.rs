@@ -52,7 +52,8 @@ pub struct Plan {
     pub steps: Vec<(Millis, Action)>,
     pub ending: Ending,
     pub forbidden: Vec<Gap>,
-    pub demands_all_terms: bool,
+    /// This depot loses its disk once the network is at rest.
+    pub rebuilt_at_rest: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -92,7 +93,7 @@ impl Plan {
             steps: Vec::new(),
             ending: Ending::Healed,
             forbidden: Vec::new(),
-            demands_all_terms: false,
+            rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         }
     }
@@ -142,7 +143,7 @@ impl Plan {
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),
-            demands_all_terms: false,
+            rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         };
         if rng.u32(0..80) == 0 {
@@ -261,8 +262,10 @@ impl Plan {
                 (Action::Cut { node, other, delay, deaf, mute }, Some(Action::Mend { node }))
             }
             (Theme::Disks, 0..3) => once(Action::Backup { depot: depot % 2 }),
-            (Theme::Disks, 3..6) => {
-                (Action::Restore { depot: depot % 2 }, Some(Action::Start { node: Node::Depot(depot % 2) }))
+            (Theme::Disks, kind @ 3..6) => {
+                let loss =
+                    if kind == 3 { Action::Swap { depot: depot % 2 } } else { Action::Restore { depot: depot % 2 } };
+                (loss, Some(Action::Start { node: Node::Depot(depot % 2) }))
             }
             (Theme::Disks, _) => (Action::Wipe { depot }, restart),
             (Theme::Clocks, 0 | 1) => {

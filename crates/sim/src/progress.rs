@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_query::Millis;
 
 use super::clock::Instant;
 use super::gap::Gap;
-use super::net::Host;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
@@ -51,11 +51,7 @@ impl Progress {
 impl World {
     /// Notes which depots have a path to a working root, and through which hubs.
     pub fn survey_paths(&mut self) {
-        let running = || (0..self.plan.roots).map(Node::Root).filter(|&root| self.net.host(root) == Host::Up);
-        let is_away = |hub| running().any(|root| !self.net.is_clear(Node::Hub(hub), root));
-        if (0..self.relays.len()).any(is_away) {
-            self.oracle.truths.iter_mut().for_each(|truth| truth.has_missed_a_hub = true);
-        }
+        self.survey_reach();
         // Roots whose clocks are all true have no excuse for having no time.
         let is_in_doubt =
             self.timekeeping.was_misled || self.control.roots.iter().any(|root| root.clock.wall_error.abs() >= 2000);
@@ -64,7 +60,7 @@ impl World {
             // A depot that is not in the fleet is refused by every hub.
             let can_log = !self.oracle.roster.depots[depot].retired;
             // Nor has one a way in while a copy may hold its place.
-            let can_log = can_log && self.oracle.truths[depot].rival.is_none();
+            let can_log = can_log && !self.has_rival(depot);
             for hub in 0..self.relays.len() {
                 let (here, there) = (Node::Depot(depot), Node::Hub(hub));
                 let is_rooted =
@@ -76,6 +72,18 @@ impl World {
                 }
             }
         }
+    }
+
+    /// A depot may answer 503 while it fetches, or doubts its clock. One that is current must not do so for good.
+    pub fn check_intake(&mut self) -> Result<()> {
+        for (depot, site) in self.sites.iter_mut().enumerate() {
+            let is_due =
+                self.shown.1.fresh >> depot & 1 == 1 && self.feeding && self.plan.true_clocks && !site.log().full;
+            site.refusing_since.take_if(|_| !is_due);
+            let since = site.refusing_since.unwrap_or(self.now);
+            ensure!(self.now - since < PATIENCE, "a depot with a path takes no readings: d{depot}, since {since}");
+        }
+        Ok(())
     }
 
     pub fn demands(&mut self, answers: &Answers) -> Demands {
@@ -90,7 +98,7 @@ impl World {
                 let has_new_periods = self.oracle.roster.depots[depot].sensors.iter().any(|it| {
                     it.profiles.iter().any(|(_, profile)| profile.period.is_some() != it.profile_in(0).period.is_some())
                 });
-                let is_stuck = has_new_periods || self.oracle.truths[depot].may_need_a_note();
+                let is_stuck = has_new_periods || self.oracle.truths[depot].may_need_room();
                 self.progress.stuck_until.extend(is_stuck.then_some((depot, self.now)));
             }
         }

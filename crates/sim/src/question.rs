@@ -125,15 +125,6 @@ impl Condition {
         }
     }
 
-    fn names_previous(&self) -> bool {
-        match self {
-            Condition::Previous(..) => true,
-            Condition::Not(part) => part.names_previous(),
-            Condition::And(parts) | Condition::Or(parts) => parts.iter().any(Condition::names_previous),
-            _ => false,
-        }
-    }
-
     /// Whether every label that it reads is the same in both.
     pub fn reads_alike(&self, a: &Labels, b: &Labels) -> bool {
         match self {
@@ -215,15 +206,6 @@ impl Question {
                 _ => Bound::Absolute(pick(rng, &[0.001, 0.5, 1.0, 2.0, 3.0, 8.0, 25.0, 200.0])),
             },
         }
-    }
-
-    /// Whether it needs earlier readings than those that it counts.
-    pub fn looks_back(&self) -> bool {
-        let is_of_two = match &self.aggregate {
-            Aggregate::Share(condition) => condition.names_previous(),
-            aggregate => matches!(aggregate, Aggregate::Elapsed),
-        };
-        is_of_two || self.held_for.is_some() || self.condition.as_ref().is_some_and(Condition::names_previous)
     }
 
     pub fn text(&self) -> QueryText {

@@ -1,19 +1,13 @@
-//! Faults around a reset: a copy that takes the place of a depot that is cut off, an old copy whose log had run ahead, gateways
-//! that send everything again, and a second fault while the first is being settled.
+//! Faults around a rebase: a copy that takes the place of a depot that is cut off, an old copy whose log had run ahead, gateways
+//! that send everything again, and a second fault in the middle of the rebase.
 
-use anyhow::Result;
 use fastrand::Rng;
 use tiertrack_query::Millis;
 
 use super::action::Action;
-use super::net::Host;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
-use super::world::World;
-
-/// So many seeds must between them meet each of these outcomes.
-pub const OUTCOMES: [&str; 3] = ["readings_logged_again", "readings_in_doubt", "depots_displaced"];
 
 impl Plan {
     /// One seed in four has another world, which is its first with these faults added.
@@ -45,12 +39,16 @@ impl Plan {
             then(rng, (0, 20_000), Action::cut(node, None));
             if is_displaced {
                 then(rng, (5000, 20_000), Action::Displace { depot });
+                if rng.u32(0..3) > 0 {
+                    then(rng, (0, 5000), Action::FeedCopy { depot });
+                }
                 then(rng, (5000, 50_000), Action::StopCopy { depot });
                 if rng.bool() {
                     then(rng, (0, 0), Action::Reboot { depot, error: 0 });
                 }
             } else {
-                then(rng, (0, 3000), Action::Restore { depot });
+                let loss = pick(rng, &[Action::Restore { depot }, Action::Swap { depot }]);
+                then(rng, (0, 3000), loss);
                 then(rng, (0, 3000), Action::Start { node });
             }
             if rng.bool() {
@@ -67,28 +65,5 @@ impl Plan {
         plan.steps.sort_by_key(|step| step.0);
         plan.ending = Ending::Healed;
         Some(plan)
-    }
-}
-
-impl World {
-    /// Starts a copy that may take the depot's place, from its last backup or else from its disk as it is now.
-    pub fn displace(&mut self, depot: usize) -> Result<()> {
-        self.stop_copy(depot);
-        let truth = &mut self.oracle.truths[depot];
-        truth.add_rival(self.sites[depot].backup.as_ref().map_or_else(|| truth.backup(), |backup| backup.1.clone()));
-        self.switch_on_copy(depot, None)
-    }
-
-    /// The depot has had no way in while the copy ran.
-    pub fn stop_copy(&mut self, depot: usize) {
-        if self.copies.contains_key(&depot) {
-            self.stop(Node::Copy(depot), Host::Off);
-        }
-        self.oracle.truths[depot].rival = None;
-    }
-
-    pub fn reset_outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        let total = |at: usize| self.oracle.truths.iter().map(|truth| truth.reset_outcomes()[at] as u64).sum();
-        OUTCOMES.into_iter().zip((0..).map(total))
     }
 }

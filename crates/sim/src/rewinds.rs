@@ -4,8 +4,6 @@
 //! knows only what each depot acknowledged and under which labels. Every covered reading must count under just those, in
 //! windows, in `latest` and in excursions, and nothing may be listed as lost.
 
-pub mod lost_disks;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
@@ -91,8 +89,6 @@ pub struct Rewinds {
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
     is_feeding: bool,
     hushed: Option<usize>,
-    /// Whoever drives it sends the readings, and checks the answers.
-    has_own_checker: bool,
     /// When `throttled` last waived promise 6.
     throttled_at: Option<Millis>,
     /// The roots have no room for what they forgot, so readings may be listed as lost.
@@ -193,7 +189,6 @@ impl Rewinds {
             readings,
             is_feeding: true,
             hushed: None,
-            has_own_checker: false,
             throttled_at: None,
             may_lose: false,
         })
@@ -277,9 +272,6 @@ impl Rewinds {
     }
 
     pub fn run_for(&mut self, millis: Millis) -> Result<()> {
-        if self.has_own_checker {
-            return self.world.run_for(millis);
-        }
         let end = self.world.now + millis;
         while self.world.now < end {
             self.world.run_for((1000 - self.world.now % 1000).min(end - self.world.now))?;

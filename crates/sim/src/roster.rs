@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use tiertrack_protocol::Route;
-use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, Version};
+use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, Time, Version};
 
 pub const REGIONS: [&str; 3] = ["north", "south", ""];
 /// Each sensor's own limit. One is no number.
@@ -27,6 +27,11 @@ impl Node {
     /// The name in its certificate.
     pub fn name(self) -> String {
         if let Node::Copy(depot) = self { Node::Depot(depot) } else { self }.to_string()
+    }
+
+    /// The depot that it is, or is a copy of.
+    pub fn depot(self) -> Option<usize> {
+        if let Node::Depot(depot) | Node::Copy(depot) = self { Some(depot) } else { None }
     }
 
     pub fn route(self) -> Route {
@@ -67,8 +72,22 @@ pub struct Labels {
     pub sensor: String,
 }
 
+/// Stands for a sensor's name: where it first joined the fleet.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct SensorId {
+    pub depot: usize,
+    pub number: usize,
+}
+
+impl fmt::Debug for SensorId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "s{}-{}", self.depot, self.number)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Sensor {
+    pub id: SensorId,
     pub name: String,
     pub labels: Labels,
     pub retired: bool,
@@ -76,6 +95,8 @@ pub struct Sensor {
     pub added: Option<Version>,
     pub retired_in: Option<Version>,
     pub profiles: Vec<(Option<Version>, Profile)>,
+    /// Of the move that ended its stay.
+    pub moved_at: Option<Time>,
 }
 
 impl Sensor {
@@ -106,6 +127,16 @@ impl Depot {
         self.sensors.iter().position(|it| it.name == name)
     }
 
+    /// The first number that a sensor had in its stay. A relabel retires a number, and gives its name another in the same version.
+    pub fn first_of_stay(&self, sensor: usize) -> usize {
+        self.before_relabel(sensor).map_or(sensor, |earlier| self.first_of_stay(earlier))
+    }
+
+    pub fn before_relabel(&self, sensor: usize) -> Option<usize> {
+        let own = &self.sensors[sensor];
+        self.sensors[..sensor].iter().rposition(|it| it.id == own.id && it.retired_in == own.added)
+    }
+
     /// Whether a source under this version of the fleet means this sensor by its name.
     pub fn shows(&self, sensor: usize, fleet: Version) -> bool {
         let own = &self.sensors[sensor];
@@ -130,6 +161,17 @@ impl Roster {
         (0..self.depots.len()).filter(|&depot| !self.depots[depot].retired)
     }
 
+    /// Each depot that a name has been at, with its device there.
+    pub fn places_of(&self, id: SensorId) -> impl Iterator<Item = (usize, usize)> {
+        let device = move |(no, depot): (usize, &Depot)| Some((no, depot.sensors.iter().position(|it| it.id == id)?));
+        self.depots.iter().enumerate().filter_map(device)
+    }
+
+    /// The sensor that was last given a name.
+    pub fn newest_of(&self, id: SensorId) -> Option<&Sensor> {
+        self.depots.iter().flat_map(|depot| &depot.sensors).filter(|it| it.id == id).max_by_key(|it| it.added)
+    }
+
     pub fn add_depot(&mut self, home: usize, sensors: usize) {
         let (number, region) = (self.depots.len(), REGIONS[(home + self.depots.len() / 4) % REGIONS.len()]);
         self.depots.push(Depot { home, region, sensors: Vec::new(), retired: false });
@@ -141,7 +183,9 @@ impl Roster {
         let kind = KINDS[(depot + sensors.len()) % KINDS.len()];
         let (name, limit) = (format!("s{depot}-{}", sensors.len()), LIMITS[(depot + sensors.len()) % LIMITS.len()]);
         let labels = Labels { region, kind, limit, depot: Node::Depot(depot).to_string(), sensor: name.clone() };
-        sensors.push(Sensor { name, labels, retired: false, added: None, retired_in: None, profiles: Vec::new() });
+        let (id, (added, retired_in, profiles, moved_at)) =
+            (SensorId { depot, number: sensors.len() }, Default::default());
+        sensors.push(Sensor { id, name, labels, retired: false, added, retired_in, profiles, moved_at });
     }
 
     /// Notes that the root has made this the fleet.
@@ -153,6 +197,23 @@ impl Roster {
                 sensor.profiles.iter_mut().for_each(|profile| profile.0 = profile.0.or(Some(version)));
             }
         }
+    }
+
+    /// Ends the stays of the sensors that a version has put at other depots. Returns whether there are any.
+    pub fn note_moves(&mut self, version: Version, moved_at: Option<Time>) -> bool {
+        let all =
+            || self.depots.iter().enumerate().flat_map(|(no, depot)| depot.sensors.iter().map(move |it| (no, it)));
+        let has_moved = |&(to, new): &(usize, &Sensor)| {
+            let earlier = all().filter(|it| it.1.id == new.id && it.1.added < new.added);
+            new.added == Some(version) && earlier.max_by_key(|it| it.1.added).is_some_and(|it| it.0 != to)
+        };
+        let moved = Vec::from_iter(all().filter(has_moved).map(|it| it.1.id));
+        for sensor in self.depots.iter_mut().flat_map(|depot| &mut depot.sensors) {
+            if moved.contains(&sensor.id) && sensor.added < Some(version) {
+                sensor.moved_at = sensor.moved_at.or(moved_at);
+            }
+        }
+        !moved.is_empty()
     }
 
     pub fn fleet(&self) -> Fleet {

@@ -1,18 +1,20 @@
 //! Checks one query's rows against the truth, over exactly the coverage that each row claims.
 
 mod ranking;
+mod totals;
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use tiertrack_protocol::answers::{Answer, Row, Source};
-use tiertrack_query::{Time, Version};
+use tiertrack_query::{Reading, Time, Version};
 
+use self::totals::Total;
 use super::gap::{Gap, Gaps};
 use super::question::{Aggregate, Bound, Question, Ranking, Tally};
 use super::roster::Roster;
-use super::truth::DepotTruth;
+use super::truth::{DepotTruth, Fact};
 
 /// One snapshot, and what is known to be true behind it. Slices are by depot.
 pub struct Scene<'a> {
@@ -53,8 +55,9 @@ impl Group {
     }
 }
 
-/// A reading in a window: its log time, what it gives, and its depot's total there with it.
-type Entry = (Time, i64, Tally);
+pub fn is_superseded(row: &Row) -> bool {
+    row.low.is_some() != row.high.is_some()
+}
 
 /// How a row was last seen.
 #[derive(Clone, Default)]
@@ -82,14 +85,14 @@ pub struct Watch {
     group_of: Vec<Vec<Option<usize>>>,
     /// By depot, how many of its facts are in `running`.
     folded: Vec<usize>,
-    /// By group, depot and window, in log order.
-    running: BTreeMap<(usize, usize, Time), Vec<Entry>>,
+    /// By group, depot and window.
+    running: BTreeMap<(usize, usize, Time), Total>,
     /// Likewise, when a reading was first logged, whether or not it passed.
     heard_at: HashMap<(usize, usize, Time), Time>,
     /// By group, or `None` for the whole, and window.
     seen: HashMap<(Option<usize>, Option<Time>), Seen>,
-    /// How many resets there have been, and the newest covered reading anywhere when the last was first seen.
-    newest_at_reset: (usize, Time),
+    /// How many breaks there have been, and the newest covered reading anywhere when the last was first seen.
+    newest_at_break: (usize, Time),
     pub gaps: Gaps,
 }
 
@@ -97,7 +100,7 @@ impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
     pub fn new(question: Question, added_at: Option<Time>, roster: &Roster, forgotten: Vec<Version>) -> Watch {
         let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
-        let (groups, whole, group_of, folded, running, heard_at, seen, newest_at_reset) = Default::default();
+        let (groups, whole, group_of, folded, running, heard_at, seen, newest_at_break) = Default::default();
         let mut watch = Watch {
             question,
             since,
@@ -110,7 +113,7 @@ impl Watch {
             running,
             heard_at,
             seen,
-            newest_at_reset,
+            newest_at_break,
             gaps: Gaps::new(),
         };
         watch.enrol(roster);
@@ -158,9 +161,9 @@ impl Watch {
         ensure!(is_right, "`since` is wrong, or has moved: {:?}", answer.since);
         self.since = answer.since.map(|since| (since, since));
         self.fold_in(scene)?;
-        let resets = scene.truths.iter().map(|truth| truth.resets.len()).sum();
-        if resets != self.newest_at_reset.0 {
-            self.newest_at_reset = (resets, scene.truths.iter().map(DepotTruth::newest).fold(-1, Time::max));
+        let breaks = scene.truths.iter().map(|truth| truth.breaks.len()).sum();
+        if breaks != self.newest_at_break.0 {
+            self.newest_at_break = (breaks, scene.truths.iter().map(|truth| truth.newest).fold(-1, Time::max));
         }
         ensure!(answer.ranked == self.question.ranking.is_some(), "`ranked` is wrong: {}", answer.ranked);
         if let Some(ranking) = self.question.ranking {
@@ -206,23 +209,33 @@ impl Watch {
     fn fold_in(&mut self, scene: &Scene) -> Result<()> {
         let Some(every) = self.question.every else { return Ok(()) };
         for (depot, truth) in scene.truths.iter().enumerate().take(self.folded.len()) {
-            for fact in &truth.facts[std::mem::replace(&mut self.folded[depot], truth.facts.len())..] {
-                let (reading, sensor) = (fact.logged.reading, usize::from(fact.logged.reading.sensor));
-                let labels = &scene.roster.depots[depot].sensors[sensor].labels;
-                let is_left_out = self.group_of[depot][sensor].is_none() && self.question.group_of(labels).is_some();
-                let may_be_left_out = scene.roster.depots[depot].retired;
-                let is_missed = is_left_out && self.since.is_none_or(|(since, _)| reading.time >= since);
-                ensure!(!is_missed || may_be_left_out, "a retired sensor's reading is in no row: {fact:?}");
-                if let Some(group) = self.group_of[depot][sensor] {
-                    self.heard_at.entry((group, depot, reading.time / every * every)).or_insert(fact.logged.logged_at);
-                }
-                if let Some(group) = self.group_of[depot][sensor]
-                    && self.question.accepts(labels, fact)
-                    && let Some(term) = self.question.term(labels, fact)
+            let (entry, new) =
+                (&scene.roster.depots[depot], std::mem::replace(&mut self.folded[depot], truth.facts.len()));
+            for fact @ &Fact { logged, previous, next } in &truth.facts[new..] {
+                let (reading, sensor) = (logged.reading, usize::from(logged.reading.sensor));
+                // An old disk can bring a reading of a sensor that was retired before the query came.
+                if self.group_of[depot][sensor].is_none()
+                    && entry.sensors[sensor].retired_in.is_some()
+                    && !entry.retired
+                    && self.since.is_none_or(|(since, _)| reading.time >= since)
+                    && let Some(values) = self.question.group_of(&entry.sensors[sensor].labels)
                 {
-                    let entries = self.running.entry((group, depot, reading.time / every * every)).or_default();
-                    let before = entries.last().map_or(Tally::EMPTY, |last| last.2);
-                    entries.push((fact.logged.logged_at, term, before.and(Tally::of(term))));
+                    ensure!(truth.may_have_rebased(), "a retired sensor's reading is in no row: {fact:?}");
+                    self.group_of[depot][sensor] = Some(self.join(values, depot, sensor));
+                }
+                let cell =
+                    |it: Reading| Some((self.group_of[depot][usize::from(it.sensor)]?, depot, it.time / every * every));
+                let term = |it: Reading, previous| {
+                    self.question.gives(&entry.sensors[usize::from(it.sensor)].labels, it, previous)
+                };
+                if let Some(cell) = cell(reading) {
+                    self.heard_at.entry(cell).or_insert(logged.logged_at);
+                }
+                let of_next = next.map(|next| (cell(next), term(next, previous), term(next, Some(reading))));
+                for (cell, old, new) in [(cell(reading), None, term(reading, previous))].into_iter().chain(of_next) {
+                    if let Some(cell) = cell.filter(|_| old != new) {
+                        self.running.entry(cell).or_default().replace(logged.logged_at, old, new);
+                    }
                 }
             }
         }
@@ -231,9 +244,36 @@ impl Watch {
 
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
         let seen = self.check_coverage(Some(group), row, scene)?;
+        let truth = self.truth(group, row.window, &seen.coverage, seen.released, scene);
+        if is_superseded(row) {
+            return self.check_superseded(group, row, truth);
+        }
         let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
-        self.check_value(row, self.truth(group, row.window, &seen.coverage, seen.released, scene), is_exact)?;
+        self.check_value(row, truth, is_exact)?;
         self.check_no_readings(group, row, &seen)
+    }
+
+    /// "A window's min or max cannot take back a term whose `previous` or `elapsed` a late reading has replaced. If that may have changed a
+    /// row, the row says `superseded` and is not settled, and the end of its interval that is no longer proved is null."
+    fn check_superseded(&self, group: usize, row: &Row, truth: Option<f64>) -> Result<()> {
+        let depots = self.groups[group].members.iter().map(|member| member.0);
+        let mut totals = depots.flat_map(|depot| self.totals(group, depot, row.window.unwrap_or(0)));
+        let (unproved, is_proved) = match self.question.aggregate {
+            _ if !totals.any(Total::has_taken_back) => bail!("a row is superseded for nothing"),
+            Aggregate::Max => (row.low, truth.is_none_or(|truth| row.high.is_some_and(|high| truth <= high + 1e-6))),
+            Aggregate::Min => (row.high, truth.is_none_or(|truth| row.low.is_some_and(|low| truth >= low - 1e-6))),
+            _ => bail!("a row is superseded for nothing"),
+        };
+        ensure!(is_proved, "an interval misses the truth: {truth:?}");
+        ensure!(unproved.is_none() && !row.settled, "a superseded row claims too much");
+        Ok(())
+    }
+
+    /// A depot's part in each window of a row that starts at this time.
+    fn totals(&self, group: usize, depot: usize, start: Time) -> impl Iterator<Item = &Total> + Clone {
+        let end = start + self.question.over.or(self.question.every).unwrap_or(0);
+        let first = start.max(self.since.map_or(start, |since| since.0)).min(end);
+        self.running.range((group, depot, first)..(group, depot, end)).map(|it| it.1)
     }
 
     /// A settled count or sum of zero must say whether any of its sensors read at all.
@@ -297,11 +337,11 @@ impl Watch {
         seen.settled |= row.settled && least.is_some();
         let is_relative = matches!(self.question.bound, Bound::Percent(_));
         // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
-        let [was_reset, was_retired] = self.unknown_parts(group, row, scene);
-        let is_outgrown = || row.held && is_relative && end.is_some() && (was_reset || was_retired);
+        let [has_broken, was_retired] = self.unknown_parts(group, row, scene);
+        let is_outgrown = || row.held && is_relative && end.is_some() && (has_broken || was_retired);
         if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
-            if !row.settled && !was_reset && end.is_some_and(|end| scene.time - end > 10_000) {
+            if !row.settled && !is_superseded(row) && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
                 let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
                 ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
                 self.gaps.insert(Gap::UnsettledAfterRetirement);
@@ -373,20 +413,17 @@ impl Watch {
             .members
             .iter()
             .map(|(depot, sensors)| (*depot, sensors, coverage.iter().find(|it| it.0 == *depot).map_or(-1, |it| it.1)));
-        let Some((start, length)) = window.zip(self.question.over.or(self.question.every)) else {
+        let Some(start) = window else {
             let working = covered.filter(|(depot, ..)| released >> depot & 1 == 0);
             let terms = working.flat_map(|(depot, sensors, time)| self.over_latest(depot, sensors, time, scene));
             let terms: Vec<i64> = terms.collect();
             let tally = terms.iter().copied().map(Tally::of).fold(Tally::EMPTY, Tally::and);
             return self.question.result(tally, terms.into_iter());
         };
-        let first = start.max(self.since.map_or(start, |since| since.0)).min(start + length);
-        let parts = covered.flat_map(|(depot, _, time)| {
-            let windows = self.running.range((group, depot, first)..(group, depot, start + length));
-            windows.map(move |(_, entries)| &entries[..entries.partition_point(|entry| entry.0 <= time)])
-        });
-        let tally = parts.clone().filter_map(<[Entry]>::last).fold(Tally::EMPTY, |tally, last| tally.and(last.2));
-        self.question.result(tally, parts.flatten().map(|entry| entry.1))
+        let parts =
+            covered.flat_map(|(depot, _, time)| self.totals(group, depot, start).map(move |total| (total, time)));
+        let tally = parts.clone().map(|(total, time)| total.tally_at(time)).fold(Tally::EMPTY, Tally::and);
+        self.question.result(tally, parts.flat_map(|(total, time)| total.terms_at(time)))
     }
 
     fn over_latest(&self, depot: usize, sensors: &[usize], time: Time, scene: &Scene) -> Vec<i64> {
@@ -396,37 +433,37 @@ impl Watch {
                 return None;
             }
             let labels = &scene.roster.depots[depot].sensors[sensor].labels;
-            let chain = truth.current_chain(sensor, time);
+            let chain = truth.chain(sensor, time);
             let mut run = chain.take_while(|fact| self.question.accepts(labels, fact)).peekable();
             let last = *run.peek()?;
             let held_for = self.question.held_for.unwrap_or(0);
             let has_held = run.any(|first| last.logged.reading.time - first.logged.reading.time >= held_for);
-            self.question.term(labels, last).filter(|_| has_held)
+            self.question.term(labels, &last).filter(|_| has_held)
         };
         sensors.iter().filter_map(value).collect()
     }
 
-    /// Whether a row's window was open when one of its depots was reset, and when one was retired. "Windows that were open at
-    /// `reset_at` stay within bound and may never settle." The contract allows a retirement no such thing.
+    /// Whether a row's window was open when a hole ended one of its depots' stays, and when one was retired. After a hole "its open windows
+    /// may never settle". The contract allows a retirement no such thing.
     fn unknown_parts(&self, group: &Group, row: &Row, scene: &Scene) -> [bool; 2] {
         let Some((start, every)) = row.window.zip(self.question.every) else { return [false; 2] };
         let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
         let mut truths = group.members.iter().map(|&(depot, _)| (depot, &scene.truths[depot]));
-        let was_reset = truths.clone().any(|(_, truth)| truth.resets.iter().copied().any(was_open));
-        let was_retired = truths
-            .any(|(depot, truth)| scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest())));
-        [was_reset, was_retired]
+        let has_broken = truths.clone().any(|(_, truth)| truth.breaks.iter().copied().any(was_open));
+        let was_retired =
+            truths.any(|(depot, truth)| scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest)));
+        [has_broken, was_retired]
     }
 
-    /// Whether a row has readings that were covered, and whose disk was lost before its depot had reported on this query. No
-    /// system that keeps readings only at depots could make that row both current and right, so it is held without that depot.
+    /// Whether a row has covered readings that are in a hole, which came before their depot had reported on this query. Nothing could make
+    /// that row both current and right, so it is held without that depot.
     fn is_unknowable(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
         let Some(((since, _), start)) = self.since.zip(row.window) else { return false };
         // A sliding row is held with every window that had begun by then.
-        let last = |newest| if self.question.over.is_some() { self.newest_at_reset.1 } else { newest };
+        let last = |newest| if self.question.over.is_some() { self.newest_at_break.1 } else { newest };
         group.members.iter().any(|&(depot, _)| {
             row.coverage.get(scene.sources[depot].depot.as_str()) == Some(&None)
-                && scene.truths[depot].resets.iter().any(|&(_, newest)| since <= newest && start <= last(newest))
+                && scene.truths[depot].breaks.iter().any(|&(_, newest)| since <= newest && start <= last(newest))
         })
     }
 }

@@ -34,11 +34,16 @@ pub struct RuleEnd {
     overran_at: Option<Instant>,
 }
 
+/// The number of a depot's disk, unless another machine may speak for it.
+fn only_disk(truth: &DepotTruth) -> Option<usize> {
+    (!truth.events.was_cloned).then_some(truth.events.disk_faults)
+}
+
 impl RuleEnd {
     /// It ends `at` an instant that is no earlier than the present.
     pub fn new(at: Instant, truth: &DepotTruth, reached: Reached) -> RuleEnd {
-        let logged_by = truth.last_logged_at().zip(truth.only_disk());
-        RuleEnd { at, reached, logged_by, cursors_reported: truth.cursors_reported(), overran_at: None }
+        let logged_by = truth.events.last_logged_at.zip(only_disk(truth));
+        RuleEnd { at, reached, logged_by, cursors_reported: truth.reports().len(), overran_at: None }
     }
 
     /// Call whenever the depot has been covered `to` a later time under the rule.
@@ -54,9 +59,9 @@ impl RuleEnd {
 
     /// Call when the rule has ended at `until` in the depot's log.
     pub fn check_place(&self, truth: &DepotTruth, until: Time, has_periods: bool) -> Result<()> {
-        let Some((logged_by, _)) = self.logged_by.filter(|it| truth.only_disk() == Some(it.1)) else { return Ok(()) };
+        let Some((logged_by, _)) = self.logged_by.filter(|it| only_disk(truth) == Some(it.1)) else { return Ok(()) };
         // A period confirms a run by log time alone. A restart can take that back as far as the last reading.
-        let has_restarted = truth.starts.last().is_some_and(|start| start.0 > self.reached.at - TOLERANCE);
+        let has_restarted = truth.events.starts.last().is_some_and(|start| start.0 > self.reached.at - TOLERANCE);
         let reached = self.reached.log_time.filter(|_| !has_restarted && has_periods).map(|time| time - TOLERANCE);
         let least = reached.map_or(logged_by, |time| time.max(logged_by));
         ensure!(until >= least, "a rule ends too early: at {until}, and not {least}");

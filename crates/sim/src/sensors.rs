@@ -7,6 +7,9 @@ use tiertrack_query::{MAX_VALUE, Millis, Reading, Time};
 
 use super::pick;
 
+/// In readings.
+const MEMORY: usize = 60;
+
 /// How a sensor's value moves, in and around the range that conditions test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Temper {
@@ -26,6 +29,8 @@ struct Sensor {
     quiet_until: Time,
     buffers: bool,
     unsent: Vec<Reading>,
+    /// The last readings that it has sent.
+    memory: VecDeque<Reading>,
 }
 
 pub struct Sensors {
@@ -36,17 +41,14 @@ pub struct Sensors {
     temper: Option<Temper>,
     sensors: Vec<Sensor>,
     last_batch: Vec<Reading>,
-    /// The last minute's batches, and whether the next that is taken has them all again.
-    sent: VecDeque<Vec<Reading>>,
-    pub resends: bool,
     /// Minutes of once-a-minute readings that the first sensor sends ahead of its others, until they are taken.
     pub history: i64,
 }
 
 impl Sensors {
     pub fn new(rng: Rng, unruly: bool) -> Sensors {
-        let (sensors, last_batch, sent) = Default::default();
-        Sensors { rng, unruly, temper: None, sensors, last_batch, sent, resends: false, history: 0 }
+        let (sensors, last_batch) = Default::default();
+        Sensors { rng, unruly, temper: None, sensors, last_batch, history: 0 }
     }
 
     pub fn set_temper(&mut self, temper: Temper) {
@@ -60,6 +62,16 @@ impl Sensors {
     #[cfg(test)]
     pub fn kill_first(&mut self) {
         (self.sensors[0].quiet_until, self.sensors[0].buffers) = (Time::MAX, false);
+    }
+
+    pub fn remember(&mut self, reading: Reading) {
+        let memory = &mut self.sensors[usize::from(reading.sensor)].memory;
+        memory.push_back(reading);
+        memory.drain(..memory.len().saturating_sub(MEMORY));
+    }
+
+    pub fn memory(&self, sensor: usize) -> impl Iterator<Item = Reading> {
+        self.sensors.get(sensor).into_iter().flat_map(|sensor| sensor.memory.iter().copied())
     }
 
     /// The next batch from `count` sensors.
@@ -77,6 +89,7 @@ impl Sensors {
             quiet_until: 0,
             buffers: false,
             unsent: Vec::new(),
+            memory: VecDeque::new(),
         });
         let one_in = |rng: &mut Rng, odds: u32| self.unruly && rng.u32(0..odds) == 0;
 
@@ -98,11 +111,6 @@ impl Sensors {
             }
         }
         self.last_batch.clone_from(&batch);
-        if self.resends {
-            batch.splice(..0, self.sent.iter().flatten().copied());
-        }
-        self.sent.push_back(self.last_batch.clone());
-        self.sent.drain(..self.sent.len().saturating_sub(60));
         let old = |minute: i64| Reading { sensor: 0, time: now - minute * 60_000, value: minute.pow(3) % 9973 - 2000 };
         batch.splice(..0, (1..=self.history).rev().map(old).filter(|_| count > 0));
         batch

@@ -1,38 +1,44 @@
 //! One depot's machine: the process if it is running, its disk, its clock and its sensors.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
-use tiertrack_depot::{Config, Depot, Incoming, Pace};
-use tiertrack_query::{Log, Millis, Reading, Time, Version};
+use tiertrack_depot::{Config, Depot, Pace};
+use tiertrack_query::{Mark, Millis, Reading, Time};
 
-use super::clock::{Clock, DAY, EPOCH, Instant, NEVER};
+use super::clock::{Clock, Instant, NEVER};
 use super::delivery::Delivery;
 use super::disk::Disk;
-use super::distinct::Offers;
 use super::plan::Plan;
 use super::question::LONGEST_FOR;
-use super::roster::{self, Node, Roster};
+use super::roster::{Node, Roster};
 use super::sensors::Sensors;
-use super::truth::{DepotTruth, Excuses, History, Logged, YEAR_2000};
-use super::wrong_boots::is_years_out;
+use super::survivors::Holdings;
 
 pub struct Site {
     pub process: Option<Depot<Disk>>,
     /// The disk, while no process has it.
     idle_disk: Disk,
-    pub backup: Option<(Disk, History)>,
+    /// Which of its depot's disks that is, what it holds, and its mark when the judge last read it.
+    pub disk_number: usize,
+    pub holdings: Holdings,
+    pub read_to: Mark,
+    pub backup: Option<(Disk, Holdings)>,
     pub was_full: bool,
     pub clock: Clock,
     pub sensors: Sensors,
     /// How its gateways reorder what the sensors read, if they do.
     pub delivery: Option<Delivery>,
-    pub offers: Offers,
+    /// What its gateway has heard since it last sent, and whether its next batch also has the devices' memories.
+    pub heard: Vec<Reading>,
+    pub resends: bool,
+    /// Since when it has answered every batch with an error.
+    pub refusing_since: Option<Instant>,
     /// The hubs on its command line, which fleet changes leave as it is.
     pub hubs: Vec<usize>,
     retention: Millis,
     pub look_back: Pace,
     pub boot: u64,
-    warm_at: Instant,
+    pub warm_at: Instant,
     pub wake_at: Instant,
     pub feed_at: Instant,
     /// The log time at which this process last rejected a reading.
@@ -41,8 +47,9 @@ pub struct Site {
     pub logged_under_old_labels: u64,
     /// The log time of its upload of old readings, if it has had one.
     pub history_logged_at: Option<tiertrack_query::Time>,
-    /// Of every report, from any of its disks.
-    pub cursors: Vec<tiertrack_protocol::Cursor>,
+    /// The covered time up to which its holes have been judged, and whether it has since given up on one for good reason.
+    pub judged_to: Time,
+    pub may_break: bool,
 }
 
 impl Site {
@@ -55,12 +62,17 @@ impl Site {
         Site {
             process: None,
             idle_disk: Disk::default(),
+            disk_number: 0,
+            holdings: Holdings::default(),
+            read_to: Mark::default(),
             backup: None,
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
             delivery: None,
-            offers: Offers::default(),
+            heard: Vec::new(),
+            resends: false,
+            refusing_since: None,
             hubs,
             retention: plan.retention,
             look_back: plan.look_back,
@@ -68,7 +80,8 @@ impl Site {
             warm_at: 0,
             wake_at: NEVER,
             history_logged_at: None,
-            cursors: Vec::new(),
+            judged_to: -1,
+            may_break: false,
             feed_at: rng.i64(0..1000),
             rejected_at: None,
             logged_under_old_labels: 0,
@@ -96,7 +109,7 @@ impl Site {
         };
         let depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
         (self.warm_at, self.wake_at) = (at + depot.warm_up(self.clock.now(at)), at);
-        (self.process, self.rejected_at) = (Some(depot), None);
+        (self.process, self.rejected_at, self.refusing_since) = (Some(depot), None, None);
         Ok(())
     }
 
@@ -105,76 +118,7 @@ impl Site {
         (self.process, self.wake_at, self.idle_disk.failed) = (None, NEVER, false);
     }
 
-    /// Sends the sensors' next batch, and tells `truth` what became of it.
-    pub fn feed(
-        &mut self,
-        at: Instant,
-        entry: &roster::Depot,
-        truth: &mut DepotTruth,
-        true_clocks: bool,
-    ) -> Result<()> {
-        let mut batch = self.sensors.batch(entry.sensors.len(), EPOCH + at);
-        batch.retain(|&Reading { sensor, time, .. }| {
-            let (device, name) = (usize::from(sensor), &entry.sensors[usize::from(sensor)].name);
-            let newest = entry.sensors.iter().rfind(|it| it.name == *name).expect("it has that name");
-            let seconds = newest.profile_in(Version::MAX).period.map_or(1, |period| period / 1000);
-            entry.device(name) == Some(device) && (time / 1000 + device as i64) % seconds == 0
-        });
-        if let Some(delivery) = &mut self.delivery {
-            batch = delivery.reorder(batch);
-        }
-        self.send(at, &batch, entry, truth, true_clocks)
-    }
-
-    pub fn send(
-        &mut self,
-        at: Instant,
-        batch: &[Reading],
-        entry: &roster::Depot,
-        truth: &mut DepotTruth,
-        true_clocks: bool,
-    ) -> Result<()> {
-        let Some(depot) = self.process.as_mut().filter(|_| at >= self.warm_at) else { return Ok(()) };
-        let (now, boot) = (self.clock.now(at), self.boot);
-        let named = |&Reading { sensor, time, value }| {
-            Ok(Incoming { sensor: &entry.sensors[usize::from(sensor)].name, time, value })
-        };
-        self.offers.sent(batch);
-        let Ok(receipt) = depot.ingest(now, batch.iter().map(named)) else {
-            if let Some((logged_at, readings)) = depot.log_mut().unacknowledged.take() {
-                let layout = depot.layout().context("a depot with no layout has logged")?;
-                for reading in readings {
-                    let name = &layout.sensors[usize::from(reading.sensor)].name;
-                    let (device, sensor) = entry
-                        .device(name)
-                        .zip(entry.named(name, layout.fleet))
-                        .context("an unknown sensor was logged")?;
-                    let reading = Reading { sensor: sensor as u16, ..reading };
-                    truth.log(Logged { reading, device, fleet: layout.fleet, logged_at, boot, at });
-                }
-            }
-            return Ok(());
-        };
-        self.sensors.resends = false;
-        if receipt.logged_at.is_some() && std::mem::take(&mut self.sensors.history) > 0 {
-            self.history_logged_at = receipt.logged_at;
-        }
-        let error = receipt.logged_at.map_or(0, |logged_at| logged_at - (EPOCH + at));
-        ensure!(!true_clocks || error.abs() <= 250, "log time is not true: by {error} ms");
-        let log_time = depot.status(now).log_time;
-        ensure!(!is_years_out(log_time, at), "log time has followed a wrong clock: to {log_time}");
-        let clock = if (now.wall.to_time() - log_time).abs() > 7 * DAY { log_time } else { now.wall.to_time() };
-        self.rejected_at = self.rejected_at.max((!receipt.rejected.is_empty()).then_some(log_time));
-        let sensor_for = &|reading: Reading| {
-            let no = entry.named(&entry.sensors[usize::from(reading.sensor)].name, receipt.fleet)?;
-            entry.sensors[no].profile_in(receipt.fleet).admits(reading.value).then_some(no)
-        };
-        let is_outdated = |&reading: &Reading| sensor_for(reading).is_some_and(|no| entry.sensors[no].retired);
-        self.logged_under_old_labels += u64::from(receipt.rejected.is_empty() && batch.iter().any(is_outdated));
-        let rejected = receipt.rejected.iter().map(|(index, why)| (batch[*index], why));
-        let is_good =
-            |reading: Reading| sensor_for(reading).is_some() && (YEAR_2000..=clock + 60_000).contains(&reading.time);
-        rejected.filter(|it| is_good(it.0)).for_each(|(reading, why)| self.offers.rejected(reading, why));
-        truth.receipt(batch, &receipt, boot, at, Excuses { sensor_for, clock, gaps: depot.log().gaps() })
+    pub fn image(&self) -> (Disk, Holdings) {
+        (self.log().copy(), self.holdings.clone())
     }
 }

@@ -1,26 +1,23 @@
 //! Faults that take history away: damage to a depot's log, and roots that go back to a backup or start anew after logs
 //! have been trimmed. Each fails the run if it had no effect.
 
-use std::ops::ControlFlow;
-
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Log, Millis, Time};
+use tiertrack_query::{Log, Mark, Millis, Time};
 
 use super::action::Action;
+use super::disk::Disk;
 use super::net::Host;
 use super::oracle::Oracle;
 use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
-use super::trial::Counts;
+use super::survivors::Holdings;
+use super::truth::Written;
 use super::world::World;
 
 /// Long enough for every depot to have logged, saved its totals and trimmed once.
 const CALM_START: Millis = 70_000;
-/// So many seeds must between them meet each of these outcomes.
-const ENOUGH_SEEDS: u64 = 300;
-const OUTCOMES: [&str; 4] = ["ranges_lost_to_damage", "ranges_lost_to_trimming", "harmless_damage", "resets_for_gaps"];
 
 /// The roots' state at some moment, what was true of it, and how far the archive had been checked.
 #[derive(Clone)]
@@ -32,10 +29,8 @@ impl Plan {
         let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x5707_a6e5));
         let with_sensors = (0..plan.roster.depots.len()).filter(|&depot| !plan.roster.depots[depot].sensors.is_empty());
         let depot = rng.choice(Vec::from_iter(with_sensors)).filter(|_| rng.u32(0..4) == 0)?;
-        plan.steps.retain(|(_, action)| match *action {
-            Action::Wipe { depot: other } | Action::Restore { depot: other } => other != depot,
-            action => !action.changes_the_fleet(),
-        });
+        plan.steps.retain(|(_, action)| !action.changes_the_fleet());
+        plan.may_damage_nothing = true;
         plan.steps.iter_mut().for_each(|step| step.0 += CALM_START);
         let end = plan.steps.last().map_or(0, |step| step.0).clamp(2 * CALM_START, 3 * CALM_START);
         let kind = rng.u32(0..5);
@@ -63,29 +58,49 @@ impl Plan {
 }
 
 impl World {
+    pub fn replace_disk(&mut self, depot: usize, image: (Disk, Holdings)) -> Result<()> {
+        self.stop(Node::Depot(depot), Host::Off);
+        let (site, truth) = (&mut self.sites[depot], &mut self.oracle.truths[depot]);
+        (*site.disk(), site.holdings) = image;
+        let lacks_some = truth.events.written.between(truth.mark(), site.log().tip().mark).is_err();
+        truth.owes_reset = lacks_some.then_some(truth.covered_to);
+        self.note_disk_fault(depot)
+    }
+
+    fn note_disk_fault(&mut self, depot: usize) -> Result<()> {
+        let (site, events) = (&mut self.sites[depot], &mut self.oracle.truths[depot].events);
+        (events.disk_faults, events.last_logged_at) = (events.disk_faults + 1, None);
+        site.disk_number = events.disk_faults;
+        events.written.take_away_all_but(&Written::held_by(site.log())?);
+        Ok(())
+    }
+
     pub fn damage(&mut self, depot: usize, percent: u8, batches: usize) -> Result<()> {
-        let (node, site) = (Node::Depot(depot), &mut self.sites[depot]);
-        let in_use = site.process.as_ref().map(|it| it.status(site.clock.now(self.now)).totals_saved_to);
-        let saved_to = in_use.unwrap_or_else(|| site.disk().saved_to);
+        let node = Node::Depot(depot);
         let was_up = self.net.host(node) == Host::Up;
         self.stop(node, Host::Dead);
         self.survey_paths();
-        let (disk, mut times) = (self.sites[depot].disk(), Vec::new());
-        disk.replay(-1, Time::MAX, &mut |logged_at, _| {
-            times.push(logged_at);
-            ControlFlow::Continue(())
-        })?;
-        // A disk that has just been replaced may have nothing to damage.
-        if times.is_empty() && self.plan.may_damage_nothing {
-            return if was_up { self.start(node) } else { Ok(()) };
-        }
+        let times = Written::times_of_readings(self.sites[depot].log())?;
         let first = times.len().saturating_sub(1) * usize::from(percent.min(100)) / 100;
-        let hit = times.get(first).zip(times[first..].iter().take(batches).next_back());
-        let gap = hit
-            .and_then(|(from, to)| disk.damage(from - 1, *to))
-            .context("a fault had no effect: no batch to damage")?;
-        self.oracle.truths[depot].damaged(gap, Some(gap.to) <= saved_to);
+        match times.get(first).zip(times[first..].iter().take(batches).next_back()) {
+            Some((from, to)) => self.damage_between(depot, from - 1, *to)?,
+            // A disk that has just been replaced may have nothing to damage.
+            None => ensure!(self.plan.may_damage_nothing, "a fault had no effect: no batch to damage"),
+        }
         if was_up { self.start(node) } else { Ok(()) }
+    }
+
+    /// Destroys what a stopped depot has with `after < logged_at <= to`.
+    pub fn damage_between(&mut self, depot: usize, after: Time, to: Time) -> Result<()> {
+        let (site, events) = (&mut self.sites[depot], &mut self.oracle.truths[depot].events);
+        let held = Written::held_by(site.log())?;
+        let gap = site.disk().damage(after, to).context("a fault had no effect: no batch to damage")?;
+        let lines = held.into_iter().filter_map(|(boot, count)| events.written.get(Mark { count, boot }));
+        let readings = lines.filter(|line| gap.holds(line.logged_at)).filter_map(|line| line.reading());
+        let sensors = &self.oracle.roster.depots[depot].sensors;
+        site.holdings.destroy(&readings.map(|it| (sensors[usize::from(it.sensor)].id, it.time)).collect());
+        events.damage.push(gap);
+        self.note_disk_fault(depot)
     }
 
     pub fn back_up_roots(&mut self) {
@@ -114,32 +129,21 @@ impl World {
 
     /// Tells the oracle how far each log has been trimmed.
     pub fn note_trimming(&mut self) {
-        for (site, truth) in self.sites.iter_mut().zip(&mut self.oracle.truths) {
-            site.disk().gaps().first().filter(|gap| gap.after < 0).into_iter().for_each(|gap| truth.trimmed(*gap));
+        let copies = self.copies.iter_mut().map(|(&depot, copy)| (depot, &mut copy.site));
+        for (depot, site) in self.sites.iter_mut().enumerate().chain(copies) {
+            let to = site.log().gaps().first().filter(|gap| gap.after < 0).map(|gap| gap.to);
+            for trimmed_to in [&mut site.holdings.trimmed_to, &mut self.oracle.truths[depot].events.trimmed_to] {
+                *trimmed_to = to.max(*trimmed_to);
+            }
         }
     }
 
     /// For a network at rest.
     pub fn check_damage_is_shown(&self) -> Result<()> {
         for source in &self.shown.0.sources {
-            let files = self.oracle.truths[source.depot[1..].parse::<usize>()?].damaged_files();
+            let files = self.sites[source.depot[1..].parse::<usize>()?].holdings.damaged_files;
             ensure!(usize::from(source.damaged_files) == files, "damage is not shown: {files} files, but {source:?}");
         }
         Ok(())
     }
-
-    pub fn storage_outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        let total = |at: usize| self.oracle.truths.iter().map(|truth| truth.storage_outcomes()[at] as u64).sum();
-        OUTCOMES.into_iter().zip((0..).map(total))
-    }
-}
-
-/// An outcome that these faults are there to cause, and that a long run never met.
-pub fn never_met(seeds: u64, exercised: &Counts) -> Option<&'static str> {
-    OUTCOMES
-        .into_iter()
-        .chain(super::corrections::OUTCOMES)
-        .chain([super::rewinds::OUTCOME])
-        .chain(super::resets::OUTCOMES)
-        .find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
 }

@@ -1,6 +1,6 @@
 //! One seed from start to finish: its plan, and then what is demanded once the faults are over.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -8,9 +8,10 @@ use tiertrack_protocol::Tuning;
 use tiertrack_query::Millis;
 
 use super::action::Action;
-use super::distinct::Term;
 use super::gap::Gaps;
 use super::plan::{Ending, Plan};
+use super::roster::Node;
+use super::truth::DepotTruth;
 use super::world::World;
 
 /// Long enough after the last fault for promise 6 to have applied for a few beats.
@@ -21,6 +22,11 @@ const REST_WITHIN: Millis = 20 * 60_000;
 /// Each costs three more passes over the log.
 const CURSORS_WITHOUT_NOTE: usize = 2;
 
+/// So many seeds must between them meet each of these outcomes, and those of [`super::corrections`].
+const ENOUGH_SEEDS: u64 = 300;
+const OUTCOMES: [&str; 6] =
+    ["readings_late", "readings_pending", "ranges_lost", "disk_resets", "takeovers", "rows_superseded"];
+
 /// How much of each thing a run exercised.
 pub type Counts = BTreeMap<String, u64>;
 
@@ -28,7 +34,6 @@ pub type Counts = BTreeMap<String, u64>;
 pub struct Summary {
     pub exercised: Counts,
     pub gaps: Gaps,
-    pub unmet: BTreeSet<Term>,
 }
 
 pub struct Violation {
@@ -41,11 +46,10 @@ pub fn run(plan: &Plan, trace: bool) -> Result<Summary, Violation> {
     guard(|| {
         let mut world = World::new(plan.clone(), trace)?;
         play(&mut world).with_context(|| format!("at {:.3} s", world.now as f64 / 1000.0))?;
-        let unmet = if plan.ending == Ending::Unhealed { BTreeSet::new() } else { world.judge_distinct_readings()? };
         let compared = world.check_values_without_notes(CURSORS_WITHOUT_NOTE)?;
         let mut exercised = count(&mut world);
         exercised.insert("cursors_checked_without_note".into(), compared);
-        Ok(Summary { exercised, gaps: world.oracle.gaps, unmet })
+        Ok(Summary { exercised, gaps: world.oracle.gaps })
     })
 }
 
@@ -86,14 +90,31 @@ pub(super) fn play(world: &mut World) -> Result<()> {
             world.act(Action::Heal).and_then(|()| world.run_for(AFTERMATH)).and_then(|()| come_to_rest(world))?
         }
     }
+    if let Some(depot) = world.plan.rebuilt_at_rest.filter(|_| world.plan.ending != Ending::Unhealed) {
+        rebuild(world, depot).context("after a rebuild at rest")?;
+    }
     (0..world.relays.len()).try_for_each(|hub| world.audit_hub_disk(hub))?;
     world.control.recover(world.now)?;
     world.look(true)
 }
 
+/// A depot that is rebuilt from the copies alone must have the values that it had, which the oracle checks in every row. And nothing can
+/// be left that a further rebase would find.
+fn rebuild(world: &mut World, depot: usize) -> Result<()> {
+    let before = world.oracle.truths[depot].facts.len();
+    world.plan.ending = Ending::Healed;
+    world.act(Action::Wipe { depot })?;
+    world.act(Action::Start { node: Node::Depot(depot) })?;
+    come_to_rest(world)?;
+    let new = world.oracle.truths[depot].facts.get(before);
+    ensure!(new.is_none(), "a second rebase found a reading: {new:?}");
+    Ok(())
+}
+
 /// Stops the sensors, and waits for everything to be in its place.
 pub fn come_to_rest(world: &mut World) -> Result<()> {
     world.feeding = false;
+    world.drain_copies()?;
     let give_up_at = world.now + REST_WITHIN;
     loop {
         world.run_for(4000)?;
@@ -114,39 +135,48 @@ fn check_rest(world: &mut World) -> Result<()> {
     for source in &answers.sources {
         ensure!(source.hub == source.home, "a depot has not gone home: {source:?}");
     }
-    for depot in world.oracle.roster.working_depots() {
-        world.oracle.truths[depot].check_all_counted().with_context(|| format!("d{depot}"))?;
-    }
+    world.check_survivors_count()?;
     world.check_damage_is_shown()?;
     world.check_corrections_are_shown()?;
-    let gaps = world.check_all_archived()?;
-    world.oracle.gaps.extend(gaps);
+    world.check_all_archived()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
     world.check_all_copied()
 }
 
+/// An outcome that some fault is there to cause, and that a long run never met.
+pub fn never_met(seeds: u64, exercised: &Counts) -> Option<&'static str> {
+    let mut all = OUTCOMES.into_iter().chain(super::corrections::OUTCOMES);
+    all.find(|&name| seeds >= ENOUGH_SEEDS && exercised.get(name).is_none_or(|&count| count == 0))
+}
+
 fn count(world: &mut World) -> Counts {
     let (oracle, trimmed) = (&world.oracle, world.sites.iter_mut().map(|site| u64::from(site.disk().trimmed)).sum());
+    let total = |count: fn(&DepotTruth) -> usize| oracle.truths.iter().map(count).sum::<usize>() as u64;
     let totals = [
         ("seconds", world.now as u64 / 1000),
         ("commands", world.control.state.version()),
-        ("readings", oracle.truths.iter().map(|truth| truth.facts.len() as u64).sum()),
+        ("readings", total(|truth| truth.facts.len())),
         ("rows_checked", oracle.rows_checked),
         ("rows_held", oracle.rows_held),
         ("throttled_snapshots", world.throttled_snapshots),
-        ("disk_resets", oracle.truths.iter().map(|truth| truth.resets.len() as u64).sum()),
+        ("disk_resets", total(|truth| truth.resets.len())),
         ("time_steps", world.timekeeping.steps),
         ("wrong_clocks_named", world.timekeeping.wrong_clocks_named),
-        ("copies_refused", world.refused_copies()),
+        ("readings_late", total(|truth| truth.facts.iter().filter(|fact| fact.next.is_some()).count())),
+        ("readings_logged_again", oracle.ledger.logged_again() as u64),
+        ("readings_pending", oracle.ledger.ever_pending() as u64),
+        ("readings_left_pending", oracle.ledger.pending().len() as u64),
+        ("ranges_lost", total(|truth| truth.lost.len())),
+        ("breaks", total(|truth| truth.breaks.len())),
+        ("takeovers", total(|truth| truth.takeovers)),
+        ("rows_superseded", oracle.rows_superseded),
         ("logs_trimmed", trimmed),
         ("readings_archived", world.store.found),
         ("readings_lost_unarchived", world.store.excused),
     ];
     let mut counts: Counts = totals
         .into_iter()
-        .chain(world.storage_outcomes())
         .chain(world.correction_outcomes())
-        .chain(world.reset_outcomes())
         .chain(world.hub_copies.outcomes())
         .chain(oracle.excursions.outcomes())
         .map(|(name, count)| (name.to_owned(), count))

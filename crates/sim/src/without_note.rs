@@ -28,11 +28,11 @@ impl World {
             return Ok(0);
         }
         let mut compared = 0;
-        for site in &self.sites {
+        for (site, truth) in self.sites.iter().zip(&self.oracle.truths) {
             let Some(depot) = site.process.as_ref().filter(|it| it.check_ready().is_ok()) else { continue };
             let status = depot.status(site.clock.now(self.now));
             let start = depot.log().last_time().unwrap_or(0).max(status.log_time) + 2000;
-            let cursors = Vec::from_iter(&site.cursors);
+            let cursors = Vec::from_iter(truth.reports().iter().map(|it| &it.cursor).filter(|it| truth.covers(**it)));
             if cursors.is_empty() {
                 continue;
             }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use fastrand::Rng;
 use tiertrack_hub::{self as hub, ArchiveReply, Hub};
 use tiertrack_protocol::answers::Answers;
-use tiertrack_protocol::message::{DepotToHub, HubToRoot};
+use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToRoot};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
@@ -19,6 +19,7 @@ use super::archive::Store;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
+use super::holes::Reach;
 use super::hostile::Forger;
 use super::hub_copies::HubCopies;
 use super::hub_disks::HubDisk;
@@ -32,6 +33,7 @@ use super::site::Site;
 use super::storage::RootBackup;
 use super::tap::{Tap, Tracer};
 use super::timekeeping::{Occasion, Timekeeping};
+use super::truth::Report;
 
 pub struct Relay {
     pub process: Option<Hub>,
@@ -78,6 +80,7 @@ pub struct World {
     pub hub_copies: HubCopies,
     pub oracle: Oracle,
     pub progress: Progress,
+    pub reach: Reach,
     pub timekeeping: Timekeeping,
     pub root_backup: Option<RootBackup>,
     /// Faults that wait for a move, each with the most that it then waits; and the one that a move has set off.
@@ -123,6 +126,7 @@ impl World {
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
+            reach: Reach::default(),
             timekeeping: Timekeeping::new(),
             root_backup: None,
             ambushes: Vec::new(),
@@ -148,6 +152,10 @@ impl World {
     #[cfg(test)]
     pub fn take_recorder(&mut self) -> super::conversations::Recorder {
         self.tracer.take().unwrap_or_default().recorder
+    }
+
+    pub fn is_traced(&self) -> bool {
+        self.tracer.is_some()
     }
 
     pub fn note(&self, line: fmt::Arguments) {
@@ -208,7 +216,7 @@ impl World {
                 let site = &mut self.sites[depot];
                 site.start(&mut self.rng, now)?;
                 let began = site.process.as_ref().map(|it| (now, it.status(site.clock.now(now)).log_time));
-                self.oracle.truths[depot].starts.extend(began);
+                self.oracle.truths[depot].events.starts.extend(began);
             }
             Node::Copy(depot) => {
                 let mut rng = self.rng.fork();
@@ -236,7 +244,7 @@ impl World {
             }
             Node::Root(root) => self.control.start_root(&mut self.rng, now, root),
         }
-        Ok(())
+        self.read_disk(node).map(drop)
     }
 
     pub fn pause(&mut self, node: Node) {
@@ -276,23 +284,28 @@ impl World {
         self.election_at = self.now + self.rng.i64(300..2500);
     }
 
-    pub fn feed(&mut self, depot: usize) -> Result<()> {
-        let (site, node) = (&mut self.sites[depot], Node::Depot(depot));
-        site.feed_at = if self.feeding { self.now + self.rng.i64(950..1050) } else { NEVER };
-        if self.feeding && self.net.host(node) != Host::Paused {
-            let (entry, truth) = (&self.oracle.roster.depots[depot], &mut self.oracle.truths[depot]);
-            let verdict = site.feed(self.now, entry, truth, self.plan.true_clocks).context(node);
-            self.unless_lied_to(verdict)?;
-            self.survives_its_write(depot);
-        }
-        Ok(())
+    /// Whether the oracle checks it. The promises assume honest nodes.
+    pub fn is_judged(&self) -> bool {
+        self.forger.is_none() && !self.has_own_checker
     }
 
-    /// Sends a depot one batch, and checks its receipt. Each sensor is given by any number that its name has had there.
-    #[cfg(test)]
-    pub fn send(&mut self, depot: usize, batch: &[tiertrack_query::Reading]) -> Result<()> {
-        let (entry, truth) = (&self.oracle.roster.depots[depot], &mut self.oracle.truths[depot]);
-        self.sites[depot].send(self.now, batch, entry, truth, self.plan.true_clocks)
+    pub fn if_judged(&self, verdict: Result<()>) -> Result<()> {
+        if self.is_judged() { verdict } else { Ok(()) }
+    }
+
+    /// The machine of a depot, or of its copy.
+    pub fn site(&self, node: Node) -> &Site {
+        match node {
+            Node::Copy(depot) => &self.copies[&depot].site,
+            node => &self.sites[node.depot().expect("only a depot has a site")],
+        }
+    }
+
+    pub fn site_mut(&mut self, node: Node) -> &mut Site {
+        match node {
+            Node::Copy(depot) => self.copy(depot),
+            node => &mut self.sites[node.depot().expect("only a depot has a site")],
+        }
     }
 
     /// Checks what the root would answer now.
@@ -318,6 +331,8 @@ impl World {
         }
         self.shown = (answers, demands);
         self.check_copies()?;
+        self.check_holes()?;
+        self.check_intake()?;
         self.control.state.assert_invariants();
         self.control.state.audit_allowances(false).map_err(|why| anyhow!("allowance is overdrawn: {why}"))
     }
@@ -394,13 +409,16 @@ impl World {
             Node::Depot(depot) => {
                 let process = self.sites[depot].process.as_mut().expect("only a running depot is stepped");
                 let effects = process.step(now, arrival.event());
+                self.read_disk(node)?;
                 if !self.survives_its_write(depot) {
                     return Ok(());
                 }
                 effects
             }
             Node::Copy(depot) => {
-                self.copy(depot).process.as_mut().expect("only a running copy is stepped").step(now, arrival.event())
+                let process = self.copy(depot).process.as_mut().expect("only a running copy is stepped");
+                let effects = process.step(now, arrival.event());
+                self.read_disk(node).map(|_| effects)?
             }
         };
         self.perform(node, effects)
@@ -438,7 +456,7 @@ impl World {
         self.perform(Node::Hub(hub), effects)
     }
 
-    fn survives_its_write(&mut self, depot: usize) -> bool {
+    pub fn survives_its_write(&mut self, depot: usize) -> bool {
         let failed = self.sites[depot].disk().failed;
         if failed {
             self.note(format_args!("d{depot} loses power"));
@@ -456,21 +474,10 @@ impl World {
             lines.into_iter().flatten().for_each(|line| self.note(format_args!("{node} {line}")));
             if let Node::Depot(depot) | Node::Copy(depot) = node {
                 for message in self.reports.read(node, &effect) {
-                    if let DepotToHub::Report(report) = message {
-                        // One that stops short of the present confirms only the moment that it reaches.
-                        let is_copy = node == Node::Copy(depot);
-                        let site = if is_copy { &self.copies[&depot].site } else { &self.sites[depot] };
-                        if let Some(process) = &site.process {
-                            self.hub_copies.note_report(depot, site.boot, process.log(), report.cursor.time)?;
-                        }
-                        let log_time = site.process.as_ref().map(|it| it.status(site.clock.now(now)).log_time);
-                        let short = log_time.filter(|_| report.behind).map_or(0, |time| time - report.cursor.time);
-                        // And none, if a sensor passes for active there only by a reading from before the depot's start.
-                        let vouches = !report.behind || report.confirmed > Mono::ZERO;
-                        let at = (now - short.max(0), vouches);
-                        let marks = report.cursor.mark.map(|mark| (mark, site.log().of_readings(mark)));
-                        self.sites[depot].cursors.push(report.cursor);
-                        self.oracle.truths[depot].reported(report.cursor, at, is_copy, marks);
+                    match message {
+                        DepotToHub::Report(report) => self.note_report(node, depot, &report)?,
+                        DepotToHub::Lost { .. } => self.note_giving_up(node)?,
+                        _ => {}
                     }
                 }
             }
@@ -480,6 +487,24 @@ impl World {
             };
             self.net.apply(now, node, effect);
         }
+        Ok(())
+    }
+
+    fn note_report(&mut self, node: Node, depot: usize, report: &DepotReport) -> Result<()> {
+        let (now, cursor) = (self.now, report.cursor);
+        let site = if node == Node::Copy(depot) { &self.copies[&depot].site } else { &self.sites[depot] };
+        let process = site.process.as_ref().expect("only a running depot reports");
+        self.hub_copies.note_report(depot, site.boot, process.log(), cursor.time)?;
+        let logged = self.oracle.truths[depot].events.written.mark_at(site.read_to, cursor.time);
+        ensure!(
+            !self.is_judged() || logged == Some(cursor.mark()),
+            "a cursor is not of its log: {node} had {logged:?} then, but {cursor:?}"
+        );
+        // One that stops short of the present confirms only the moment that it reaches.
+        let short = if report.behind { process.status(site.clock.now(now)).log_time - cursor.time } else { 0 };
+        // And none, if a sensor passes for active there only by a reading from before the depot's start.
+        let vouches = !report.behind || report.confirmed > Mono::ZERO;
+        self.oracle.truths[depot].reported(Report { cursor, at: now - short.max(0), vouches, disk: site.disk_number });
         Ok(())
     }
 
@@ -509,7 +534,8 @@ impl World {
         ensure!(!matches!(applied.outcome, Outcome::Refused(_)), "a good change was refused: {:?}", applied.outcome);
         if let Some(edit) = proposal.edit {
             let is_fleet = matches!(edit, Edit::Fleet(_));
-            self.oracle.edited(edit, asked_at, &self.control.state);
+            let moved_at = if let Outcome::Fleet(diff) = &applied.outcome { diff.moved_at } else { None };
+            self.oracle.edited(edit, asked_at, moved_at, &self.control.state)?;
             let standing = |site: &Site| {
                 let depot = site.process.as_ref()?;
                 Some((

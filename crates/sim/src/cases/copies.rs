@@ -212,7 +212,7 @@ fn restore_and_reset(world: &mut World) {
 
 fn run_a_copy(world: &mut World) {
     after(world, Action::StartCopy { depot: 1 }, 30_000);
-    assert_eq!(world.refused_copies(), 1);
+    assert_eq!(world.control.state.copied_depots().count(), 1);
 }
 
 fn pause_the_original(world: &mut World) {

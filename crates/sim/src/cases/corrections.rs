@@ -293,7 +293,7 @@ fn with_the_note_deleted_every_value_at_every_cursor_is_the_same() {
     }
     let facts = &tiertrack_query::Log::tip(world.sites[0].log()).facts;
     assert!(facts.heard.len() >= 5 && facts.period_changes.len() >= 2, "{facts:?}");
-    let cursors = world.sites[0].cursors.len() as u64;
+    let cursors = world.oracle.truths[0].reports().len() as u64;
     assert!(cursors > 40);
     assert_eq!(world.check_values_without_notes(usize::MAX).unwrap(), cursors);
 }

@@ -1,7 +1,9 @@
 //! The oracle must complain of what an honest network never does. Each test shows it something false, after a true run.
 
-use tiertrack_depot::Receipt;
-use tiertrack_query::{Millis, Reading, Time};
+use tiertrack_depot::{Incoming, Receipt};
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::{Millis, Reading};
 
 use super::fixtures::count;
 use super::resets::play;
@@ -9,10 +11,13 @@ use super::{HOME, after, calm, network};
 use crate::action::Action;
 use crate::clock::EPOCH;
 use crate::gap::Gap;
+use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::question::{Bound, Question};
+use crate::receipts::Exchange;
 use crate::roster::Node;
-use crate::truth::{DepotTruth, Excuses};
+use crate::trial::guard;
+use crate::truth::{DepotTruth, Report};
 use crate::world::World;
 
 const BACKUP: Action = Action::Backup { depot: 0 };
@@ -26,45 +31,76 @@ fn played(actions: &[(Action, Millis)]) -> World {
     world
 }
 
-/// The gaps that it takes to excuse the rejection of a reading, or `None` if none does.
-fn rejection(truth: &DepotTruth, reading: Reading, gaps: Vec<tiertrack_query::Gap>) -> Option<Vec<Gap>> {
-    let (mut truth, receipt) = (truth.clone(), Receipt { rejected: vec![(0, String::new())], ..Receipt::default() });
-    let may = Excuses { sensor_for: &|it| Some(it.sensor.into()), clock: EPOCH + 60_000, gaps };
-    truth.receipt(&[reading], &receipt, 1, 0, may).ok().map(|()| Vec::from_iter(truth.gaps))
+/// The kind of complaint, if there is one.
+fn complaint<T>(verdict: anyhow::Result<T>) -> String {
+    guard(|| verdict).err().map(|violation| violation.kind).unwrap_or_default()
+}
+
+/// What the oracle says if the depot answers so to one reading, and logs nothing.
+fn answered(world: &World, reading: Reading, receipt: Receipt) -> String {
+    let (entry, clock) = (&world.oracle.roster.depots[0], EPOCH + world.now);
+    let exchange = Exchange { batch: &[reading], receipt: &receipt, lines: &[], entry, clock, at: world.now };
+    complaint(exchange.check(&world.oracle.ledger, &mut Default::default()))
+}
+
+/// What it says if the root shows this.
+fn shown(world: &World, truth: &mut DepotTruth, source: &Source, cursor: Cursor) -> String {
+    complaint(truth.follow(source, cursor, &world.oracle.roster.depots[0], &mut world.oracle.ledger.clone()))
 }
 
 #[test]
-fn an_empty_disk_may_reject_nothing_newer_than_all_that_is_covered_and_its_doubt_is_counted() {
+fn whatever_the_disk_only_a_second_value_may_be_rejected_and_only_the_same_is_a_duplicate() {
+    for world in [played(&[]), played(&[(WIPE, 0)])] {
+        let counted = world.oracle.truths[0].facts[10].logged.reading;
+        let readings = [counted, Reading { time: counted.time + 1, ..counted }, Reading { value: 123_456, ..counted }];
+        let rejected = readings
+            .map(|it| answered(&world, it, Receipt { rejected: vec![(0, String::new())], ..Receipt::default() }));
+        assert_eq!(rejected, ["a good reading was rejected", "a good reading was rejected", ""]);
+        let duplicate = readings.map(|it| answered(&world, it, Receipt { duplicate: 1, ..Receipt::default() }));
+        assert_eq!(duplicate, ["", "a new reading was not logged", "a new reading was not logged"]);
+    }
+}
+
+#[test]
+fn a_reading_that_nobody_sent_may_not_be_logged() {
     let mut world = network(1, 1);
-    world.feeding = false;
-    let newest = EPOCH + world.now + 5000;
-    let batch = [(0, newest - 500), (1, newest)].map(|(sensor, time)| Reading { sensor, time, value: 0 });
-    world.send(0, &batch).unwrap();
-    world.run_for(10_000).unwrap();
-    after(&mut world, WIPE, 0);
-    let verdict = |time: Time| rejection(&world.oracle.truths[0], Reading { sensor: 0, time, value: 1 }, Vec::new());
-    let verdicts = [newest - 500, newest, newest + 1].map(verdict);
-    assert_eq!(verdicts, [Some(vec![]), Some(vec![Gap::RejectedInDoubt]), None]);
+    let (site, made_up) = (&mut world.sites[0], Incoming { sensor: "s0-0", time: EPOCH + world.now + 1, value: 0 });
+    site.process.as_mut().unwrap().ingest(site.clock.now(world.now), [Ok(made_up)]).unwrap();
+    assert_eq!(complaint(world.run_for(5000)), "a reading was logged that was never sent");
 }
 
 #[test]
-fn a_duplicate_may_be_rejected_only_if_its_own_batch_is_gone() {
-    let world = network(1, 1);
-    let (truth, logged) = (&world.oracle.truths[0], world.oracle.truths[0].facts[10].logged);
-    let gone_to = |to| vec![tiertrack_query::Gap { after: -1, to, newest: -1, end: Default::default() }];
-    let verdicts = [logged.logged_at, logged.logged_at - 1].map(|to| rejection(truth, logged.reading, gone_to(to)));
-    assert_eq!(verdicts, [Some(vec![]), None]);
+fn a_reset_needs_a_lost_disk() {
+    let world = played(&[]);
+    let source = Source { reset_at: world.shown.0.sources[0].covered_to, ..world.shown.0.sources[0].clone() };
+    let (mut truth, cursor) = (world.oracle.truths[0].clone(), world.control.state.cursor(0));
+    assert_eq!(shown(&world, &mut truth, &source, cursor), "a reset without a lost disk");
 }
 
 #[test]
 fn restored_roots_are_told_of_a_lost_disk_only_once() {
     let lost_disk = [(Action::BackupRoots, 5000), (BACKUP, 20_000), (RESTORE, 0), (START, 30_000)];
-    let mut world = played(&[&lost_disk[..], &[(Action::RestoreRoots, 45_000)]].concat());
-    let (mut source, cursor) = (world.shown.0.sources[0].clone(), world.control.state.cursor(0));
-    assert!(source.reset_at.is_some());
-    (source.reset_at, source.covered_to) = (source.covered_to, source.covered_to.map(|to| to + 1));
-    let complaint = world.oracle.truths[0].follow(&source, cursor).unwrap_err();
-    assert!(complaint.to_string().starts_with("a reset without a lost disk"), "{complaint}");
+    let world = played(&[&lost_disk[..], &[(Action::RestoreRoots, 45_000)]].concat());
+    let source = Source { reset_at: world.shown.0.sources[0].covered_to, ..world.shown.0.sources[0].clone() };
+    let (mut truth, cursor) = (world.oracle.truths[0].clone(), world.control.state.cursor(0));
+    assert_eq!(shown(&world, &mut truth, &source, cursor), "a reset without a lost disk");
+}
+
+#[test]
+fn the_log_of_an_old_image_does_not_go_on_from_the_covered_one() {
+    let world = played(&[(BACKUP, 20_000), (Action::cut(Node::Depot(0), None), 0), (RESTORE, 0), (START, 60_000)]);
+    let (truth, tip) = (&world.oracle.truths[0], world.sites[0].read_to);
+    assert!(tip.count > truth.mark().count);
+    assert_eq!(complaint(truth.events.written.between(truth.mark(), tip)), "two logs were mixed");
+    assert_eq!(complaint(world.check_survivors_count()), "an acknowledged reading was never counted");
+}
+
+#[test]
+fn a_hole_is_excused_only_once_the_plan_has_destroyed_or_hidden_every_copy() {
+    let (stop, start) = ((Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0));
+    let lose = (Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0);
+    let plans = [&[(WIPE, 0)][..], &[stop, lose, start], &[(WIPE, 0), stop], &[(WIPE, 0), stop, lose, start]];
+    assert_eq!(plans.map(|plan| played(plan).has_lasting_hole(0).unwrap()), [false, false, true, true]);
 }
 
 #[test]
@@ -72,7 +108,7 @@ fn an_old_copy_excuses_the_archive_only_of_what_it_lacks() {
     let world = played(&[(BACKUP, 20_000), (RESTORE, 0)]);
     let truth = &world.oracle.truths[0];
     let verdicts = [0, truth.facts.len() - 1].map(|no| truth.may_have_lost(&truth.facts[no].logged, true));
-    assert_eq!(verdicts, [None, Some(None)]);
+    assert_eq!(verdicts, [false, true]);
 }
 
 #[test]
@@ -96,8 +132,8 @@ fn a_report_that_does_not_confirm_in_keeps_no_depot_fresh() {
     let (source, cursor) = (&world.shown.0.sources[0], world.control.state.cursor(0));
     let confirmed_at = |vouches| {
         let mut truth = world.oracle.truths[0].clone();
-        truth.reported(cursor, (world.now + 1, vouches), false, None);
-        truth.follow(source, cursor).unwrap();
+        truth.reported(Report { cursor, at: world.now + 1, vouches, disk: 0 });
+        assert_eq!(shown(&world, &mut truth, source, cursor), "");
         truth.confirmed_at
     };
     assert_eq!([true, false].map(confirmed_at), [Some(world.now + 1), world.oracle.truths[0].confirmed_at]);

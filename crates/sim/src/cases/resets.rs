@@ -65,7 +65,7 @@ fn buffer() -> impl Iterator<Item = Millis> {
 /// The depot's source at rest, and how many of its readings were logged again.
 fn outcome(mut world: World) -> (Source, usize) {
     come_to_rest(&mut world).unwrap();
-    (world.shown.0.sources[1].clone(), world.oracle.truths[1].reset_outcomes()[0])
+    (world.shown.0.sources[1].clone(), world.oracle.ledger.logged_again())
 }
 
 fn run_ahead_and_restore(world: &mut World) {
@@ -261,7 +261,6 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
 fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
     let args = crate::Args {
         without: Vec::new(),
-        all_terms: false,
         seeds: 1,
         first: 7_001_510,
         trace: false,

@@ -103,9 +103,9 @@ fn restart_a_depot_as_a_rule_ends(has_election: bool) {
         if has_election {
             after(&mut world, Action::Depose, 0);
         }
-        let reports = world.sites[1].cursors.len();
+        let reports = world.oracle.truths[1].reports().len();
         after(&mut world, Action::Start { node }, 0);
-        while world.sites[1].cursors.len() == reports {
+        while world.oracle.truths[1].reports().len() == reports {
             world.run_for(1).unwrap();
         }
         after(&mut world, Action::Pause { node }, 300);

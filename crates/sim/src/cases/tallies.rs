@@ -175,8 +175,7 @@ fn a_run_does_not_carry_on_across_what_another_disk_counted_when_the_next_readin
     world.run_for(5000).unwrap();
     let logged_at = world.oracle.truths[1].covered_to;
     world.stop(DEPOT, Host::Off);
-    let gap = world.sites[1].disk().damage(logged_at + 4000, EPOCH + world.now - 3000).unwrap();
-    world.oracle.truths[1].damaged(gap, false);
+    world.damage_between(1, logged_at + 4000, EPOCH + world.now - 3000).unwrap();
     after(&mut world, START, 10_000);
     send(&mut world, 0, [0]);
     after(&mut world, MEND, 30_000);

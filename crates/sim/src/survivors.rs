@@ -1,0 +1,119 @@
+//! "An acknowledged reading counts once if any disk still holds it. Otherwise it is listed as pending or in conflict. It is never dropped in
+//! silence."
+//!
+//! What a disk holds is what it was seen to write, less what the plan has destroyed. A depot that deletes a reading is still held to it.
+
+use anyhow::{Result, bail, ensure};
+use foldhash::{HashMap, HashSet};
+use tiertrack_query::{Doubt, Mark, Time};
+
+use super::ledger::{Key, Ledger};
+use super::roster::Node;
+use super::world::World;
+
+/// The readings that one of a depot's disks was the first to write.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// Each with the log time that it was last written at.
+    held: HashMap<Key, Time>,
+    destroyed: Vec<(Key, Time)>,
+    pub trimmed_to: Option<Time>,
+    pub damaged_files: usize,
+}
+
+impl Holdings {
+    pub fn add(&mut self, key: Key, logged_at: Time) {
+        self.held.insert(key, logged_at);
+    }
+
+    pub fn destroy(&mut self, keys: &HashSet<Key>) {
+        self.destroyed.extend(self.held.extract_if(|key, _| keys.contains(key)));
+        self.destroyed.sort_unstable();
+        self.damaged_files += 1;
+    }
+
+    /// The first that neither counts, with this value or with an earlier one, nor is pending. What has counted may be trimmed.
+    pub fn first_owed(&self, ledger: &Ledger) -> Option<(Key, Time)> {
+        let is_trimmed =
+            |&(key, logged_at): &(Key, Time)| Some(logged_at) <= self.trimmed_to && ledger.once_counted(key);
+        let held = self.held.iter().map(|(&key, &logged_at)| (key, logged_at));
+        held.filter(|it| !is_accounted_for(ledger, it.0) && !is_trimmed(it)).min()
+    }
+}
+
+fn is_accounted_for(ledger: &Ledger, key: Key) -> bool {
+    ledger.counted(key).is_some() || ledger.was_kept(key)
+}
+
+impl World {
+    /// For a network at rest.
+    pub fn check_survivors_count(&self) -> Result<()> {
+        let ledger = &self.oracle.ledger;
+        for depot in self.oracle.roster.working_depots() {
+            let (holdings, truth) = (&self.sites[depot].holdings, &self.oracle.truths[depot]);
+            let owed = holdings.first_owed(ledger);
+            ensure!(owed.is_none(), "an acknowledged reading was never counted: d{depot} has {owed:?}");
+            let is_shown =
+                |logged_at| truth.is_listed_as_lost(logged_at) || !truth.resets.is_empty() && truth.takeovers > 1;
+            let hidden = holdings.destroyed.iter().find(|it| !is_accounted_for(ledger, it.0) && !is_shown(it.1));
+            ensure!(
+                hidden.is_none(),
+                "a destroyed reading is not listed as lost: d{depot} had {hidden:?}, {:?}",
+                truth.lost
+            );
+            let reset_at = truth.resets.last().copied();
+            ensure!(reset_at >= truth.owes_reset, "a lost disk is not shown: d{depot} at {:?}", truth.owes_reset);
+        }
+        self.check_tails_count()?;
+        self.check_pending()
+    }
+
+    /// A report can reach a hub's disk and no further.
+    fn check_tails_count(&self) -> Result<()> {
+        let (roster, ledger) = (&self.oracle.roster, &self.oracle.ledger);
+        for hub in roster.working_hubs() {
+            for (depot, boot, (after, to)) in self.hub_copies.spared(hub).filter(|it| !roster.depots[it.0].retired) {
+                let written = &self.oracle.truths[depot].events.written;
+                for mark in (after + 1..=to).map(|count| Mark { count, boot }) {
+                    let Some(reading) = written.get(mark).and_then(|line| line.reading()) else { continue };
+                    let key = (roster.depots[depot].sensors[usize::from(reading.sensor)].id, reading.time);
+                    ensure!(
+                        is_accounted_for(ledger, key),
+                        "a reading on a hub's disk was never counted: h{hub} has {key:?} of d{depot}, as {boot:x}:{}",
+                        mark.count
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What is still pending must be shown, and must be so for a fault that has no cure.
+    fn check_pending(&self) -> Result<()> {
+        let (pending, roster) = (self.oracle.ledger.pending(), &self.oracle.roster);
+        let shown: usize = self.shown.0.sources.iter().chain(&self.shown.0.retired).map(|it| it.pending as usize).sum();
+        ensure!(shown >= pending.len(), "pending readings are not shown: {shown} are, of {pending:?}");
+        if shown == 0 {
+            return Ok(());
+        }
+        let has_hole = Vec::from_iter((0..roster.depots.len()).map(|depot| self.has_lasting_hole(depot)));
+        let has_hole = has_hole.into_iter().collect::<Result<Vec<_>>>()?;
+        for &((id, time), doubt) in &pending {
+            let depots = Vec::from_iter(roster.places_of(id).map(|it| it.0));
+            let is_homeless = roster.newest_of(id).is_some_and(|it| it.retired_in.is_some());
+            let has_no_judge =
+                depots.iter().any(|&depot| roster.depots[depot].retired) || depots.len() > 1 && is_homeless;
+            let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
+            if !(depots.iter().any(|&depot| has_hole[depot]) || has_no_judge || is_ahead) {
+                bail!("a reading is pending for good: {:?} for {doubt:?}, and {} more", (id, time), pending.len() - 1);
+            }
+        }
+        for source in self.shown.0.sources.iter().filter(|it| it.pending > 0) {
+            let Ok(Node::Depot(depot)) = source.depot.parse() else { continue };
+            let mut neighbours = roster.depots[depot].sensors.iter().flat_map(|it| roster.places_of(it.id));
+            let may_be = !pending.is_empty() || neighbours.any(|it| has_hole[it.0]);
+            ensure!(may_be, "a reading that counts is still pending: {source:?}");
+        }
+        Ok(())
+    }
+}
