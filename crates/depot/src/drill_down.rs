@@ -62,6 +62,7 @@ impl DrillDown {
                 let working = (0..=SensorNo::MAX).zip(&layout.sensors).filter(|(_, sensor)| sensor.retired.is_none());
                 working.filter_map(|(no, _)| last_of(no)).collect()
             }
+            Question::Pending(..) => return Ok(None),
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
             Question::History { .. } if task.read_piece(log, numbering)? => {
                 task.stretches.iter().flat_map(Stretches::samples).collect()

@@ -56,6 +56,7 @@ impl<L: Log> Depot<L> {
                 }
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
+            HubToDepot::Relayed(_) => {}
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
             HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) => {}
             // Word from one hub may be older than a welcome from another.

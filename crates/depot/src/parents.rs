@@ -195,6 +195,7 @@ impl Parents {
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
             | DepotToHub::Offer { .. } => true,
+            DepotToHub::Relayed(_) | DepotToHub::Pending { .. } => false,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
             DepotToHub::Fetch(_) | DepotToHub::Totals(_) => false,
             DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {

@@ -13,6 +13,7 @@ use super::{ArchiveRequest, Hub, Recorded};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::inquiry::{LEADING_DEPOTS, Question, Responses, Sample, Stretches};
 use tiertrack_protocol::message::{HubToDepot, HubToRoot};
+use tiertrack_protocol::pending::PendingList;
 use tiertrack_protocol::rejections::Rejections;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{
@@ -140,6 +141,15 @@ impl Hub {
         }
     }
 
+    pub(super) fn hear_pending(&mut self, depot: DepotId, id: u64, list: &PendingList) {
+        if let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.id == id)
+            && list.is_bounded()
+            && inquiry.awaited.remove(&depot)
+        {
+            inquiry.responses.pending = Some(list.clone().into());
+        }
+    }
+
     pub(super) fn hear_archive(&mut self, id: u64, recorded: Option<Recorded>) {
         for history in self.inquiries.iter_mut().filter(|inquiry| inquiry.id == id).filter_map(|it| it.history.as_mut())
         {
@@ -172,7 +182,9 @@ impl Hub {
         let is_over = |inquiry: &PendingInquiry| match &inquiry.history {
             Some(history) if inquiry.awaited.is_empty() && !history.is_awaiting_archive => true,
             Some(_) => clock - inquiry.opened >= HISTORY_TIMEOUT,
-            None => inquiry.awaited.is_empty() || clock - inquiry.opened >= UNITS_TIMEOUT,
+            None if inquiry.awaited.is_empty() => true,
+            None if matches!(inquiry.question, Question::Pending(..)) => clock - inquiry.opened >= HISTORY_TIMEOUT,
+            None => clock - inquiry.opened >= UNITS_TIMEOUT,
         };
         if let Some(index) = self.inquiries.iter().position(is_over)
             && self.has_spare_budget()

@@ -15,6 +15,7 @@ mod depots;
 mod enrolment;
 mod fetch;
 mod inquiries;
+mod relay;
 mod revisions;
 mod uplink;
 mod watch;
@@ -43,6 +44,7 @@ use self::enrolment::Enrolment;
 pub use self::enrolment::least_certificate_life;
 use self::fetch::Fetching;
 use self::inquiries::PendingInquiry;
+use self::relay::Relay;
 pub use self::uplink::Minute;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
@@ -131,6 +133,7 @@ pub struct Hub {
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
+    relay: Relay,
     enrolment: Enrolment,
     archive: Option<Archiving>,
     archive_id: ArchiveId,
@@ -180,6 +183,7 @@ impl Hub {
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),
+            relay: Relay::default(),
             enrolment: Enrolment::default(),
             archive: config.has_archive.then(Archiving::default),
             archive_id: ArchiveId::default(),
@@ -301,6 +305,7 @@ impl Hub {
         self.show_the_way();
         let offer_at = self.send_offers();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
+        self.take_back_past_moves();
         self.stage_backlog();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.revise_if_due();
@@ -309,6 +314,7 @@ impl Hub {
         self.send_enrolment();
         self.send_archive_news();
         self.send_last_words();
+        let relay_at = self.relay_if_due();
         let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
         for name in suspects {
             if self.uplink.is_free() && !self.uplink.is_blocked() {
@@ -316,7 +322,7 @@ impl Hub {
             }
         }
         let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at).min(copy_at), Mono::min);
+        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at).min(copy_at).min(relay_at), Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
@@ -345,6 +351,7 @@ impl Hub {
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),
+            RootToHub::Relayed(to, message, log) => self.relay_down(to, message, log),
             RootToHub::Archive(id) => self.hear_archive_id(Some(id)),
             RootToHub::Heartbeat(heartbeat) => self.hear_heartbeat(heartbeat),
             RootToHub::Sync(sync) => self.sync(conn, *sync),

@@ -41,6 +41,17 @@ impl Hub {
                 }
             }
         }
+        self.take_back_past_moves();
+    }
+
+    /// A member that has reported past a sensor's move must do that stretch again. Were it to carry on, its next report would be merged
+    /// with those, and hide from the root that they were made before it had heard.
+    pub(super) fn take_back_past_moves(&mut self) {
+        let members = self.members.iter_mut().filter(|_| self.stream.is_some());
+        for depot in Vec::from_iter(members.filter_map(|(&depot, it)| it.go_back_before_move().then_some(depot))) {
+            self.allowances.reconsider();
+            self.invite(depot);
+        }
     }
 }
 

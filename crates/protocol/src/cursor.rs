@@ -8,7 +8,7 @@ use std::fmt;
 
 use compact_str::{CompactString, ToCompactString};
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Floor, Mark, RuleTerms, SensorNo, Time, Version};
+use tiertrack_query::{Departure, Floor, Mark, RuleTerms, SensorNo, Time, Version};
 
 use crate::rejections::Reasons;
 use crate::time::Duration;
@@ -153,6 +153,11 @@ impl Cursor {
     /// Whether a step here from `earlier` covers more, though the depot has not heard that this rule has begun, or has ended.
     pub fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
         rule.version() > self.version && earlier.time < self.time
+    }
+
+    /// Whether this may count a reading that is dated after its sensor left, since the depot had not heard of that.
+    pub fn outruns_move(self, left: &Departure) -> bool {
+        self.version < left.version && self.newest > left.moved_at
     }
 
     /// Whether the rule has ended, and this covers all that the depot had logged before it heard of that.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Millis, SensorNo, Time};
 use utoipa::ToSchema;
 
+use crate::pending::{Chosen, PendingAction, PendingList};
 use crate::rejections::Rejections;
 
 /// The most samples in any answer.
@@ -40,6 +41,11 @@ pub enum Inquiry {
     Latest {
         depot: String,
     },
+    Pending {
+        depot: String,
+        action: PendingAction,
+        chosen: Chosen<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -69,6 +75,7 @@ pub enum Question {
     },
     Rejections,
     Latest,
+    Pending(PendingAction, Chosen),
 }
 
 /// A sensor's last reading, or the range of its readings over a stretch that starts at `time`. In thousandths.
@@ -120,13 +127,15 @@ impl Stretches {
 }
 
 /// What some depots said.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Responses {
     pub samples: Vec<(DepotId, Sample)>,
     /// The depots that were asked and did not answer.
     pub missing: Vec<DepotId>,
     pub truncated: bool,
     pub rejections: Option<Box<Rejections>>,
+    #[serde(default)]
+    pub pending: Option<Box<PendingList>>,
 }
 
 impl Question {
@@ -138,7 +147,7 @@ impl Question {
                 most
             }
             Question::History { points, .. } => points,
-            Question::Rejections => 0,
+            Question::Rejections | Question::Pending(..) => 0,
             Question::Latest => MOST_SAMPLES,
         };
         let (most, found) = (most.min(MOST_SAMPLES).into(), samples.len());
@@ -153,6 +162,7 @@ pub enum InquiryResult {
     History(History),
     /// `None` if the depot could not be reached within the traffic limit.
     Rejections(Option<Box<Rejections>>),
+    Pending(Option<Box<PendingList>>),
 }
 
 /// The sensors in a row, as their depots see them now. The row itself may be up to a beat older, and approximate.

@@ -15,7 +15,9 @@ use crate::archival::{Archived, Legend};
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::losses::LostRange;
+use crate::pending::PendingList;
 use crate::rejections::Rejections;
+use crate::relay::{CoveredLog, Relayed};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
 use crate::{LastChanges, Lasts, Past};
@@ -94,6 +96,12 @@ pub enum DepotToHub {
     Records(Extract),
     /// Comes just before an opening, if the hub has an archive. It may come again.
     Legend(Legend),
+    Relayed(Relayed),
+    /// Answers [`Question::Pending`].
+    Pending {
+        id: u64,
+        list: PendingList,
+    },
     /// On any link. Answered with [`HubToDepot::Fetched`].
     Fetch(Fetch),
     /// Answers [`HubToDepot::WantTotals`].
@@ -273,6 +281,7 @@ pub enum HubToDepot {
         after: Time,
         to: Time,
     },
+    Relayed(Relayed),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -405,6 +414,8 @@ pub enum HubToRoot {
     },
     /// As in [`DepotToHub::LoggedTo`].
     LoggedTo(DepotId, Time),
+    /// Each after the depot that it is from.
+    Relayed(Vec<(DepotId, Relayed)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -614,6 +625,8 @@ pub enum RootToHub {
     Signposts(Vec<(Home, Vec<String>)>),
     /// What the archive may lack of sensors' moves, up to this version of the fleet. Answered with [`HubToRoot::MovesStored`].
     Moves(Version, Box<Moves>),
+    /// For this depot. If it is a check, the hub can answer in its place.
+    Relayed(DepotId, Relayed, Option<Box<CoveredLog>>),
 }
 
 /// What a hub needs to take a retired depot's last pieces for the archive.

@@ -316,6 +316,14 @@ pub const INQUIRY_TIMEOUT: Duration = secs(6);
 pub const UNITS_TIMEOUT: Duration = secs(2);
 /// How long it waits for a history, from the depot and the archive. That leaves a second to find spare budget in.
 pub const HISTORY_TIMEOUT: Duration = INQUIRY_TIMEOUT.minus(secs(1));
+/// A depot that is asked which of a moved sensor's readings it has searches for this long, and leaves the rest for the next question.
+pub const CHECK_TIMEOUT: Duration = secs(5);
+/// A depot waits this long for another's reply. That may wait five beats for the root to confirm what it has logged.
+pub const RELAY_TIMEOUT: Duration = secs(20);
+/// It asks again after the first of these if nothing came of that, and then ever less often, up to the second.
+pub const RELAY_RETRY: (Duration, Duration) = (secs(1), secs(16));
+/// A moved sensor's old depot waits this long for its broker's queue. What comes later is passed on to the new depot.
+pub const RELEASE_WAIT: Duration = secs(20);
 /// A depot that has not given a history by then may be dead, so the archive is asked too.
 pub const ASK_ARCHIVE_AFTER: Duration = secs(2);
 

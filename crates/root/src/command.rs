@@ -9,6 +9,7 @@ use super::state::configs::Draft;
 use super::{Acknowledgement, ExcursionId, LeaderClock};
 use tiertrack_protocol::inquiry::{Question, Responses};
 use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::pending::{Chosen, PendingAction};
 use tiertrack_protocol::time::{Duration, Mono, Wall};
 use tiertrack_protocol::{Conn, Token, Tuning};
 
@@ -170,6 +171,12 @@ pub enum Change {
     /// Makes this root's system clock the network's time. The command is dated by that clock.
     AcceptClock {
         root: String,
+    },
+    /// Records that a depot is about to be told to accept or discard some pending readings.
+    SettlePending {
+        depot: String,
+        action: PendingAction,
+        chosen: Chosen<String>,
     },
 }
 

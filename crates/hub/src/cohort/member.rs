@@ -197,7 +197,7 @@ impl Member {
 
     /// Whether it can be welcomed again without asking the root.
     pub fn can_resume(&self) -> bool {
-        !self.leaving && !self.parking && self.has_latest_config()
+        !self.leaving && !self.parking && self.has_latest_config() && !self.outruns_a_move(self.cursor)
     }
 
     /// It is being welcomed again, at the cursor of [`Member::latest`].
@@ -481,7 +481,20 @@ impl Member {
             && layout.monitors.iter().any(|monitor| self.cursor.outruns(monitor.terms, self.told.cursor))
     }
 
-    /// Since when it has held up its hub's report in that way, which it does from `clock` at the latest.
+    /// Whether the root would refuse a step to this cursor of its own, which may count a reading that belongs to another depot.
+    fn outruns_a_move(&self, cursor: Cursor) -> bool {
+        let layout = &self.config.layout;
+        cursor.version < layout.version
+            && cursor.time > self.acknowledged
+            && layout.departures().any(|left| cursor.outruns_move(left))
+    }
+
+    /// Goes back from such a cursor, and returns whether it has. If the root has been told of one, its refusal has to come first.
+    pub fn go_back_before_move(&mut self) -> bool {
+        self.outruns_a_move(self.cursor) && !self.outruns_a_move(self.told.cursor) && self.go_back()
+    }
+
+    /// Since when it has held up its hub's report for a rule, which it does from `clock` at the latest.
     pub fn awaited_since(&mut self, clock: Mono) -> Mono {
         *self.awaited_since.get_or_insert(clock)
     }

@@ -425,6 +425,12 @@ impl Hub {
                 self.hear_fetch(conn, fetch)?;
             }
             (DepotToHub::Totals(part), _) => self.hear_totals(conn, part)?,
+            (DepotToHub::Pending { id, list }, _) => {
+                link.depot.into_iter().for_each(|it| self.hear_pending(it, id, &list))
+            }
+            (DepotToHub::Relayed(message), _) => {
+                link.depot.into_iter().for_each(|it| self.relay_up(it, message.clone()))
+            }
             (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,
             (DepotToHub::Archive(chunk), _) => self.hear_chunk(conn, chunk)?,
             _ => {} // From before the latest welcome.

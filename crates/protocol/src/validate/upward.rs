@@ -7,6 +7,7 @@ use crate::Changes;
 use crate::enrolment::MOST_REQUESTS;
 use crate::message::{Adoption, HubReport, HubToRoot, Offer, Presence};
 use crate::past::MOST_STARTS;
+use crate::relay::{Parcel, Relayed};
 
 /// Depots named in one message. It is four times as many links as a hub takes.
 const MOST_DEPOTS: usize = 16_384;
@@ -32,8 +33,17 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Adopt(adoptions) => check_adoptions(adoptions),
         HubToRoot::Report(report) => check_report(report),
         HubToRoot::Tell { responses, .. } => {
-            require(responses.rejections.as_ref().is_none_or(|it| it.is_bounded()), "its rejections are too long")
+            require(responses.rejections.as_ref().is_none_or(|it| it.is_bounded()), "its rejections are too long")?;
+            require(
+                responses.pending.as_ref().is_none_or(|it| it.is_bounded()),
+                "its list of pending readings is too long",
+            )
         }
+        HubToRoot::Relayed(messages) => require(
+            messages.len() <= Relayed::MOST_AT_ONCE
+                && messages.iter().map(|it| it.1.size()).sum::<usize>() <= Parcel::MOST_BYTES,
+            "it relays too much at once",
+        ),
         HubToRoot::Enrol(requests) => require(
             requests.len() <= MOST_REQUESTS && requests.iter().all(|(_, request)| request.is_bounded()),
             "its requests for certificates are too large",

@@ -64,6 +64,7 @@ impl PendingInquiry {
     pub fn hear(&mut self, hub: HubId, responses: Responses) {
         let Some(asked) = self.awaited.remove(&hub) else { return };
         self.responses.rejections = responses.rejections;
+        self.responses.pending = responses.pending;
         self.responses.samples.extend(responses.samples.into_iter().filter(|(depot, _)| asked.contains(depot)));
         self.responses.missing.extend(responses.missing.into_iter().filter(|depot| asked.contains(depot)));
         self.responses.truncated |=
@@ -71,7 +72,7 @@ impl PendingInquiry {
     }
 
     pub fn close(self, state: &State) -> InquiryResult {
-        let Responses { samples, mut missing, truncated, rejections } = self.responses;
+        let Responses { samples, mut missing, truncated, rejections, pending } = self.responses;
         missing.extend(self.awaited.into_values().flatten());
         missing.sort_unstable();
         let name = |depot: DepotId| state.catalog.depots[depot as usize].name.clone();
@@ -86,6 +87,7 @@ impl PendingInquiry {
                 InquiryResult::Units(Units { units: known.collect(), unreachable, truncated })
             }
             Question::Rejections => InquiryResult::Rejections(rejections),
+            Question::Pending(..) => InquiryResult::Pending(pending),
             Question::History { from, to, .. } => {
                 let sensor = state.sensor_named_in(self.question, self.subject.as_slice()).zip(self.subject);
                 let incomplete =
@@ -130,6 +132,10 @@ impl State {
                 Some(&id) => Ok((Question::Rejections, vec![id])),
                 None => Err(InquiryError::NotFound(format!("depot named {depot}"))),
             },
+            Inquiry::Pending { depot, action, chosen } => {
+                let (depot, chosen) = self.choose_pending(depot, chosen)?;
+                Ok((Question::Pending(*action, chosen), vec![depot]))
+            }
             Inquiry::Latest { depot } => match self.index.depots.get(depot) {
                 Some(&id) => Ok((Question::Latest, vec![id])),
                 None => Err(InquiryError::NotFound(format!("depot named {depot}"))),

@@ -38,6 +38,9 @@ impl State {
         if let Change::AcceptClock { root } = change {
             return self.accept_clock(who, time, root);
         }
+        if let Change::SettlePending { depot, action, chosen } = change {
+            return self.record_settling((who, time), &depot, action, &chosen);
+        }
         let before = self.catalog.clone();
         let (version, access) = (before.version, self.access.counts());
         let (what, outcome) = match self.make(change, time) {
@@ -115,7 +118,10 @@ impl State {
                 self.follow_rules();
                 format!("deleted rule {name}")
             }
-            Change::Acknowledge { .. } | Change::CallItARestore | Change::AcceptClock { .. } => {
+            Change::Acknowledge { .. }
+            | Change::CallItARestore
+            | Change::AcceptClock { .. }
+            | Change::SettlePending { .. } => {
                 unreachable!("it changes no config, and is made apart")
             }
             Change::ApplyFleet(fleet) => {

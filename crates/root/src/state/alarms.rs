@@ -69,6 +69,8 @@ pub enum Trouble {
     HubDisk(String),
     /// Depots that are current through the named hub are not being copied to any hub's disk.
     CopyBehind(String),
+    /// The named depot has long had readings that it cannot judge.
+    Pending(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -150,6 +152,9 @@ impl Trouble {
                 ("undelivered", "TiertrackUndelivered", "critical", "cannot deliver alarms", Root(root))
             }
             Self::RootFault(root) => ("root_fault", "TiertrackRootFault", "warning", "has a fault", Root(root)),
+            Self::Pending(depot) => {
+                ("pending", "TiertrackReadingsPending", "warning", "has readings that it cannot judge", Depot(depot))
+            }
             Self::Rejecting(depot) => {
                 ("rejecting", "TiertrackReadingsRejected", "warning", "is rejecting readings", Depot(depot))
             }

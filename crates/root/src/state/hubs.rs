@@ -268,6 +268,7 @@ impl State {
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
             HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(depot, time),
+            HubToRoot::Relayed(messages) => self.relay(hub, messages),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, FleetDiff, HubId, Time, Version};
 
 use super::State;
-use tiertrack_protocol::message::{self, Arrival, RootToHub};
+use tiertrack_protocol::message::{self, Arrival, MemberReport, RootToHub};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{MOVE_NOTICE, MOVES_RETRY};
 
@@ -91,6 +91,14 @@ impl State {
     pub(super) fn fix_moved_at(&mut self, diff: &mut FleetDiff, now: Time) {
         let newest = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.newest;
         self.catalog.note_moves(diff, |left| left.iter().map(newest).fold(now + MOVE_NOTICE, Time::max));
+    }
+
+    /// Whether a step might count a reading that belongs to its sensor's new depot.
+    pub(super) fn outruns_a_move(&self, member: &MemberReport) -> bool {
+        let stays = self.catalog.depots[member.depot as usize].stays.values();
+        member.cursor.version < self.index.outline(member.depot).version
+            && member.cursor.time > self.cursor(member.depot).time
+            && stays.filter_map(|stay| stay.left.as_ref()).any(|left| member.cursor.outruns_move(left))
     }
 
     fn unstored_moves(&self) -> message::Moves {

@@ -37,14 +37,14 @@ impl State {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             return self.unlink(hub, link, false);
         }
-        let outruns_a_rule = report.members.iter().any(|member| self.outruns_a_rule(member));
-        if outruns_a_rule && self.cohorts[&id].revisions.has_any_after(report.revisions) {
-            return self.fence(id); // Once the hub has the rule, it waits for its depots to report under it.
+        let outruns_a_change = report.members.iter().any(|it| self.outruns_a_rule(it) || self.outruns_a_move(it));
+        if outruns_a_change && self.cohorts[&id].revisions.has_any_after(report.revisions) {
+            return self.fence(id); // Once the hub has the change, it has its depots report under it.
         }
-        if outruns_a_rule || report.members.iter().any(|member| self.outruns_a_query(member)) {
+        if outruns_a_change || report.members.iter().any(|member| self.outruns_a_query(member)) {
             tracing::warn!(
                 hub = self.catalog.hubs[hub as usize].name,
-                "a hub missed a new query or rule; recalling its depots"
+                "a hub missed a new query, rule or move; recalling its depots"
             );
             return self.orphan(hub);
         }

@@ -9,6 +9,7 @@ import { Latest } from "./drill.js";
 import { HubState, Legend, NetworkMap, STATES, stateOf } from "./map.js";
 import { Vitals } from "./overview.js";
 import { Badge, Card, More, Table } from "./parts.js";
+import { Pending } from "./pending.js";
 import { Rejections } from "./rejections.js";
 import { SearchBox } from "./search-box.js";
 import { sensorHref } from "./sensors.js";
@@ -28,6 +29,7 @@ export function Network({ at }) {
       <div class="stack">
         ${at.depot && !source && html`<p class="card problem">There is no depot named ${at.depot} in the fleet.</p>`}
         ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
+        ${source?.pending > 0 && html`<${Pending} key=${source.depot} source=${source} />`}
         ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
         <${Depots} search=${at.search?.trim() ?? ""} />
         <${Releases} />

@@ -13,6 +13,7 @@ mod excursions;
 mod export;
 pub mod fleet;
 mod nodes;
+mod pending;
 mod queries;
 mod rejections;
 mod rules;
@@ -51,6 +52,8 @@ pub enum Command {
     Units(units::Args),
     /// List the depots that are rejecting readings, or show what one has rejected.
     Rejections(rejections::Args),
+    /// List the readings that depots keep and cannot judge yet, or accept or discard them.
+    Pending(pending::Args),
     /// Write settled windows, or a sensor's record, as CSV.
     #[command(subcommand)]
     Export(export::Command),
@@ -78,6 +81,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Queries(args) => queries::run(args),
         Command::Units(args) => units::run(args),
         Command::Rejections(args) => rejections::run(args),
+        Command::Pending(args) => pending::run(args),
         Command::Export(command) => export::run(command),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),

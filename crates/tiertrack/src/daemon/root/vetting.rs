@@ -71,6 +71,7 @@ impl Root {
             | Change::RevokeAgain(_)
             | Change::CallItARestore
             | Change::AcceptClock { .. }
+            | Change::SettlePending { .. }
             | Change::Acknowledge { .. } => {}
             Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
             _ => self.keep_pace(&self.turns.paced[0]).await,
@@ -83,6 +84,7 @@ impl Root {
             | Change::RevokeAgain(_)
             | Change::CallItARestore
             | Change::AcceptClock { .. }
+            | Change::SettlePending { .. }
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,

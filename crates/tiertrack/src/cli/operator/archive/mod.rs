@@ -34,17 +34,17 @@ struct ArchiveArgs {
 
 /// By the readings' own times, so that a late upload counts where it belongs.
 #[derive(clap::Args)]
-struct Period {
+pub(super) struct Period {
     /// The earliest time of a reading: 2027-01-04, 2027-01-04T09:30:00.000Z, or Unix milliseconds.
     #[arg(long, value_name = "TIME", value_parser = utc::parse)]
-    from: Option<Time>,
+    pub from: Option<Time>,
     /// The latest time of a reading. A date alone means the midnight with which it starts.
     #[arg(long, value_name = "TIME", value_parser = utc::parse)]
-    to: Option<Time>,
+    pub to: Option<Time>,
 }
 
 impl Period {
-    fn range(&self) -> anyhow::Result<Range<Time>> {
+    pub fn range(&self) -> anyhow::Result<Range<Time>> {
         let range = self.from.unwrap_or(0)..self.to.map_or(Time::MAX, |to| to + 1);
         ensure!(!range.is_empty(), "--from is later than --to");
         Ok(range)

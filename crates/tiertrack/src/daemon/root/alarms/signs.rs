@@ -34,6 +34,8 @@ const ARCHIVE_LAG: Millis = 120_000;
 const ARCHIVE_BEHIND_FOR: Millis = 30_000;
 /// Longer than the depots of a failed hub take to move.
 const WAITING_FOR: Millis = 30_000;
+/// Several times as long as a moved sensor's readings wait while both depots are current.
+const PENDING_FOR: Millis = 60_000;
 const SENSORS_NAMED: usize = 10;
 /// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
 const MOST_DAMAGED_FILES: u16 = 200;
@@ -83,6 +85,7 @@ impl Signs {
             of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(),
             waiting: Vec::new(),
         };
+        signs.of.extend(answers.sources.iter().map(|it| (Trouble::Pending(it.depot.as_str().into()), pending(it))));
         let stranded = |it: &Source| Some((Trouble::ReadingsLost(it.depot.as_str().into()), stranding(it, time)?));
         signs.of.extend(answers.retired.iter().filter_map(stranded));
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
@@ -179,6 +182,17 @@ fn damage(source: &Source) -> Sign {
     let files = 0..source.damaged_files.min(MOST_DAMAGED_FILES);
     let causes = files.map(Cause::from).chain(source.lost.last().map(cause));
     Sign::Several { reason, causes: causes.map(|it| (it, 0)).collect() }
+}
+
+fn pending(source: &Source) -> Sign {
+    if source.pending == 0 {
+        return source.covered_to.map_or(Sign::Unknown, Sign::Absent);
+    }
+    let reason = format!(
+        "{} of its readings are kept and do not count yet; see `tiertrack pending list {}`",
+        source.pending, source.depot
+    );
+    Sign::Present { reason, patience: PENDING_FOR }
 }
 
 fn rejection(source: &Source) -> Sign {

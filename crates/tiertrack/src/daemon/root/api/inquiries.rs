@@ -107,12 +107,13 @@ pub(super) async fn rejections(
     root.inquire(Inquiry::Rejections { depot }, viewer.since).await.map(respond)
 }
 
-fn respond(findings: InquiryResult) -> Response {
+pub(super) fn respond(findings: InquiryResult) -> Response {
     match findings {
         InquiryResult::Units(units) => Json(units).into_response(),
         InquiryResult::History(history) => Json(history).into_response(),
         InquiryResult::Rejections(Some(rejections)) => Json(rejections).into_response(),
-        InquiryResult::Rejections(None) => {
+        InquiryResult::Pending(Some(list)) => Json(list).into_response(),
+        InquiryResult::Rejections(None) | InquiryResult::Pending(None) => {
             let why = "the depot could not be reached within the traffic limit";
             ApiError::new(StatusCode::GATEWAY_TIMEOUT, why).into_response()
         }

@@ -12,6 +12,7 @@ mod inquiries;
 mod migration;
 pub(crate) mod nodes;
 mod operations;
+mod pending;
 pub(super) mod preconditions;
 mod queries;
 pub(crate) mod rules;
@@ -76,6 +77,9 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(inquiries::units))
         .routes(routes!(inquiries::history))
         .routes(routes!(inquiries::rejections))
+        .routes(routes!(pending::list))
+        .routes(routes!(pending::accept))
+        .routes(routes!(pending::discard))
         .merge(fleet::routes())
         .routes(routes!(access::whoami))
         .routes(routes!(access::list_tokens, access::create_token))

@@ -1,0 +1,140 @@
+//! What one depot says to another about sensors that have moved between them.
+//!
+//! Depots have no links to each other, so it goes up to the root and down again, out of spare budget. Nobody on the way keeps or
+//! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Version};
+pub use tiertrack_series::Point;
+use tiertrack_series::{Decoder, Encoder};
+
+use crate::{Cursor, END_OF_TIME};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    /// On the way up, the depot that it is for. On the way down, the one that it is from.
+    pub peer: DepotId,
+    /// Chosen by the depot that asks, and repeated in the reply.
+    pub id: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// Have these counted, in the stays that had ended by this version of the fleet?
+    Check(Version, Parcel),
+    /// These belong to the depot that has their sensors now.
+    Pass(Parcel),
+    /// Runs of outcomes, in the parcel's order. There are none if it could not be delivered.
+    Reply(Vec<(Outcome, u16)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It has not counted there, and never will.
+    Absent,
+    /// That depot has dealt with it.
+    Taken,
+    /// Another value has counted under its sensor and time.
+    Conflict,
+    /// Ask again later.
+    Unknown,
+}
+
+impl Outcome {
+    /// Of a reading with this `value`, given the one that has `counted` under its sensor and time.
+    pub fn of(value: i64, counted: Option<i64>) -> Outcome {
+        counted.map_or(Outcome::Absent, |counted| if counted == value { Outcome::Taken } else { Outcome::Conflict })
+    }
+}
+
+/// Some sensors' readings, compressed as the archive's are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub names: Vec<String>,
+    block: Vec<u8>,
+}
+
+/// Where a hub can look up what has counted at a depot that is away.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoveredLog {
+    pub name: String,
+    pub cursor: Cursor,
+    /// For each of a parcel's names, its numbers in that log.
+    pub numbers: Vec<Vec<SensorNo>>,
+}
+
+impl Relayed {
+    /// In one message from a hub.
+    pub const MOST_AT_ONCE: usize = 64;
+
+    pub fn reply(&self, outcomes: &[Outcome]) -> Relayed {
+        let runs = outcomes.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16));
+        Relayed { peer: self.peer, id: self.id, body: Body::Reply(runs.collect()) }
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self.body, Body::Reply(_))
+    }
+
+    /// In bytes, roughly.
+    pub fn size(&self) -> usize {
+        match &self.body {
+            Body::Check(_, parcel) | Body::Pass(parcel) => parcel.size(),
+            Body::Reply(runs) => runs.len(),
+        }
+    }
+
+    pub fn is_bounded(&self) -> bool {
+        self.size() <= Parcel::MOST_BYTES
+    }
+}
+
+impl Parcel {
+    pub const MOST_READINGS: usize = 4096;
+    /// Two seconds of the slowest link, and a seventh of what the smallest hub may send in a minute.
+    pub const MOST_BYTES: usize = 4096;
+
+    pub fn pack(readings: &[(&str, Point)]) -> Parcel {
+        let (mut names, mut encoder) = (Vec::new(), Encoder::default());
+        for run in readings.chunk_by(|a, b| a.0 == b.0) {
+            encoder.push(names.len() as u32, &Vec::from_iter(run.iter().map(|it| it.1)));
+            names.push(run[0].0.to_owned());
+        }
+        Parcel { names, block: encoder.finish() }
+    }
+
+    /// Each reading, after the place of its sensor in `names`. `None` if it is malformed.
+    pub fn unpack(&self) -> Option<Vec<(usize, Point)>> {
+        let is_sane = |it: &Point| (0..END_OF_TIME).contains(&it.time) && it.value.unsigned_abs() <= MAX_VALUE as u64;
+        let mut readings = Vec::new();
+        for run in Decoder::new(self.block.clone()) {
+            let run = run.ok().filter(|run| (run.key as usize) < self.names.len() && run.points.iter().all(is_sane))?;
+            readings.extend(run.points.into_iter().map(|point| (run.key as usize, point)));
+            if readings.len() > Parcel::MOST_READINGS {
+                return None;
+            }
+        }
+        Some(readings)
+    }
+
+    pub fn size(&self) -> usize {
+        self.names.iter().map(|name| name.len() + 1).sum::<usize>() + self.block.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parcel_keeps_its_order_and_one_that_is_malformed_gives_nothing() {
+        let point = |time| Point { time, value: 4000 + time % 7 };
+        let parcel = Parcel::pack(&[("b", point(5)), ("b", point(9)), ("a", point(1))]);
+        assert_eq!(parcel.unpack(), Some(vec![(0, point(5)), (0, point(9)), (1, point(1))]));
+        assert_eq!(Parcel { names: vec!["b".into()], ..parcel }.unpack(), None);
+        assert_eq!(Parcel::pack(&[("a", point(-5))]).unpack(), None);
+        let many = Vec::from_iter((0..=Parcel::MOST_READINGS as i64).map(|time| ("a", point(time))));
+        assert_eq!(Parcel::pack(&many).unpack(), None);
+    }
+}

@@ -1,0 +1,46 @@
+//! Operators' orders about pending readings. The root only records them: the readings are at their depots.
+
+use tiertrack_protocol::END_OF_TIME;
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::inquiry::InquiryError;
+use tiertrack_protocol::pending::{Chosen, PendingAction};
+use tiertrack_query::{DepotId, Problems, SensorNo, Time};
+
+use crate::{Outcome, State};
+
+impl State {
+    /// The same choice in numbers.
+    pub(crate) fn choose_pending(
+        &self,
+        depot: &str,
+        chosen: &Chosen<String>,
+    ) -> Result<(DepotId, Chosen), InquiryError> {
+        let &id = self.index.depots.get(depot).ok_or_else(|| InquiryError::NotFound(format!("depot named {depot}")))?;
+        let number = |name: &String| {
+            let place = self.catalog.depots[id as usize].sensors.iter().position(|it| it.name == *name);
+            place
+                .map(|no| no as SensorNo)
+                .ok_or_else(|| InquiryError::NotFound(format!("sensor named {name} at {depot}")))
+        };
+        Ok((id, Chosen { sensor: chosen.sensor.as_ref().map(number).transpose()?, from: chosen.from, to: chosen.to }))
+    }
+
+    pub(super) fn record_settling(
+        &mut self,
+        (who, time): (String, Time),
+        depot: &str,
+        action: PendingAction,
+        chosen: &Chosen<String>,
+    ) -> Outcome {
+        if let Err(error) = self.choose_pending(depot, chosen) {
+            return Outcome::Refused(Problems(vec![error.to_string()]));
+        }
+        let verb = if action == PendingAction::Accept { "accept" } else { "discard" };
+        let sensor = chosen.sensor.as_ref().map_or(String::new(), |name| format!(" of {name}"));
+        let from = if chosen.from > 0 { format!(" from {}", chosen.from) } else { String::new() };
+        let to = if chosen.to < END_OF_TIME { format!(" up to {}", chosen.to) } else { String::new() };
+        let what = format!("told {depot} to {verb} its pending readings{sensor}{from}{to}");
+        self.access.record(AuditEntry { time, who, what });
+        Outcome::Done
+    }
+}

@@ -1,0 +1,77 @@
+//! Passes what depots say to each other about moved sensors. See [`tiertrack_protocol::relay`].
+//!
+//! The root alone knows when an answer would be final. So it delivers a check only once no more readings can count in the stays
+//! that it asks about.
+
+use std::collections::BTreeSet;
+
+use tiertrack_protocol::message::RootToHub;
+use tiertrack_protocol::relay::{Body, CoveredLog, Parcel, Relayed};
+use tiertrack_query::{Departure, DepotId, HubId, SensorNo, Stay};
+
+use super::State;
+
+impl State {
+    pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
+        let depots = self.catalog.depots.len() as DepotId;
+        for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
+            match self.route(hub, from, &message) {
+                Some((next, log)) => {
+                    self.tell(next, RootToHub::Relayed(message.peer, Relayed { peer: from, ..message }, log));
+                }
+                None if message.is_reply() => {}
+                None => self.tell(hub, RootToHub::Relayed(from, message.reply(&[]), None)),
+            }
+        }
+    }
+
+    /// The hub to give it to. A depot may speak only of sensors that it has had.
+    fn route(&self, hub: HubId, from: DepotId, message: &Relayed) -> Option<(HubId, Option<Box<CoveredLog>>)> {
+        let (to, is_up) = (message.peer, |hub: &HubId| self.hubs[*hub as usize].is_up());
+        let own_hub = self.hub_of(to).filter(is_up);
+        let has_had_all = |depot, parcel: &Parcel| {
+            let known = BTreeSet::from_iter(self.stays_at(depot, parcel).map(|it| it.0));
+            parcel.names.iter().all(|name| known.contains(name))
+        };
+        let (Body::Check(_, parcel) | Body::Pass(parcel)) = &message.body else { return Some((own_hub?, None)) };
+        if self.hub_of(from) != Some(hub) || !has_had_all(from, parcel) || !has_had_all(to, parcel) {
+            return None;
+        }
+        let Body::Check(fleet, _) = message.body else { return Some((own_hub?, None)) };
+        let departures = self.stays_at(to, parcel).filter_map(|(_, stay)| stay.left.as_ref());
+        let is_final = departures.filter(|left| left.version <= fleet).all(|left| self.is_over(to, left));
+        if !is_final || fleet > self.catalog.fleet_version {
+            return None;
+        }
+        // Any hub may have a copy, or be able to read the archive. The one that it last came through is the likeliest.
+        let others = Vec::from_iter((0..self.hubs.len() as HubId).filter(is_up));
+        let last = self.depots[to as usize].via.filter(|hub| is_up(hub) && message.id.is_multiple_of(2));
+        let any = others.get((message.id / 2) as usize % others.len().max(1)).copied();
+        Some((own_hub.or(last).or(any)?, Some(self.covered_log(to, parcel).into())))
+    }
+
+    /// Whether all that will ever count in a stay is covered.
+    fn is_over(&self, depot: DepotId, left: &Departure) -> bool {
+        let cursor = self.cursor(depot);
+        let is_gone = self.catalog.depots[depot as usize].retired_at.is_some() && self.hub_of(depot).is_none();
+        cursor.released >= left.version || left.closed.is_some_and(|closed| is_gone || cursor.version >= closed)
+    }
+
+    fn stays_at<'a>(&'a self, depot: DepotId, parcel: &'a Parcel) -> impl Iterator<Item = (&'a String, &'a Stay)> {
+        let (entry, names) = (&self.catalog.depots[depot as usize], BTreeSet::from_iter(&parcel.names));
+        let stays = entry.stays.iter().map(|(&no, stay)| (&entry.sensors[usize::from(no)].name, stay));
+        stays.filter(move |(name, _)| names.contains(name))
+    }
+
+    fn covered_log(&self, depot: DepotId, parcel: &Parcel) -> CoveredLog {
+        let entry = &self.catalog.depots[depot as usize];
+        let retired = (0..=SensorNo::MAX).zip(&entry.sensors).filter(|(_, sensor)| sensor.retired.is_some());
+        let retired = Vec::from_iter(retired);
+        let numbers = |name: &String| retired.iter().filter(|it| it.1.name == *name).map(|it| it.0).collect();
+        CoveredLog {
+            name: entry.name.clone(),
+            cursor: self.cursor(depot),
+            numbers: parcel.names.iter().map(numbers).collect(),
+        }
+    }
+}
