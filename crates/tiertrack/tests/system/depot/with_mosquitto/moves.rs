@@ -1,0 +1,176 @@
+//! Sensors that move between depots, which may share a broker.
+
+use super::*;
+
+/// Changes the depot of `fridge/temperature`, or retires it.
+fn place_the_fridge(network: &Network, depot: Option<&str>) {
+    let line = depot.map_or(String::new(), |depot| format!("fridge/temperature,{depot},temperature\n"));
+    fs::write(network.path("fleet/sensors.csv"), format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{line}")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+}
+
+/// `d1` has the fridge, and both depots read it from one broker.
+fn share_a_broker() -> (Network, Mosquitto) {
+    let write = |folder: &std::path::Path| {
+        write_mapped_fleet(folder);
+        fs::write(folder.join("mappings.toml"), "[all]\npreset = 'zigbee2mqtt'").unwrap();
+    };
+    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let broker = Mosquitto::start(&mut network, false);
+    let option = network.node("d1").command.last().unwrap().clone();
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    network.await_ready("d2");
+    until("d2 has subscribed", || network.metrics("d2").contains("tiertrack_depot_mqtt_connected 1"));
+    (network, broker)
+}
+
+/// Two readings wait for `d1` while the fridge leaves it. It hears of that before it has its broker again.
+fn queue_while_the_fridge_leaves(to: Option<&str>) -> (Network, Mosquitto) {
+    let (mut network, mut broker) = share_a_broker();
+    let option = network.node_mut("d1").command.pop().unwrap();
+    network.restart("d1");
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1, "battery": 90, "last_seen": now()}));
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
+    after_messages(&network, "d2", 2);
+    place_the_fridge(&network, to);
+    await_new_fleet(&network);
+    network.node_mut("d1").command.push(option);
+    network.restart("d1");
+    (network, broker)
+}
+
+/// Waits until both depots have a later fleet than the first.
+fn await_new_fleet(network: &Network) {
+    let has_it = |source: &serde_json::Value| source["fleet"].as_u64() > Some(0);
+    ["d1", "d2"].into_iter().for_each(|depot| drop(network.await_source(depot, "has the fleet", has_it)));
+}
+
+#[test]
+fn readings_that_were_queued_for_a_sensor_that_has_left_are_not_dropped_in_silence() {
+    for to in [Some("d2"), None] {
+        let (network, _broker) = queue_while_the_fridge_leaves(to);
+        let (source, dead_letters) = after_messages(&network, "d1", 2);
+        assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 2), "{to:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "they do not count")]
+fn known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected() {
+    let (network, _broker) = queue_while_the_fridge_leaves(Some("d2"));
+    assert_eq!(after_messages(&network, "d1", 2).0["readings"], 2, "they do not count");
+}
+
+#[test]
+fn what_has_counted_at_a_sensors_old_depot_does_not_count_again_from_the_queue_of_its_new_one() {
+    let (mut network, mut broker) = share_a_broker();
+    network.kill("d2");
+    let start = now() - 60_000;
+    let mut publish = |n: i64| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": start + n}));
+    (0..3).for_each(&mut publish);
+    assert_eq!(after_messages(&network, "d1", 3).0["readings"], 3);
+    // This one is late, but no depot has it.
+    network.kill("d1");
+    publish(3);
+    place_the_fridge(&network, Some("d2"));
+    let option = network.node_mut("d2").command.pop().unwrap();
+    network.restart("d2");
+    network.await_source("d2", "has the fleet", |source| source["fleet"].as_u64() > Some(0));
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    let (source, dead_letters) = after_messages(&network, "d2", 4);
+    assert_eq!(
+        (&source["readings"], &source["rejecting"], dead_letters.len()),
+        (&json!(1), &json!(["out_of_order"]), 3)
+    );
+}
+
+#[test]
+fn a_sensor_that_comes_back_to_a_depot_that_was_off_has_each_queued_reading_counted_once() {
+    for d2_takes_the_first in [false, true] {
+        let (mut network, mut broker) = share_a_broker();
+        let option = network.node_mut("d1").command.pop().unwrap();
+        network.kill("d1");
+        if d2_takes_the_first {
+            network.node_mut("d2").command.pop();
+        }
+        network.restart("d2");
+        let mut publish = |n| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": now()}));
+        publish(1);
+        if !d2_takes_the_first {
+            after_messages(&network, "d2", 1);
+        }
+        place_the_fridge(&network, Some("d2"));
+        let moved = network.await_source("d2", "has the fleet", |it| it["fleet"].as_u64() > Some(0))["fleet"].as_u64();
+        if d2_takes_the_first {
+            network.node_mut("d2").command.push(option.clone());
+            network.restart("d2");
+        }
+        publish(2);
+        let at_d2 = after_messages(&network, "d2", 2).0["readings"].as_u64().unwrap();
+        place_the_fridge(&network, Some("d1"));
+        network.restart("d1");
+        network.await_source("d1", "has the fleet", |source| source["fleet"].as_u64() > moved);
+        network.node_mut("d1").command.push(option);
+        network.restart("d1");
+        let at_d1 = after_messages(&network, "d1", 2).0["readings"].as_u64().unwrap();
+        assert_eq!((at_d1, at_d2), if d2_takes_the_first { (0, 2) } else { (1, 1) });
+    }
+}
+
+/// Moves a sensor, and returns whether its new depot counts a reading that is over ten seconds newer than its last at the old one.
+fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
+    // A depot has no room to bound each of so many sensors that keep no step, and the van comes last.
+    let sensors = |depot: &str| {
+        let lines = String::from_iter((0..200).map(|no| format!("s{no},d1,door\n")));
+        format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{lines}van/temperature,{depot},temperature\n")
+    };
+    let (network, mut broker) = share_a_broker();
+    let place = |depot, after| {
+        fs::write(network.path("fleet/sensors.csv"), sensors(depot)).unwrap();
+        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+        network.await_source(depot, "has the fleet", |source| source["fleet"].as_u64() > after)["fleet"].as_u64()
+    };
+    let fleet = place("d1", Some(0));
+    for _ in 0..3 {
+        let (time, names) = (now(), (0..200).map(|no| format!("s{no}")).chain(["van/temperature".to_owned()]));
+        let batch = names.map(|name| reading(&name, time - 10_000, 1)).chain([reading("t1", time + 55_000, 1)]);
+        network.api("d1").post("/api/v1/readings", &json!(Vec::from_iter(batch))).unwrap();
+        network.await_source("d1", "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
+    }
+    let before = now();
+    place("d2", fleet);
+    broker.publish(
+        "zigbee2mqtt/van",
+        json!({"temperature": 1, "last_seen": if is_older_than_the_move { before } else { now() }}),
+    );
+    after_messages(&network, "d2", 1).0["readings"] == 1
+}
+
+#[test]
+fn another_sensors_fast_clock_does_not_cost_a_moved_sensor_its_next_readings() {
+    assert!(counts_after_a_move_from_a_busy_depot(false));
+}
+
+#[test]
+#[should_panic(expected = "it is rejected")]
+fn known_issue_a_loose_bound_costs_a_moved_sensor_readings_from_just_before_its_move() {
+    assert!(counts_after_a_move_from_a_busy_depot(true), "it is rejected");
+}
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_a_reading_that_is_dated_after_its_sensors_move_counts_at_both_depots_of_a_shared_broker() {
+    let (mut network, mut broker) = share_a_broker();
+    let option = network.node_mut("d2").command.pop().unwrap();
+    network.restart("d2");
+    network.await_ready("d2");
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1, "last_seen": now() + 55_000}));
+    network.await_source("d1", "has it covered", |source| source["readings"] == 1);
+    place_the_fridge(&network, Some("d2"));
+    await_new_fleet(&network);
+    network.node_mut("d2").command.push(option);
+    network.restart("d2");
+    assert_eq!(after_messages(&network, "d2", 1).0["readings"], 0, "it counts twice");
+}
