@@ -4,7 +4,7 @@
 //! and failing all else to the seal of a report that trimming is waiting for. If
 //! even so a config cannot be saved, it is used from memory. That is safe while nothing more is logged: all that is
 //! reported then was logged under the note that a restart would find. Until then a change of the fleet is **put off**: reports name
-//! the fleet that the log has [heard of](super::hearing), and the ends of the sensors that it retires move on with each seal.
+//! the fleet that the log has [heard of](super::hearing).
 
 use std::io;
 use std::sync::Arc;
@@ -24,62 +24,21 @@ pub(super) enum Unsaved {
     Nothing,
     /// Only what the next welcome would bring again, such as queries and tokens, or what can be done without.
     Undated,
-    /// That, and a change of the fleet that is put off. No sensor of the note on disk ended after this log time.
-    PutOff(Time),
     /// Something that reports of a later log time would rest on.
     Dated,
 }
 
-impl Unsaved {
-    pub fn is_put_off(self) -> bool {
-        matches!(self, Unsaved::PutOff(_))
-    }
-}
-
 impl<L: Log> Depot<L> {
-    /// Dates a change of the fleet that is put off by the last seal. Comes before any use of that date.
-    pub(super) fn put_off_fleet(&mut self) {
-        let (Unsaved::PutOff(last_end), Some(note)) = (self.unsaved, &mut self.note) else { return };
-        let ends = self.numbering.incarnations.all.iter().filter_map(|it| it.ended);
-        if ends.filter(|&end| end > last_end).any(|end| end < self.sealed) {
-            let incarnations = Arc::make_mut(&mut Arc::make_mut(&mut self.numbering).incarnations);
-            let ends = incarnations.all.iter_mut().filter_map(|it| it.ended.as_mut());
-            ends.filter(|end| **end > last_end).for_each(|end| *end = self.sealed);
-            note.incarnations = incarnations.save().into();
-        }
-    }
-
     /// Saves a note, or decides that it may be used though it is not saved. On failure its tokens hold all the same.
     pub(super) fn write_or_keep(&mut self, note: &SavedConfig) -> io::Result<()> {
         let Err(error) = self.write_note(note) else { return Ok(()) };
         let Some(old) = &mut self.note else { return Err(error) };
-        let before = std::mem::replace(&mut self.unsaved, Unsaved::Dated);
-        let SavedConfig { config, names, inherited, incarnations, calendar, homes, .. } = note.clone();
-        // What restored roots are told of its sensors must outlast a restart.
-        let in_force = &self.numbering.incarnations;
-        let is_routine = incarnations.restore_id() == in_force.restore_id && !in_force.is_unsettled;
-        let renewed = SavedConfig { config, names, inherited, incarnations, calendar, homes, ..old.clone() };
-        if is_full(&error) && is_routine && *note == renewed {
+        if is_full(&error) {
             tracing::error!(%error, "cannot save the new config, so nothing is logged until there is room");
-            let mut undated = SavedConfig {
-                config: renewed.config,
-                homes: renewed.homes,
-                calendar,
-                inherited: renewed.inherited,
-                ..old.clone()
-            };
-            // A restart that finds the note of release 0.2.0 is like a later upgrade.
-            if note.incarnations.load(&note.config.layout).is_some_and(|new| new.only_fills_in(in_force)) {
-                (undated.names, undated.incarnations) = (renewed.names, renewed.incarnations);
-            }
-            if *note == undated {
-                self.unsaved = before.max(Unsaved::Undated);
-            } else if before < Unsaved::Dated && note.config.layout.fleet > old.config.layout.fleet {
-                let last_end = in_force.all.iter().filter_map(|it| it.ended).max().unwrap_or(-1);
-                self.unsaved = if before.is_put_off() { before } else { Unsaved::PutOff(last_end) };
-            }
+            self.unsaved = self.unsaved.max(Unsaved::Undated);
             return Ok(());
         }
+        self.unsaved = Unsaved::Dated;
         let DepotConfig { tokens, revoked, .. } = &*note.config;
         old.config = Arc::new(DepotConfig::new(old.config.layout.clone(), tokens.clone(), revoked.clone()));
         Err(error)
@@ -87,7 +46,6 @@ impl<L: Log> Depot<L> {
 
     /// Comes before anything is logged.
     pub(super) fn save_unsaved_note(&mut self) -> io::Result<()> {
-        self.put_off_fleet();
         let note = self.note.as_ref().filter(|_| self.unsaved != Unsaved::Nothing).cloned();
         note.map_or(Ok(()), |note| self.write_note(&note))
     }

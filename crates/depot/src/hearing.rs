@@ -29,8 +29,8 @@ impl<L: Log> Depot<L> {
     fn owed_of_the_past(&self) -> Vec<Record> {
         let logged = &self.log.tip().facts;
         let inherited = self.note.as_ref().and_then(|note| note.inherited.as_ref()).filter(|_| logged.heard.is_empty());
-        let (id, shared) = (self.restore_id(), self.shared_fleet.unwrap_or(0));
-        let has_new_roots = inherited.map_or(logged.roots, |it| it.roots) != id;
+        let (own, id) = (inherited.map_or(logged.roots, |it| it.roots), self.numbering.layout.branch());
+        let (has_new_roots, shared) = (self.note.is_some() && own != id, self.numbering.layout.shared_with(own));
         let inherited = inherited.map(|facts| Record::Inherited(facts.clone().into()));
         inherited.into_iter().chain(has_new_roots.then_some(Record::NewRoots { id, shared })).collect()
     }
@@ -45,6 +45,7 @@ impl<L: Log> Depot<L> {
                 version: layout.version.max(layout.fleet),
                 fleet: layout.fleet,
                 sensors,
+                lineage: self.numbering.fingerprint,
             }));
         }
         records
@@ -64,7 +65,7 @@ impl<L: Log> Depot<L> {
             // The new fleet may be what lets a full disk be trimmed.
             self.write(true, |log| log.append_batch(batch.clone()))?;
         }
-        (self.has_logged_heard, self.shared_fleet) = (true, None);
+        self.has_logged_heard = true;
         self.numbering = self.with_periods(self.numbering.clone());
         Ok(())
     }

@@ -8,7 +8,7 @@ mod drill_down;
 pub mod fetch;
 mod full_disk;
 mod hearing;
-mod incarnations;
+mod held;
 mod intake;
 mod look_back;
 mod messages;
@@ -18,7 +18,6 @@ mod numbering;
 mod pace;
 mod parents;
 mod pending;
-mod reclaiming;
 mod rejected;
 mod rejection_log;
 mod reporting;
@@ -43,7 +42,7 @@ use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, SEAL_LEASE};
 use tiertrack_protocol::{Cursor, DepotConfig, Effects, Event, Now, Route};
-use tiertrack_query::{Layout, Log, Millis, Time, Version};
+use tiertrack_query::{Layout, Log, Millis, Time};
 
 use self::archive::Archiver;
 use self::fetch::Fetcher;
@@ -113,14 +112,6 @@ pub struct Depot<L> {
     inherited: Time,
     /// Another process has this depot's place at the root, for now.
     is_copy: bool,
-    /// The restore id of roots that have just declined its offer of sensors.
-    declined_by: Option<u64>,
-    /// Its driver keeps mappings that new roots lack, until a fleet is applied.
-    keeps_mappings: bool,
-    /// The restore id of roots that have heard from this process that there were others before them.
-    told_of_former_roots: Option<u64>,
-    /// Its config has the digest that a hub named, but other labels or none.
-    lacks_labels: bool,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -133,8 +124,6 @@ pub struct Depot<L> {
     unsaved: Unsaved,
     /// The log is known to owe no record of the note's config.
     has_logged_heard: bool,
-    /// Until the log has heard of restored roots, the last version of the fleet that means the same to them.
-    shared_fleet: Option<Version>,
     supplier: Supplier,
     fetcher: Fetcher,
     archiver: Archiver,
@@ -158,7 +147,7 @@ impl<L: Log> Depot<L> {
     pub fn new(config: Config, log: L, now: Now) -> io::Result<Depot<L>> {
         // A note without a log is what is left of a lost disk.
         let note = log.note().filter(|_| log.last_time().is_some()).map(read_note).transpose()?;
-        let numbering = note.as_ref().map(|note| note.numbering(log.tip())).transpose()?.unwrap_or_default();
+        let numbering = note.as_ref().map(SavedConfig::numbering).transpose()?.unwrap_or_default();
         let fleet_changed_at =
             note.as_ref().and_then(|note| note.inherited.as_ref()?.heard.last()).map_or(-1, |last| last.0 - 1);
         // The next batch ends an open cut, so a slow clock must not date that before the readings that were lost.
@@ -177,10 +166,6 @@ impl<L: Log> Depot<L> {
             unwritten_seal: None,
             inherited: log.last_time().unwrap_or(-1),
             is_copy: false,
-            declined_by: None,
-            keeps_mappings: false,
-            told_of_former_roots: None,
-            lacks_labels: false,
             confirmed: -1,
             root_time: -1,
             ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
@@ -188,7 +173,6 @@ impl<L: Log> Depot<L> {
             has_no_room: false,
             unsaved: Unsaved::Nothing,
             has_logged_heard: false,
-            shared_fleet: None,
             supplier: Supplier::default(),
             fetcher: Fetcher::default(),
             archiver: Archiver::default(),
@@ -236,7 +220,7 @@ impl<L: Log> Depot<L> {
 
     /// What it tells hubs that it has. A hub sends its config only if that differs.
     fn digest(&self) -> Option<tiertrack_protocol::Digest> {
-        self.config().map(|config| config.digest ^ u64::from(self.lacks_labels))
+        self.config().map(|config| config.digest)
     }
 
     /// The config's layout, with sensors numbered as they are in the log.
@@ -246,7 +230,7 @@ impl<L: Log> Depot<L> {
 
     /// Of the roots that its config is from.
     pub fn restore_id(&self) -> u64 {
-        self.numbering.incarnations.restore_id
+        self.note.as_ref().map_or(0, |note| note.restore_id)
     }
 
     pub fn log(&self) -> &L {

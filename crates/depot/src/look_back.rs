@@ -76,7 +76,7 @@ impl Job {
         let (old, new, versions) = (self.cursor, session.cursor, self.look_back.versions());
         let first = session.numbering.layout.first_to_look_back_for(versions.start() - 1);
         (first.filter(|first| versions.contains(first)), &self.gaps) == (session.look_back_for, &log.gaps())
-            && self.numbering.incarnations.restore_id == session.numbering.incarnations.restore_id
+            && self.numbering.layout.branch() == session.numbering.layout.branch()
             && (old.floor, old.losses.latest, old.mark.is_some()) == (new.floor, new.losses.latest, true)
             && new.mark.is_some()
     }

@@ -96,8 +96,6 @@ impl<L: Log> Depot<L> {
             HubToDepot::Taken(to) => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
-            HubToDepot::Declined(id) if !id == self.restore_id() => self.told_of_former_roots = Some(!id),
-            HubToDepot::Declined(restore_id) => self.declined_by = Some(restore_id),
             HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
             HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
             HubToDepot::Fetched { id, answer } => {

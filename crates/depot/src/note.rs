@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::calendar::Calendar;
 use tiertrack_protocol::message::Home;
 use tiertrack_protocol::{DepotConfig, Now};
-use tiertrack_query::{Facts, Layout, Log, Tip};
+use tiertrack_query::{Facts, Layout, Log, LogNumbers};
 
-use super::incarnations::{Incarnations, SavedIncarnations};
 use super::numbering::Numbering;
 use super::{Depot, hearing};
 
@@ -20,12 +19,11 @@ const NOTE_VERSION: u8 = 8;
 pub struct SavedConfig {
     pub(super) config: Arc<DepotConfig>,
     pub(super) restore_id: u64,
-    /// Release 0.2.0 had this for `incarnations`: the log's sensors in order, or none if they were just the config's.
-    pub(super) names: Vec<String>,
     /// What release 0.3.0 kept here of changes of the fleet, until the log has it.
     pub(super) inherited: Option<Facts>,
     pub(super) calendar: Calendar,
-    pub(super) incarnations: Arc<SavedIncarnations>,
+    /// As in the log's facts.
+    pub(super) numbers: LogNumbers,
     /// The hubs that it was started with may all have been retired since.
     pub(super) homes: Vec<Home>,
 }
@@ -41,41 +39,24 @@ impl SavedConfig {
         let DepotConfig { layout, tokens, revoked, .. } = (*self.config).clone();
         self.config = DepotConfig::new(layout, tokens, revoked).into();
         // A note that has no numbering is refused when the depot starts.
-        if let (Ok(numbering), Some(facts)) = (self.numbering(&Tip::default()), &mut self.inherited) {
-            (facts.roots, facts.periods) =
-                (numbering.incarnations.restore_id, hearing::changed_periods(facts, &numbering.layout));
-            facts.heard.iter_mut().for_each(|it| it.1.sensors = numbering.layout.sensors.len() as u32);
+        if let (Ok(numbering), Some(facts)) = (self.numbering(), &mut self.inherited) {
+            (facts.roots, facts.numbers) = (self.config.layout.branch(), self.numbers.clone());
+            facts.periods = hearing::changed_periods(facts, &numbering.layout);
+            for (_, heard) in &mut facts.heard {
+                (heard.sensors, heard.lineage) = (numbering.layout.sensors.len() as u32, numbering.fingerprint);
+            }
         }
         self
     }
 
-    pub(super) fn numbering(&self, tip: &Tip) -> io::Result<Numbering> {
-        let incarnations = match self.incarnations.is_empty() {
-            true => Incarnations::by_position(&self.names, &self.config.layout, self.restore_id)
-                .map(|it| it.with_older_ends(&self.config.layout, &self.inherited.clone().unwrap_or_default(), tip)),
-            false => self.incarnations.load(&self.config.layout),
-        };
-        Numbering::new(&self.config.layout, incarnations)
+    pub(super) fn numbering(&self) -> io::Result<Numbering> {
+        Numbering::new(&self.config.layout, &self.numbers)
     }
 }
 
 impl<L: Log> Depot<L> {
-    pub(super) fn renumber(
-        &mut self,
-        now: Now,
-        layout: &Arc<Layout>,
-        restore_id: u64,
-        will_offer: bool,
-    ) -> io::Result<Numbering> {
-        // A false config may have used up the numbers. Those after the last sensor that has a reading are free.
-        let in_use = self.log.tip().last.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
-        let ended = self.sealed.max(self.log.last_time().unwrap_or(-1));
-        let follow = |count| {
-            let mut known = self.numbering.incarnations.first(count);
-            known.is_unsettled |= will_offer;
-            known.follow(layout, restore_id, ended)
-        };
-        let numbering = Numbering::new(layout, follow(usize::MAX).or_else(|| follow(in_use)))?;
+    pub(super) fn renumber(&mut self, now: Now, layout: &Arc<Layout>) -> io::Result<Numbering> {
+        let numbering = Numbering::new(layout, &self.facts().numbers)?;
         // A period goes on applying while nothing is logged, so its end is dated by the clock if that can be trusted.
         if !self.clock.is_tentative() && self.changes_periods(&numbering.layout) {
             self.seal_without_write(self.clock.at(now) - 1);
@@ -100,14 +81,12 @@ impl<L: Log> Depot<L> {
         }
         let inherited = self.note.as_ref().and_then(|old| old.inherited.clone());
         let inherited = inherited.filter(|_| self.log.tip().facts.heard.is_empty());
-        let (names, incarnations) = (Vec::new(), numbering.incarnations.save().into());
         let note = SavedConfig {
             config,
             restore_id,
-            names,
             inherited,
             calendar: self.ageing.saved,
-            incarnations,
+            numbers: numbering.table.clone(),
             homes: self.parents.homes(),
         };
         if self.note.as_ref() != Some(&note) {
@@ -121,7 +100,7 @@ impl<L: Log> Depot<L> {
 
 /// The layout in a log's note, with sensors numbered as they are in the log.
 pub fn layout_in_note(bytes: &[u8]) -> io::Result<Arc<Layout>> {
-    Ok(read_note(bytes)?.numbering(&Tip::default())?.layout)
+    Ok(read_note(bytes)?.numbering()?.layout)
 }
 
 pub(super) fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {

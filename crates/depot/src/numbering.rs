@@ -1,64 +1,48 @@
 //! The numbers that sensors have in this depot's log.
 //!
-//! They are the root's, until the roots are restored from a backup or start anew. Those have forgotten some sensors, and
-//! will give their numbers to others. The log cannot be rewritten, so a sensor keeps its number there for good, and each
-//! layout is translated. No sensor can then inherit another's readings. [`super::incarnations`] says which is which.
+//! They are the catalog's, unless the log was migrated with [`LogNumbers`] of its own. The log cannot be rewritten, so each layout is then
+//! translated.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Layout, Profile, Sensor, SensorNo, Time};
-
-use super::incarnations::Incarnations;
+use tiertrack_query::{Layout, LogNumbers, Sensor, SensorNo, Time};
 
 #[derive(Clone, Default)]
 pub(super) struct Numbering {
-    /// The root's layout in the log's numbers. A sensor that the root has yet to take back is in it as long retired.
+    /// The root's layout in the log's numbers. A sensor that the catalog lacks is in it as long retired.
     pub layout: Arc<Layout>,
-    pub incarnations: Arc<Incarnations>,
+    pub table: LogNumbers,
+    /// Of the root's layout.
+    pub fingerprint: u64,
     by_name: HashMap<String, Vec<SensorNo>>,
-    /// The root's number for each of the log's.
+    /// The root's number for each of the log's, and the other way round.
     at_root: Vec<Option<SensorNo>>,
+    in_log: Vec<SensorNo>,
     /// Each last log time before a sensor gained or lost its period, oldest first.
     pub period_changes: Vec<(SensorNo, Time)>,
 }
 
 impl Numbering {
-    /// `incarnations` must have followed this layout. It is `None` if they could not.
-    pub fn new(of_root: &Arc<Layout>, incarnations: Option<Incarnations>) -> io::Result<Numbering> {
-        let incarnations = Arc::new(incarnations.ok_or_else(|| malformed("more sensors than the log can number"))?);
-        let (mut by_name, mut sensors) = (HashMap::<String, Vec<SensorNo>>::new(), Vec::new());
-        for (it, no) in incarnations.all.iter().zip(0..=SensorNo::MAX) {
-            by_name.entry(it.name.clone()).or_default().push(no);
-            let profile = (it.profile != Profile::default()).then(|| Box::new(it.profile));
-            sensors.push(Sensor { name: it.name.clone(), added: 0, retired: it.ended.map(|_| 0), profile });
+    pub fn new(of_root: &Arc<Layout>, table: &LogNumbers) -> io::Result<Numbering> {
+        let count = SensorNo::try_from(of_root.sensors.len() + table.strays.len())
+            .map_err(|_| malformed("more sensors than the log can number"))?;
+        let later = (0..count).skip(table.in_log.len() + table.strays.len());
+        let (in_log, mut at_root) =
+            (Vec::from_iter(table.in_log.iter().copied().chain(later)), vec![None; count.into()]);
+        for (&no, theirs) in in_log.iter().zip(0..=SensorNo::MAX) {
+            let place = at_root.get_mut(usize::from(no)).filter(|_| usize::from(theirs) < of_root.sensors.len());
+            *place.ok_or_else(|| malformed("fewer sensors than the log"))? = Some(theirs);
         }
-        let (in_log, mut at_root) = (&incarnations.in_log, vec![None; sensors.len()]);
-        for ((sensor, &no), theirs) in of_root.sensors.iter().zip(in_log).zip(0..=SensorNo::MAX) {
-            let own = sensors.get_mut(usize::from(no)).ok_or_else(|| malformed("a sensor that the log lacks"))?;
-            *own = Sensor { retired: sensor.retired.or(own.retired), ..sensor.clone() };
-            at_root[usize::from(no)] = Some(theirs);
+        let is_same = table.strays.is_empty() && in_log.is_sorted();
+        let layout = if is_same { of_root.clone() } else { translated(of_root, table, &in_log, &at_root)?.into() };
+        let mut by_name = HashMap::<String, Vec<SensorNo>>::new();
+        for (sensor, no) in layout.sensors.iter().zip(0..=SensorNo::MAX) {
+            by_name.entry(sensor.name.clone()).or_default().push(no);
         }
-        let period_changes = Vec::new();
-        if sensors == of_root.sensors && in_log.is_sorted() {
-            return Ok(Numbering { layout: of_root.clone(), incarnations, by_name, at_root, period_changes });
-        }
-        let ended = of_root.ended.iter().filter_map(|(&no, &time)| Some((*in_log.get(usize::from(no))?, time)));
-        let (ended, labels) = (ended.collect(), Arc::default());
-        let stays = of_root.stays.iter().filter_map(|(&no, stay)| Some((*in_log.get(usize::from(no))?, stay.clone())));
-        let mut layout = Layout { sensors, ended, labels, stays: stays.collect(), ..Layout::clone(of_root) };
-        let translate = |sensors: &[SensorNo]| {
-            let numbers: Option<Vec<_>> = sensors.iter().map(|&no| in_log.get(usize::from(no)).copied()).collect();
-            numbers.ok_or_else(|| malformed("a measure or a rule of a sensor that it lacks"))
-        };
-        for measure in &mut layout.measures {
-            measure.sensors = translate(&measure.sensors)?.into();
-        }
-        for monitor in &mut layout.monitors {
-            monitor.sensors = translate(&monitor.sensors)?;
-        }
-        Ok(Numbering { layout: layout.into(), incarnations, by_name, at_root, period_changes })
+        let (table, fingerprint) = (table.clone(), of_root.fingerprint());
+        Ok(Numbering { layout, table, fingerprint, by_name, at_root, in_log, period_changes: Vec::new() })
     }
 
     /// Has the rules judge each reading by whether its sensor had a period when it was logged.
@@ -89,10 +73,37 @@ impl Numbering {
     }
 
     pub fn in_log(&self, at_root: SensorNo) -> Option<SensorNo> {
-        (0..SensorNo::MAX).zip(&self.at_root).find(|(_, theirs)| **theirs == Some(at_root)).map(|(no, _)| no)
+        self.in_log.get(usize::from(at_root)).copied()
     }
 }
 
 fn malformed(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the layout has {what}"))
+}
+
+fn translated(
+    of_root: &Layout,
+    table: &LogNumbers,
+    in_log: &[SensorNo],
+    at_root: &[Option<SensorNo>],
+) -> io::Result<Layout> {
+    let mut strays = table.strays.iter().cloned();
+    let sensors = at_root.iter().map(|theirs| match *theirs {
+        Some(no) => of_root.sensors[usize::from(no)].clone(),
+        None => Sensor { name: strays.next().unwrap_or_default(), retired: Some(0), ..Sensor::default() },
+    });
+    let own = |no: SensorNo| in_log.get(usize::from(no)).copied().ok_or_else(|| malformed("a sensor that it lacks"));
+    let mut layout = Layout {
+        sensors: sensors.collect(),
+        ended: of_root.ended.iter().map(|(&no, &time)| Ok((own(no)?, time))).collect::<io::Result<_>>()?,
+        stays: of_root.stays.iter().map(|(&no, stay)| Ok((own(no)?, stay.clone()))).collect::<io::Result<_>>()?,
+        ..of_root.clone()
+    };
+    for measure in &mut layout.measures {
+        measure.sensors = measure.sensors.iter().map(|&no| own(no)).collect::<io::Result<_>>()?;
+    }
+    for monitor in &mut layout.monitors {
+        monitor.sensors = monitor.sensors.iter().map(|&no| own(no)).collect::<io::Result<_>>()?;
+    }
+    Ok(layout)
 }

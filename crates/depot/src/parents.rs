@@ -194,7 +194,7 @@ impl Parents {
             | DepotToHub::Piece { .. }
             | DepotToHub::Opening { .. }
             | DepotToHub::Lost { .. }
-            | DepotToHub::Offer { .. } => true,
+            | DepotToHub::Held { .. } => true,
             DepotToHub::Relayed(_) | DepotToHub::Pending { .. } => false,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
             DepotToHub::Fetch(_) | DepotToHub::Totals(_) => false,

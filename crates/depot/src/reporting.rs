@@ -44,7 +44,6 @@ impl<L: Log> Depot<L> {
                 return Ok(());
             }
         }
-        self.put_off_fleet();
         let (facts, log_id) = (self.facts(), self.log_id());
         let rule_end = self.session.as_ref().and_then(|it| self.next_rule_end(it.cursor)).unwrap_or(Time::MAX);
         let session = self.session.as_mut().expect("it was there a moment ago");

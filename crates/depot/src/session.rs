@@ -324,18 +324,9 @@ impl Session {
         let excursions =
             events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
                 let last = log.tip().last.get(usize::from(event.sensor)).copied().flatten();
-                let own_end = || self.numbering.incarnations.all[usize::from(event.sensor)].ended;
-                // An old copy keeps the old fleet for as long as any sensor reads, though another disk has reported this one's end.
-                let is_cut_short = event.at >= old.time
-                    && !layout.ended.contains_key(&event.sensor)
-                    && own_end().is_some_and(|ended| ended <= old.time);
-                let in_force = if is_cut_short { old.fleet.max(fleet_at(event.at)) } else { fleet_at(event.at) };
-                let is_retired = layout.sensors[usize::from(event.sensor)].is_retired_by(in_force)
+                let is_over = layout.is_over(event.sensor, fleet_at(event.at), event.at)
                     && last.is_none_or(|last| last.logged_at < event.at);
-                // The root has its end from one disk, and an old copy goes on until it hears of that.
-                let has_ended = layout.ended.get(&event.sensor).is_some_and(|&ended| ended < event.at)
-                    && own_end().is_none_or(|ended| ended < event.at);
-                let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_retired && !has_ended)?;
+                let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_over)?;
                 Some(ExcursionEvent { sensor, ..event })
             });
         let excursions = excursions.collect();

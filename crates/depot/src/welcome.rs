@@ -31,12 +31,10 @@ impl<L: Log> Depot<L> {
         let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
         let own = self.config().cloned();
         let sent = self.parents.config(conn, &welcome);
-        let Some(config) = sent.or(own.clone().filter(|own| own.is_named_in(&welcome))) else {
-            self.lacks_labels = own.is_some_and(|own| own.digest == welcome.digest);
+        let Some(config) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
             self.parents.ping(now.mono, conn, Need::Called(self.digest()), &mut self.out);
             return Ok(());
         };
-        self.lacks_labels = false;
         // An open cut must end at the present, so a depot that cannot tell that comes again until the root can.
         let lacks_time = !self.clock.is_set() && welcome.heartbeat.wall_offset.is_none();
         if lacks_time && self.log.has_open_cut()
@@ -48,6 +46,10 @@ impl<L: Log> Depot<L> {
         }
         self.session = None;
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
+        if self.holds(now.mono, conn, &welcome, &config) {
+            return Ok(());
+        }
+        let config = self.with_known_branches(config);
         self.supplier.welcomed(conn);
         self.archiver.welcomed(conn, &welcome);
         let cursor = welcome.cursor;
@@ -58,7 +60,7 @@ impl<L: Log> Depot<L> {
         let is_news = |own: &Layout| {
             own.fleet != config.layout.fleet || own.last_to_be_heard() < config.layout.last_to_be_heard()
         };
-        if own.is_some_and(|own| is_news(&own.layout) || self.restore_id() != welcome.restore_id) {
+        if own.is_some_and(|own| is_news(&own.layout) || own.layout.branch() != config.layout.branch()) {
             // The change is dated by this clock.
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_old_fleet(now, Some(cursor));
@@ -66,12 +68,7 @@ impl<L: Log> Depot<L> {
             self.set_clock(now, conn, welcome.heartbeat);
             self.seal_to_present(now);
         }
-        let was_declined = self.declined_by.take() == Some(welcome.restore_id);
-        if self.offers_sensors(now, conn, &welcome, &config, was_declined)? {
-            return Ok(());
-        }
-        let mut numbering = self.renumber(now, &config.layout, welcome.restore_id, false)?;
-        self.end_sensors_at(cursor, &mut numbering);
+        let numbering = self.renumber(now, &config.layout)?;
         let numbering = self.with_periods(numbering.into());
         let mut resumed = loop {
             match self.resume(conn, hub, &welcome, numbering.clone()) {
@@ -99,12 +96,6 @@ impl<L: Log> Depot<L> {
             self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
             return Ok(());
         };
-        if self.tells_of_former_roots(now, conn, &welcome) {
-            return Ok(());
-        }
-        if !was_declined && self.offers_revived_sensors(now, conn, &welcome) {
-            return Ok(());
-        }
 
         self.session = Some(session);
         // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
@@ -136,25 +127,5 @@ impl<L: Log> Depot<L> {
         let Some(mark) = cursor.mark else { return Ok(true) };
         // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
         Ok(self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark)
-    }
-
-    /// Another disk has reported the retirement of these sensors, and this one has all that counted. So those that have not read since
-    /// ended by the cursor, however long this disk has kept the old fleet for the others.
-    fn end_sensors_at(&self, cursor: Cursor, numbering: &mut Numbering) {
-        let is_ended_there = |&no: &usize| {
-            numbering.layout.sensors[no].is_retired_by(cursor.fleet)
-                && self.numbering.incarnations.all.get(no).is_some_and(|it| it.ended.is_none())
-        };
-        let sensors = Vec::from_iter((0..numbering.layout.sensors.len()).filter(is_ended_there));
-        if sensors.is_empty() || cursor.mark.is_none() || !self.has_place(cursor).unwrap_or(false) {
-            return;
-        }
-        let end = cursor.time;
-        for no in sensors {
-            if self.log.tip().last.get(no).copied().flatten().is_some_and(|last| last.logged_at <= end) {
-                let ended = &mut Arc::make_mut(&mut numbering.incarnations).all[no].ended;
-                *ended = ended.map(|ended| ended.min(end));
-            }
-        }
     }
 }

@@ -37,7 +37,6 @@ use self::depots::DepotLink;
 use self::depots::accounts::Account;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
-use self::depots::offers::Offered;
 use self::depots::presence::Announcer;
 use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
@@ -123,9 +122,8 @@ pub struct Hub {
     rivals: Rivals,
     ration: Ration,
     arrivals: Arrivals,
-    /// When depots' offers may next be passed up: with budget to spare, and without.
-    offers_at: (Mono, Mono),
-    offered: BTreeMap<String, Offered>,
+    /// Held depots that the root has yet to be told of, each with the tag of the config that it turned down.
+    held: BTreeMap<DepotId, u16>,
     /// When a member was last parked, or all of them were away.
     parked_at: Mono,
     /// When there was last budget to spare.
@@ -176,8 +174,7 @@ impl Hub {
             rivals: Rivals::default(),
             ration: Ration::default(),
             arrivals: Arrivals::default(),
-            offers_at: (Mono::ZERO, Mono::ZERO),
-            offered: BTreeMap::new(),
+            held: BTreeMap::new(),
             parked_at: Mono::ZERO,
             spare_at: clock,
             allowances: Allowances::default(),
@@ -303,7 +300,7 @@ impl Hub {
         }
         self.look_for_copies();
         self.show_the_way();
-        let offer_at = self.send_offers();
+        self.send_held();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();
         self.stage_backlog();
@@ -322,7 +319,7 @@ impl Hub {
             }
         }
         let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
-        let wake_at = deadlines.into_iter().fold(dial_at.min(offer_at).min(copy_at).min(relay_at), Mono::min);
+        let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at), Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
@@ -347,7 +344,6 @@ impl Hub {
         match message {
             RootToHub::Refused => {}
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
-            RootToHub::Answered(answers) => self.hear_answers(answers),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
             RootToHub::Moves(fleet, moves) => self.store_moves(fleet, moves),

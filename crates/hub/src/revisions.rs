@@ -17,6 +17,7 @@ impl Hub {
     pub(super) fn hear_revision(&mut self, revision: Revision) {
         self.revoked.extend(revision.revoked.iter());
         self.review_links();
+        self.retry_held();
         self.revisions.push(revision);
     }
 

@@ -30,7 +30,9 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     if release == Release::V0_1 {
         return first_release::state(&snapshot[1..]);
     }
-    let mut state = release.decode("State", &snapshot[1..])?.read::<State>()?.rederived();
+    let mut state = release.decode("State", &snapshot[1..])?.read::<State>()?;
+    state.begin_history();
+    let mut state = state.rederived();
     if release == Release::V0_2 {
         state.keep_excursion_ids();
     }

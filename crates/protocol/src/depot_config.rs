@@ -49,11 +49,6 @@ impl DepotConfig {
         self.tokens.is_empty()
     }
 
-    /// After a restore, a config may have the digest of another that differs only in its labels.
-    pub fn is_named_in(&self, welcome: &crate::message::Welcome) -> bool {
-        self.digest == welcome.digest && (welcome.labels == 0 || welcome.labels == self.layout.labels.tag())
-    }
-
     /// What the bearer of a token may do at this depot.
     pub fn authorize(&self, hash: &TokenHash) -> Option<&Role> {
         self.tokens.iter().find(|token| token.hash == *hash).map(|token| &token.role)

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Allowance, Amendment, Cell, Claim, DepotId, ExcursionEvent, Extract, Layout, MeasureNo, QueryId, SensorNo, Spans,
-    Time, Version,
+    Allowance, Amendment, Cell, DepotId, ExcursionEvent, Extract, MeasureNo, QueryId, SensorNo, Spans, Time, Version,
 };
 use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
@@ -83,10 +82,9 @@ pub enum DepotToHub {
         entries: Spans<MeasureNo>,
         excursions: Vec<ExcursionEvent>,
     },
-    /// Answers a welcome from restored roots, which must hear this before any report. Answered with another welcome.
-    Offer {
+    /// Answers a welcome: its config does not account for the sensors that this depot has.
+    Held {
         session: u32,
-        offer: Offer,
     },
     /// Answers [`HubToDepot::Challenge`], with its time.
     Echo(Mono),
@@ -124,45 +122,6 @@ pub struct Wanted {
     pub to: Time,
     /// Those whose marks count no more than this are left out. It carries on from an extract that ended within a log time.
     pub skip: u64,
-}
-
-/// What a depot's log shows of its sensors, and restored roots have forgotten.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Offer {
-    pub restore_id: u64,
-    /// The layout that it is made of: its fleet, how many sensors it has, and how many of those have ended.
-    pub basis: (Version, usize, usize),
-    pub claims: Vec<Claim>,
-}
-
-impl Offer {
-    /// The claims of about 70 sensors. The rest go in the next.
-    pub const MOST_BYTES: usize = 8 << 10;
-    /// What an empty one is charged, for its restore id and its depot's name.
-    const EMPTY_BYTES: usize = 32;
-
-    pub fn basis_of(layout: &Layout) -> (Version, usize, usize) {
-        (layout.fleet, layout.sensors.len(), layout.ended.len())
-    }
-
-    /// An empty one says only that its depot has had other roots. The complement of its restore id comes back in
-    /// [`HubToDepot::Declined`], to say that it has been heard.
-    pub fn is_empty(&self) -> bool {
-        self.claims.is_empty()
-    }
-
-    pub fn size_of(claim: &Claim) -> usize {
-        postcard::to_stdvec(claim).expect("a claim can be serialised").len()
-    }
-
-    pub fn size(&self) -> usize {
-        let size = self.claims.iter().map(Offer::size_of).sum();
-        if self.is_empty() { Offer::EMPTY_BYTES } else { size }
-    }
-
-    pub fn is_bounded(&self) -> bool {
-        self.size() <= Offer::MOST_BYTES
-    }
 }
 
 /// Part of a [`crate::archival::Supplied`], in postcard.
@@ -258,8 +217,6 @@ pub enum HubToDepot {
     NextPiece,
     /// The report that ends at this log time, and was `behind`, has come. Heartbeats from now on say whether to hold after it.
     Taken(Time),
-    /// The roots with this restore id cannot take the depot's offer.
-    Declined(u64),
     /// Another process has this depot's name. Show that this one is still running at this time on the hub's clock.
     Challenge(Mono),
     /// Comes just before [`HubToDepot::Copy`], with the restore id of the roots that refuse it, and [`Place::may_be_original`].
@@ -306,8 +263,6 @@ pub struct Welcome {
     pub received: Option<Received>,
     /// The hub is staging a backlog of this depot's, which would have to be sent again to another.
     pub is_staging: bool,
-    /// The tag of the config's labels, which its digest leaves out.
-    pub labels: u32,
     /// As in the [`Place`], while the depot has yet to report above its floor.
     pub past: Option<Arc<Past>>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
@@ -400,8 +355,8 @@ pub enum HubToRoot {
     Hears(Vec<DepotId>),
     /// Pairs of processes that the hub has heard running at once, by their depot's name.
     BothRunning(Vec<(String, [ProcessId; 2])>),
-    /// By the depots' names.
-    Offers(Vec<(String, Offer)>),
+    /// These depots have answered the configs with these tags with [`DepotToHub::Held`].
+    Held(Vec<(DepotId, u16)>),
     /// The budget's clock has fallen behind since a heartbeat gave this reading of it, so long ago.
     Elapsed(Mono, Duration),
     /// The hub cannot carry on with the cohort that it was synced, and has dropped its members. Answered with the sync of a new one.
@@ -614,8 +569,6 @@ pub enum RootToHub {
     Archive(u64),
     /// Follows the place of a retired depot that is covered further than it is archived.
     Drain(Box<Drain>),
-    /// These depots' offers have been dealt with. One that was declined has the roots' restore id.
-    Answered(Vec<(String, Option<u64>)>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
     Stranded(Vec<DepotId>),
     /// Follows a sync: the home of these members, whose address has changed at some time. The hub may have missed that.

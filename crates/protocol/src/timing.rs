@@ -261,6 +261,8 @@ pub const COPY_GONE: Duration = secs(45);
 pub const SUSPECT_LEAP_WAIT: Duration = secs(10);
 /// How long it refuses one with an older fleet. A hub has the newest config within seconds of reaching a root.
 pub const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
+/// A held depot is welcomed again this often, and whenever the catalog changes. Each try costs the roots about 100 bytes.
+pub const HELD_RETRY: Duration = Duration::from_millis(20_000);
 /// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.
 pub const SUSPICION_LAPSES: Duration = secs(45);
 

@@ -49,9 +49,10 @@ pub struct Catalog {
     pub(crate) label_sets: Vec<Vec<String>>,
     pub(crate) mappings: Vec<Definition>,
     /// As in a [`Layout`].
+    #[serde(default)]
+    pub(crate) branches: Vec<crate::Branch>,
+    /// As in a [`Layout`].
     pub(crate) applied: Option<Applied>,
-    /// Depots may know of a later fleet: it is from a backup or was founded anew, and none has been applied since.
-    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +83,7 @@ pub struct DepotEntry {
     pub(crate) lineage: Lineage,
     /// The texts of columns that have been dropped, oldest first, and the sensors that had just those.
     pub(crate) dropped_labels: Vec<(Texts, Vec<SensorNo>)>,
-    /// The version that last added a column, and how many sensors it had ever had by then.
-    pub(crate) filled: (Version, usize),
-    /// The version in which a [`crate::Claim::EndedUnder`] gave each of these sensors its own texts back.
+    /// The version that gave each of these sensors the texts that it was logged under. Only a migrated catalog has any.
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
     /// As in its [`Layout`].
     pub(crate) moved: Vec<SensorNo>,
@@ -114,23 +113,6 @@ impl DepotEntry {
     /// Its own labels, as they are for the readings of one of its sensors.
     pub(crate) fn labels_of(&self, sensor: usize) -> &[String] {
         self.former_labels.iter().find(|(until, _)| sensor < *until).map_or(&self.labels, |(_, labels)| labels)
-    }
-
-    /// Notes the texts that a new sensor had in columns that the fleet lacks.
-    pub(crate) fn keep_dropped(&mut self, sensor: SensorNo, texts: Texts) {
-        match self.dropped_labels.iter_mut().find(|it| it.0 == texts) {
-            Some((_, sensors)) => sensors.push(sensor),
-            None if texts.is_empty() => {}
-            None => self.dropped_labels.push((texts, vec![sensor])),
-        }
-    }
-
-    pub(crate) fn set_labels_of(&mut self, sensor: usize, labels: Vec<String>) {
-        let old = self.labels_of(sensor).to_vec();
-        if old != labels {
-            let place = self.former_labels.partition_point(|(until, _)| *until <= sensor);
-            self.former_labels.splice(place..place, [(sensor, old), (sensor + 1, labels)]);
-        }
     }
 
     /// Sets those for each of its sensors in turn.

@@ -10,9 +10,9 @@ use indexmap::{IndexMap, IndexSet};
 
 use crate::condition::Label;
 use crate::sql::Schema;
-use crate::{Catalog, Fleet, FleetDiff, Problems, Profile, SensorNo, Version};
+use crate::{Catalog, Fleet, FleetDiff, Problems, Profile, SensorNo};
 
-/// For each sensor. Its depot remembers as many.
+/// For each sensor.
 const MOST_DROPPED: usize = 16;
 
 /// How to turn a row of a file into a row of labels.
@@ -94,17 +94,9 @@ impl Catalog {
             let mut before = self.clone();
             before.schema = schema;
             self.carry_labels(fleet, &of_depots, &of_sensors);
-            self.keep_texts(&before, !diff.columns_added.is_empty());
+            self.keep_texts(&before);
         }
         Ok([of_depots, of_sensors])
-    }
-
-    /// Whether a query or a rule that was there by this version reads a label.
-    pub(crate) fn is_read_by(&self, label: Label, version: Version) -> bool {
-        let mut queries = self.queries.values().filter(|query| query.born <= version);
-        let mut rules = self.rules.by_id.values().filter(|rule| rule.terms.born <= version && rule.pinned.is_none());
-        queries.any(|it| it.group_by.contains(&label) || it.labels().contains(&label))
-            || rules.any(|rule| rule.condition.labels().contains(&label))
     }
 
     fn user_of(&self, label: Label) -> Option<String> {
@@ -131,7 +123,7 @@ impl Catalog {
     }
 
     /// Gives each sensor back the texts that it has had in the columns that are new, and sets aside those of the ones that are gone.
-    fn keep_texts(&mut self, before: &Catalog, has_added: bool) {
+    fn keep_texts(&mut self, before: &Catalog) {
         let (mut sets, Schema { sensor_labels, depot_labels }) = (IndexSet::new(), &self.schema);
         for (depot, id) in self.depots.iter_mut().zip(0..) {
             let old = std::mem::take(&mut depot.dropped_labels);
@@ -160,9 +152,6 @@ impl Catalog {
             }
             depot.dropped_labels = dropped.into_iter().collect();
             depot.set_labels_of_all(&of_depot);
-            if has_added {
-                depot.filled = (self.version, depot.sensors.len());
-            }
         }
         self.label_sets = sets.into_iter().collect();
     }

@@ -43,7 +43,7 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// The layout of one of the catalog's depots, without its labels.
+    /// The layout of one of the catalog's depots.
     pub fn layout(&mut self, depot: DepotId) -> Layout {
         let (monitors, depot) = (self.rules.monitors(depot), &self.catalog.depots[depot as usize]);
         let mut measures = Vec::<Measure>::new();
@@ -85,7 +85,18 @@ impl<'a> Compiler<'a> {
         let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
         let (applied, moved, stays) = (self.catalog.applied, depot.moved.clone(), depot.stays.clone());
         let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
-        let layout = Layout { fleet, mappings, ended, revived, applied, moved, stays, ..layout };
+        let layout = Layout {
+            lineage: depot.lineage.clone(),
+            branches: self.catalog.branches.clone(),
+            fleet,
+            mappings,
+            ended,
+            revived,
+            applied,
+            moved,
+            stays,
+            ..layout
+        };
         let version = layout.departures().map(|it| it.closed.unwrap_or(it.version)).fold(layout.version, Version::max);
         Layout { version, ..layout }
     }

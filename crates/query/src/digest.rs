@@ -26,14 +26,15 @@ impl Layout {
             revived,
             measures: _,
             predicates: _,
-            labels: _,
+            lineage,
+            branches: _,
             applied: _,
             moved: _,
             stays,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, monitors, stays))
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, lineage, monitors, stays))
             .wrapping_add(of_ended)
             .wrapping_add(of_revived)
     }

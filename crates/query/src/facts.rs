@@ -20,8 +20,10 @@ pub struct Facts {
     /// How many records were not readings in order, and the log time of the last.
     pub count: u64,
     pub last_at: Option<Time>,
-    /// The restore id of the roots whose versions these are.
+    /// The id of the [`crate::Branch`] whose versions these are.
     pub roots: u64,
+    #[serde(default)]
+    pub numbers: LogNumbers,
     /// Each with the log time from which it was in force, oldest first.
     pub heard: Vec<(Time, Heard)>,
     /// The sensors that have a period now, in order.
@@ -44,6 +46,15 @@ pub struct Facts {
     pub broke: Option<Break>,
 }
 
+/// How the numbers of a log's first sensors differ from the catalog's. It never changes, and only a migrated log has one that is not empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogNumbers {
+    /// The log's number for each of the catalog's first sensors.
+    pub in_log: Vec<SensorNo>,
+    /// The names of the sensors that the catalog lacks, in the log's order. The catalog's later sensors come after all of these.
+    pub strays: Vec<String>,
+}
+
 impl Facts {
     pub fn apply(&mut self, logged_at: Time, record: &Record) {
         match record {
@@ -56,7 +67,7 @@ impl Facts {
             &Record::NewRoots { id, shared } => {
                 self.roots = id;
                 for (_, heard) in &mut self.heard {
-                    (heard.version, heard.fleet) = (0, if heard.fleet <= shared { heard.fleet } else { 0 });
+                    (heard.version, heard.fleet) = (heard.version.min(shared), heard.fleet.min(shared));
                 }
             }
             Record::Pending { .. } => self.pending.keep(logged_at),
@@ -123,7 +134,7 @@ mod tests {
     /// Hears of a fleet of so many sensors, in which these gain or lose their periods.
     fn hear(facts: &mut Facts, time: Time, (fleet, sensors): (Version, u32), periods: &[SensorRun]) {
         facts.apply(time, &Record::Periods(periods.to_vec()));
-        facts.apply(time, &Record::Heard(Heard { version: fleet, fleet, sensors }));
+        facts.apply(time, &Record::Heard(Heard { version: fleet, fleet, sensors, lineage: 0 }));
     }
 
     /// The door loses its period, the fleet changes again, and a backup from before both is restored.
@@ -139,14 +150,14 @@ mod tests {
     }
 
     #[test]
-    fn restored_roots_are_told_only_of_the_fleets_that_they_share_and_of_no_earlier_version() {
+    fn a_version_that_another_branch_gives_out_again_has_yet_to_be_heard() {
         let mut facts = Facts::default();
         (1..=3).for_each(|fleet| hear(&mut facts, 10 * Time::from(fleet), (fleet, 1), &[]));
         facts.apply(40, &Record::NewRoots { id: 7, shared: 2 });
-        assert_eq!(facts.heard_at(1), None);
+        assert_eq!([2, 3].map(|version| facts.heard_at(version)), [Some(20), None]);
         hear(&mut facts, 40, (3, 1), &[]);
-        assert_eq!([10, 20, 30, 40].map(|time| facts.fleet_at(time).unwrap()), [1, 2, 0, 3]);
-        assert_eq!(facts.heard_at(1), Some(40));
+        assert_eq!([10, 20, 30, 40].map(|time| facts.fleet_at(time).unwrap()), [1, 2, 2, 3]);
+        assert_eq!(facts.heard_at(3), Some(40));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Fold, Labels, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version};
+use crate::{Allowance, Branch, Fold, Lineage, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -72,12 +72,14 @@ pub struct Layout {
     pub predicates: Vec<Predicate>,
     /// The excursion rules, in order of id.
     pub monitors: Vec<Monitor>,
-    /// The last log time at which a sensor was working, where a restore has left no version of the fleet to say so.
+    /// The last log time at which a sensor was working, where no version of the fleet says so. Only a migrated catalog has any.
     pub ended: BTreeMap<SensorNo, Time>,
-    /// For each retired sensor that an old copy went on logging for, the newest of those readings that the root knows of.
+    /// For each retired sensor that an old copy went on logging for, the newest of those readings. Only a migrated catalog has any.
     pub revived: BTreeMap<SensorNo, Time>,
-    /// Nothing is evaluated by them. They let a depot tell restored roots what its readings were logged as.
-    pub labels: Arc<Labels>,
+    pub lineage: Lineage,
+    /// Which roots gave out its versions, oldest first. The digest leaves it out, since it matters only once a new version is mentioned.
+    #[serde(default)]
+    pub branches: Vec<Branch>,
     /// `None` for a fleet that release 0.2.0 applied or passed on.
     pub applied: Option<Applied>,
     /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.

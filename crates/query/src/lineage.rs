@@ -1,111 +1,136 @@
-//! Names a depot's list of sensors, so that the depot knows it again whichever backup is restored.
+//! Proves that a layout means by each sensor's number what an earlier layout meant.
 //!
-//! Labels alone cannot do that. A column that is added is filled in for the sensors that are there already, and other roots
-//! may fill it otherwise. So each change that adds sensors is named by a hash of those, with the labels that they came with, and
-//! of all that went before. Two lists that share a hash are the same up to there.
-//!
-//! Release 0.2.0 kept no hashes. It matched sensors by name and position, so that is what its backups' counts mean.
+//! It always does while the catalog's history survives. But roots that have lost the end of that give its numbers and versions out again.
+//! So a depot takes a layout only if that **accounts for** its own: it has the same sensors, added and retired by the same versions, with
+//! the same labels, and all else that it has came later. Nothing is ever matched by name.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::condition::Label;
-use crate::{Catalog, DepotId, SensorNo, Version};
+use crate::{Catalog, DepotId, Layout, SensorNo, Version};
 
-/// From further back than so many changes at one depot, sensors are known only by their labels.
-const MOST_CHANGES: usize = 256;
-const MOST_COLUMNS: usize = 1024;
+/// A depot that has been away for more takes none of the versions that it has heard to be the roots'.
+const MOST_BRANCHES: usize = 16;
 
-fn hash_of(column: &str) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(column.as_bytes()) as u32
-}
-
+/// Stands for the labels of a depot's sensors, which layouts do not have. For each change that added sensors, it has how many there then
+/// were, and a hash of those with the labels that they came with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// How many sensors a depot had after each change that added some, with the hash of them. Oldest first.
     changes: Vec<(usize, u64)>,
-    /// How many it had under release 0.2.0.
-    older: usize,
-    /// A hash of each column's name that there was then. After a restore, only of those that the backup counted by.
-    older_columns: Vec<u32>,
 }
 
-impl Lineage {
-    pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+/// The versions that one set of roots gave out, between two restores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Those roots' restore id.
+    pub id: u64,
+    /// Its versions are later than this.
+    pub after: Version,
+}
+
+impl Layout {
+    /// Names its sensors, as they stand.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprints().last().map_or(0, |[with_labels, _]| with_labels)
     }
 
-    pub(crate) fn fits(&self) -> bool {
-        self.changes.len() <= MOST_CHANGES && self.older_columns.len() <= MOST_COLUMNS
+    /// Whether its sensors once stood as they did in the layout that had this fingerprint.
+    pub fn accounts_for(&self, fingerprint: u64) -> bool {
+        fingerprint == 0 || self.fingerprints().any(|it| it.contains(&fingerprint))
     }
 
-    /// How many sensors the two lists are known to begin with alike.
-    pub fn shared_with(&self, other: &Lineage) -> usize {
-        let last = self.changes.iter().rfind(|change| other.changes.contains(change));
-        last.map_or(0, |change| change.0)
+    /// After each version that changed its sensors: the fingerprint, and what that would be with no lineage.
+    fn fingerprints(&self) -> impl Iterator<Item = [u64; 2]> {
+        let mut changes = BTreeMap::<Version, (usize, u64)>::new();
+        for (no, sensor) in (0_u64..).zip(&self.sensors) {
+            for (version, is_added) in [(sensor.added, true)].into_iter().chain(sensor.retired.map(|it| (it, false))) {
+                let seed = u64::from(version) << 32 | no << 1 | u64::from(is_added);
+                let (added, sum) = changes.entry(version).or_default();
+                *added += usize::from(is_added);
+                *sum = sum.wrapping_add(xxh3_64_with_seed(sensor.name.as_bytes(), seed));
+            }
+        }
+        changes.into_values().scan((0, 0_u64), |(count, sum), change| {
+            (*count, *sum) = (*count + change.0, sum.wrapping_add(change.1));
+            let hashes = &self.lineage.changes;
+            let labels = hashes.binary_search_by_key(count, |it| it.0).map_or(0, |at| hashes[at].1);
+            Some([*sum ^ labels, *sum])
+        })
     }
 
-    /// How many both had under release 0.2.0. Those are alike as far as they agree in their names.
-    pub fn older_with(&self, other: &Lineage) -> usize {
-        self.older.min(other.older)
+    /// The id of the branch that its latest versions are of.
+    pub fn branch(&self) -> u64 {
+        self.branches.last().map_or(0, |branch| branch.id)
     }
 
-    /// Whether a sensor has had its text in this column since release 0.2.0, under which its depot's number can have had others.
-    pub fn is_older_text(&self, sensor: usize, column: &str) -> bool {
-        sensor < self.older && self.older_columns.contains(&hash_of(column))
-    }
-
-    /// Whether a restored backup counts by a column that release 0.2.0 had. Nothing says so of a depot that had no sensors then.
-    pub fn may_read_older(&self, column: &str) -> bool {
-        self.older_columns.contains(&hash_of(column))
+    /// The last version that is known to mean the same to it as it did in an earlier branch.
+    pub fn shared_with(&self, branch: u64) -> Version {
+        self.branches.windows(2).find(|pair| pair[0].id == branch).map_or(0, |pair| pair[1].after)
     }
 }
 
 impl Catalog {
-    pub(crate) fn lineage(&self, depot: DepotId) -> Lineage {
-        let entry = &self.depots[depot as usize];
-        if !entry.lineage.is_empty() || entry.sensors.is_empty() {
-            return self.extended_lineage(depot);
-        }
-        let older_columns = self.labels(depot, 0).take(MOST_COLUMNS).map(|it| hash_of(it.0)).collect();
-        Lineage { older: entry.sensors.len(), older_columns, ..self.extended_lineage(depot) }
-    }
-
-    /// Call before a depot's sensors or their labels change, since those of release 0.2.0 have not been named yet.
-    pub(crate) fn keep_lineage(&mut self, depot: DepotId) {
-        self.depots[depot as usize].lineage = self.lineage(depot);
-    }
-
-    /// Call at a restore. Release 0.2.0 could change a sensor's text in place, by dropping a column and adding it again. A depot's
-    /// claim corrects that, and only in a column that the backup reads does it matter if the claim is declined.
-    pub fn forget_unread_older_columns(&mut self) {
-        let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
-        let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
-        let read = all.filter(|&label| self.is_read_by(label, Version::MAX));
-        let read = Vec::from_iter(read.map(|label| hash_of(self.schema.name(label))));
-        for depot in 0..self.depots.len() {
-            let mut lineage = self.lineage(depot as DepotId);
-            if lineage.older > 0 {
-                lineage.older_columns.retain(|column| read.contains(column));
-                self.depots[depot].lineage = lineage;
-            }
+    /// Call before a change, with the restore id of the roots that first made it.
+    pub fn enter_branch(&mut self, id: u64) {
+        if self.branches.last().is_none_or(|last| last.id != id) {
+            self.branches.push(Branch { id, after: self.version });
+            self.branches.drain(..self.branches.len().saturating_sub(MOST_BRANCHES));
         }
     }
 
     /// Call after sensors may have been added.
-    pub(crate) fn extend_lineage(&mut self, depot: DepotId) {
-        self.depots[depot as usize].lineage = self.extended_lineage(depot);
+    pub fn extend_lineages(&mut self) {
+        for depot in 0..self.depots.len() {
+            let entry = &self.depots[depot];
+            let ((known, before), count) =
+                (entry.lineage.changes.last().copied().unwrap_or_default(), entry.sensors.len());
+            if known < count {
+                let labels = |no: usize| Vec::from_iter(self.labels(depot as DepotId, no as SensorNo));
+                let added = Vec::from_iter((known..count).map(|no| (&entry.sensors[no].name, labels(no))));
+                let hash = xxh3_64(&postcard::to_stdvec(&(before, added)).expect("labels can be serialised"));
+                self.depots[depot].lineage.changes.push((count, hash));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Fleet, FleetDepot, FleetHub, FleetSensor};
+
+    /// The layout after each of these fleets in turn. A fleet is its sensors' names, each followed by its kind.
+    fn after(fleets: &[&str]) -> Layout {
+        let sensor = |it: &str| FleetSensor { name: it[..1].into(), depot: "d".into(), labels: vec![it[1..].into()] };
+        let mut fleets = fleets.iter().map(|sensors| Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensor_labels: vec!["kind".into()],
+            sensors: sensors.split(' ').map(sensor).collect(),
+            ..Fleet::default()
+        });
+        let mut catalog = Catalog::found(&fleets.next().unwrap(), &Default::default()).unwrap();
+        fleets.for_each(|fleet| drop(catalog.apply(&fleet, 0).unwrap()));
+        catalog.compiler().layout(0)
     }
 
-    fn extended_lineage(&self, depot: DepotId) -> Lineage {
-        let entry = &self.depots[depot as usize];
-        let (Lineage { mut changes, older, older_columns }, count) = (entry.lineage.clone(), entry.sensors.len());
-        let (known, before) = changes.last().copied().unwrap_or_default();
-        if known < count {
-            let sensor = |no: usize| (&entry.sensors[no].name, Vec::from_iter(self.labels(depot, no as SensorNo)));
-            let bytes = postcard::to_stdvec(&(before, Vec::from_iter((known..count).map(sensor))));
-            changes.drain(..(changes.len() + 1).saturating_sub(MOST_CHANGES));
-            changes.push((count, xxhash_rust::xxh3::xxh3_64(&bytes.expect("labels can be serialised"))));
+    #[test]
+    fn a_layout_accounts_for_just_those_that_led_to_it() {
+        let past = ["a1 b1", "a1 b1 c1", "a1 c1", "a2 c1", "a2 b1 c1"];
+        for (own, later) in (1..=past.len()).flat_map(|own| (1..=past.len()).map(move |later| (own, later))) {
+            assert_eq!(after(&past[..later]).accounts_for(after(&past[..own]).fingerprint()), own <= later);
         }
-        Lineage { changes, older, older_columns }
+        for other in [&["a1 b1", "a1 b1 c2"][..], &["a1 b1", "a1 b1 d1"], &["a1 b1 c1"], &["a2 b1"], &["a1 b1", "a1"]] {
+            assert!(!after(&past).accounts_for(after(other).fingerprint()), "{other:?}");
+        }
+    }
+
+    #[test]
+    fn versions_are_shared_up_to_where_the_next_branch_began() {
+        let branches = [(7, 0), (8, 3), (9, 5)].map(|(id, after)| Branch { id, after }).into();
+        let layout = Layout { branches, ..Layout::default() };
+        assert_eq!((layout.branch(), [7, 8, 6].map(|id| layout.shared_with(id))), (9, [3, 5, 0]));
     }
 }

@@ -74,8 +74,7 @@ pub enum Record {
     Inherited(Box<Facts>),
     /// So many readings of a sensor were refused for one reason. Their times and values lay in these ranges. No value depends on it.
     Rejected { sensor: SensorNo, reason: u8, count: u32, first: Time, last: Time, least: i64, greatest: i64 },
-    /// The versions from here on are those of the roots with this restore id. Of the earlier ones, only those of the fleet up to
-    /// `shared` mean the same to them.
+    /// The versions from here on are those of this [`crate::Branch`]. Of the earlier ones, only those up to `shared` mean the same in it.
     NewRoots { id: u64, shared: Version },
 }
 
@@ -101,6 +100,9 @@ pub struct Heard {
     pub fleet: Version,
     /// How many sensors the log has numbers for.
     pub sensors: u32,
+    /// The [`crate::Layout::fingerprint`] of what those numbers stand for.
+    #[serde(default)]
+    pub lineage: u64,
 }
 
 impl Mark {

@@ -12,9 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{
-    Applied, Catalog, DepotEntry, DepotId, Fleet, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version,
-};
+use crate::{Applied, Catalog, DepotEntry, Fleet, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -49,9 +47,6 @@ pub struct FleetDiff {
     pub columns_dropped: Vec<String>,
     /// The mappings that are added, changed, dropped or put in another order.
     pub mappings_changed: Vec<String>,
-    /// It is the first fleet since a restore, and is just the backup's. Depots are told to give up any later one that they had.
-    #[serde(default)]
-    pub confirms_backup: bool,
 }
 
 impl FleetDiff {
@@ -65,7 +60,7 @@ impl Catalog {
         self.changed(&self.tidy(fleet.clone())?, 0).map(|(_, diff)| diff)
     }
 
-    /// Makes `fleet` the fleet, less any padding that is new. A fleet that changes nothing leaves the version as it is, unless it is the first since a restore.
+    /// Makes `fleet` the fleet, less any padding that is new. A fleet that changes nothing leaves the version as it is.
     pub fn apply(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
         self.apply_verbatim(&self.tidy(fleet.clone())?, now)
     }
@@ -101,9 +96,7 @@ impl Catalog {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
         let mut changed = self.clone();
         changed.version += 1;
-        (0..self.depots.len() as DepotId).for_each(|depot| changed.keep_lineage(depot));
         let mut diff = changed.merge(fleet, now)?;
-        diff.confirms_backup = std::mem::take(&mut changed.is_restored) && diff.is_empty();
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
         let overfull = changed.find_groups(self);
@@ -123,7 +116,7 @@ impl Catalog {
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
         let diff = merge.diff;
-        (0..self.depots.len() as DepotId).for_each(|depot| self.extend_lineage(depot));
+        self.extend_lineages();
         Ok(diff)
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 /// What a change of queries does to one layout, beside deleting some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The new layout, but with no sensors, labels only if the columns change, and only the new queries' measures and predicates.
+    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates.
     added: Layout,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
     tightest: Vec<Allowance>,
@@ -113,10 +113,7 @@ impl<'a> Reviser<'a> {
             cells,
             lists,
         };
-        added.sensors = Vec::new();
-        if self.before.schema != self.after.schema {
-            added.labels = self.after.labels_at(depot).into();
-        }
+        (added.sensors, added.lineage) = Default::default();
         Some(Revised { outline, amendment: Amendment { added, tightest }, kept })
     }
 }
@@ -137,9 +134,7 @@ impl Layout {
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
         let Amendment { mut added, tightest } = amendment;
         added.sensors.clone_from(&self.sensors);
-        if added.labels.is_empty() {
-            added.labels = self.labels.clone();
-        }
+        added.lineage.clone_from(&self.lineage);
         if !added.is_sound() || !self.is_sound() {
             return None;
         }

@@ -202,7 +202,7 @@ mod tests {
 
     #[test]
     fn every_kind_of_record_comes_back_as_it_was() {
-        let (late, heard) = (reading(3, 50, -7), Heard { version: 9, fleet: 4, sensors: 40 });
+        let (late, heard) = (reading(3, 50, -7), Heard { version: 9, fleet: 4, sensors: 40, lineage: 9 });
         let others = vec![
             Record::Late { reading: late, before: None, after: reading(3, 90, 1) },
             Record::Late { reading: reading(3, 60, 0), before: Some(late), after: reading(3, 90, 1) },

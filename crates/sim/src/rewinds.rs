@@ -301,16 +301,11 @@ impl Rewinds {
                 let working = config.layout.sensors.iter().position(is_working);
                 let is_rejected = receipt.rejected.iter().any(|it| it.0 == index);
                 ensure!(is_rejected == working.is_none(), "a receipt is not by the depot's fleet: {name}: {receipt:?}");
-                let Some((working, logged_at)) = working.zip(receipt.logged_at) else { continue };
-                // A version may stand for several fleets, so the depot is asked which it has.
-                let labels: BTreeMap<_, _> = config.layout.labels.of(working).into_iter().flatten().collect();
-                let label = |column: &str| labels.get(&column.to_owned()).map_or(String::new(), |&it| it.clone());
-                let (kind, region) = (label("kind"), label("region"));
-                let mut fleets = self.versions.iter().filter(|it| it.0 == receipt.fleet);
-                let is_so = fleets.any(|it| labels_in(&it.1, number, name) == Some((&kind, &region)));
-                ensure!(is_so, "a sensor has labels that no such fleet gave it: {name} is {labels:?}: {receipt:?}");
+                let Some(logged_at) = working.and(receipt.logged_at) else { continue };
+                let labels = labels_under(&self.versions, receipt.fleet, number, name)?;
+                let (kind, region) = (labels["kind"].clone(), labels["region"].clone());
                 let no = in_log.sensors.iter().position(is_working).context("a working sensor has no number")?;
-                let spare = labels.get(&"spare".to_owned()).map(|&it| it.clone());
+                let spare = labels.get("spare").cloned();
                 let reading = Acknowledged { logged_at, time, value: self.values[index], kind, region, spare };
                 self.readings.entry((number, name, no as SensorNo)).or_default().push(reading);
             }
@@ -477,4 +472,20 @@ fn changed(mut fleet: Fleet, step: Step) -> Fleet {
         }
     }
     fleet
+}
+
+/// The labels that the fleet of this version gave a sensor at a depot.
+fn labels_under(
+    all: &[(Version, Fleet)],
+    version: Version,
+    depot: usize,
+    name: &str,
+) -> Result<BTreeMap<String, String>> {
+    let fleet = &all.iter().rfind(|it| it.0 == version).context("a receipt names a version that no fleet has")?.1;
+    let depot = fleet.depots.iter().find(|it| it.name == Node::Depot(depot).to_string());
+    let sensor = fleet.sensors.iter().find(|it| it.name == name && Some(&it.depot) == depot.map(|it| &it.name));
+    let (depot, sensor) =
+        depot.zip(sensor).with_context(|| format!("a depot has a sensor that its fleet lacks: {name}"))?;
+    let labels = fleet.depot_labels.iter().zip(&depot.labels).chain(fleet.sensor_labels.iter().zip(&sensor.labels));
+    Ok(labels.map(|(column, text)| (column.clone(), text.clone())).collect())
 }

@@ -66,8 +66,8 @@ fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result
     )?;
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
-    let (digest, labels, restore_id) = (config.digest, config.layout.labels.tag(), like.restore_id());
-    let welcome = Welcome { cursor, digest, labels, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
+    let (digest, restore_id) = (config.digest, like.restore_id());
+    let welcome = Welcome { cursor, digest, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
     let welcome = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
 
     let (mut decoder, mut answers) = (Decoder::default(), Vec::new());

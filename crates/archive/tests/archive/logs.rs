@@ -33,7 +33,7 @@ impl Log {
             let sensors = [if logged_at < RELABELLED { 0 } else { 3 }, 2, 1].into_iter().skip(step as usize % 11 / 9);
             let (last, late) = (reading(1, 40), reading(1, 30 * HOUR + noise + 41));
             let others = match step % 50 {
-                0 if step == 200 => vec![Record::Heard(Heard { version: 9, fleet: 8, sensors: 4 })],
+                0 if step == 200 => vec![Record::Heard(Heard { version: 9, fleet: 8, sensors: 4, lineage: 9 })],
                 7 => vec![Record::Late { reading: late, before: None, after: last }],
                 9 => vec![Record::Pending { reading: reading(2, 5 * HOUR), doubt: Doubt::Move }, Record::Release(0)],
                 11 => vec![rejected(2, late.time)],

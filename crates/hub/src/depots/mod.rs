@@ -5,7 +5,7 @@
 
 pub mod accounts;
 pub mod heavy_frames;
-pub mod offers;
+mod held;
 pub mod presence;
 pub mod rivals;
 
@@ -20,7 +20,7 @@ use super::cohort::member::Member;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::io::PART_BYTES;
 use tiertrack_protocol::message::{
-    DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Place, ProcessId, Welcome,
+    DepotReport, DepotToHub, Home, HubHeartbeat, HubToDepot, HubToRoot, Need, Place, ProcessId, Welcome,
 };
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{
@@ -85,8 +85,8 @@ pub(crate) struct DepotLink {
     /// for other depots, and asks again at `retry_at`.
     lost: Option<(Time, u32)>,
     retry_at: Option<Mono>,
-    /// Its offer, until that has been passed up. It waits for the answer in the same way.
-    offer: Option<Offer>,
+    /// It has turned down its config, and waits for `retry_at` too.
+    is_held: bool,
     told: News,
     /// When its hello came, and its last message, and the last that came a good while before that.
     hello_at: Mono,
@@ -220,7 +220,7 @@ impl Hub {
             has_just_arrived: false,
             lost: None,
             retry_at: None,
-            offer: None,
+            is_held: false,
             told: News::default(),
             hello_at: Mono::NEVER,
             heard_at: self.clock,
@@ -402,9 +402,7 @@ impl Hub {
                     self.arrivals.burst.note(clock);
                 }
             }
-            (DepotToHub::Offer { session, offer }, Stage::Welcomed) if session == link.session => {
-                self.hear_offer(conn, offer)?;
-            }
+            (DepotToHub::Held { session }, Stage::Welcomed) if session == link.session => self.hear_held(conn),
             (DepotToHub::Piece { after, entries, excursions }, Stage::Opened | Stage::Flowing) => {
                 let depot = link.depot.ok_or("it is not a member")?;
                 member.ok_or("it is not a member")?.hear(clock);
@@ -551,7 +549,6 @@ impl Hub {
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
-        let labels = config.layout.labels.tag();
         let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
         let (session, tuning, restore_id) = (link.session, self.tuning, self.restore_id);
         let received = depot.or(link.place.as_ref().map(|place| place.depot)).and_then(|it| self.offer_pieces(it));
@@ -570,7 +567,6 @@ impl Hub {
             heartbeat,
             received,
             is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
-            labels,
             past,
             staged_through,
             trail: None,

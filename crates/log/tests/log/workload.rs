@@ -55,7 +55,7 @@ pub fn ops(rng: &mut Rng, count: usize, largest_batch: usize) -> Vec<Op> {
             if now % 5 > 0 {
                 return Op::Append(now, boot, readings);
             }
-            let heard = Record::Heard(Heard { version: now as u32, fleet: kind.into(), sensors: 18 });
+            let heard = Record::Heard(Heard { version: now as u32, fleet: kind.into(), sensors: 18, lineage: 9 });
             let others = vec![Record::Periods(vec![(kind.into(), 15)]), heard];
             Op::Mixed(Batch { logged_at: now, boot, readings, others })
         }

@@ -7,7 +7,17 @@ pub const STEPS: Steps = &[
     ("Fleet", Step::Rewrite(keep_labels)),
     ("DepotEntry", Step::Drop(&["read_elsewhere"])),
     ("Layout", Step::Drop(&["read_elsewhere"])),
+    ("Layout", Step::Rewrite(keep_only_lineage)),
+    ("Lineage", Step::Drop(&["older", "older_columns"])),
+    ("Catalog", Step::Drop(&["is_restored"])),
+    ("DepotEntry", Step::Drop(&["filled"])),
+    ("Depot", Step::Drop(&["turns_since_restore", "revivals_paid_at"])),
 ];
+
+fn keep_only_lineage(layout: &mut Value) -> Result<(), Error> {
+    let lineage = layout.take("labels")?.take("lineage")?;
+    layout.set("lineage", lineage)
+}
 
 /// Every other column of `sensors.csv` was a label, whatever its name has since come to mean.
 fn keep_labels(fleet: &mut Value) -> Result<(), Error> {

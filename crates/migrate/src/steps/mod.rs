@@ -10,6 +10,7 @@ mod clocks;
 mod coverage;
 mod excursions;
 mod note;
+mod numbers;
 mod traffic;
 
 use std::collections::HashMap;
@@ -29,7 +30,7 @@ pub enum Step {
 /// Each with its type's name.
 type Steps = &'static [(&'static str, Step)];
 
-pub const ALL: [Steps; 8] = [
+pub const ALL: [Steps; 9] = [
     alarms::STEPS,
     archive::STEPS,
     catalog::STEPS,
@@ -37,6 +38,7 @@ pub const ALL: [Steps; 8] = [
     coverage::STEPS,
     excursions::STEPS,
     note::STEPS,
+    numbers::STEPS,
     traffic::STEPS,
 ];
 

@@ -69,7 +69,6 @@ fn is_before(era: &Era, cursor: Cursor) -> bool {
 /// Hubs send no config to a depot that has its digest. So a false one under a true digest would never be replaced.
 fn check_config(DepotConfig { digest, layout, tokens, revoked }: &DepotConfig) -> Result<(), Fault> {
     require(layout.is_sound(), "its layout is malformed")?;
-    require(layout.labels.fit(), "its labels are malformed")?;
     let of_content = DepotConfig::new(layout.clone(), tokens.clone(), revoked.clone()).digest;
     require(*digest == of_content, "its config does not match its digest")
 }

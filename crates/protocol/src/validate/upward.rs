@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Fault, LONGEST_NAME, is_time, require};
 use crate::Changes;
 use crate::enrolment::MOST_REQUESTS;
-use crate::message::{Adoption, HubReport, HubToRoot, Offer, Presence};
+use crate::message::{Adoption, HubReport, HubToRoot, Presence};
 use crate::past::MOST_STARTS;
 use crate::relay::{Parcel, Relayed};
 
@@ -52,12 +52,6 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
             nodes.len() <= MOST_DEPOTS
                 && nodes.iter().all(|(name, facts)| name.len() <= LONGEST_NAME && facts.is_bounded()),
             "what it says of nodes is too large or malformed",
-        ),
-        HubToRoot::Offers(offers) => require(
-            offers.iter().all(|(name, offer)| name.len() <= LONGEST_NAME && offer.is_bounded())
-                && offers.iter().map(|(_, offer)| offer.size()).sum::<usize>() <= 5 * Offer::MOST_BYTES
-                && offers.len() <= MOST_DEPOTS,
-            "its depots' offers are too large",
         ),
         // The others have a fixed size or are never committed.
         _ => Ok(()),

@@ -52,7 +52,8 @@ pub(super) fn code(
         mut monitors,
         mut ended,
         mut revived,
-        mut labels,
+        mut lineage,
+        mut branches,
         mut applied,
         mut moved,
         mut stays,
@@ -72,7 +73,8 @@ pub(super) fn code(
     edited(coder, 4, &old.layout.monitors, &mut monitors, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
     coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
-    coder.usually(context!(Field::Layout, 12), &old.layout.labels, &mut labels);
+    coder.usually(context!(Field::Layout, 12), &old.layout.lineage, &mut lineage);
+    coder.usually(context!(Field::Layout, 14), &old.layout.branches, &mut branches);
     coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
     coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
     coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
@@ -95,7 +97,8 @@ pub(super) fn code(
         monitors,
         ended,
         revived,
-        labels,
+        lineage,
+        branches,
         applied,
         moved,
         stays,

@@ -16,6 +16,7 @@ impl State {
         if !self.is_founded() {
             (self.founded_at, self.catalog, self.tuning) = (Some(time), catalog.into(), tuning);
             self.restore_id = time as u64;
+            self.catalog.enter_branch(self.restore_id);
             self.catalog.note_applied(self.restore_id, time);
             self.registry.moves.note_founding();
             self.keep_rule_numbers();
@@ -26,6 +27,12 @@ impl State {
             self.timeline.fleet_changed(self.catalog.version, time);
             self.backlog.follow(&self.catalog, time);
         }
+    }
+
+    /// For a state that has been migrated.
+    pub fn begin_history(&mut self) {
+        self.catalog.extend_lineages();
+        self.catalog.enter_branch(self.restore_id);
     }
 
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
@@ -43,6 +50,7 @@ impl State {
         }
         let before = self.catalog.clone();
         let (version, access) = (before.version, self.access.counts());
+        self.catalog.enter_branch(self.restore_id);
         let (what, outcome) = match self.make(change, time) {
             Ok(done) => done,
             Err(outcome) => return outcome,
@@ -132,7 +140,7 @@ impl State {
                 }
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
                 let text = serde_json::to_string(&diff).expect("names can be serialised");
-                let what = format!("applied a fleet: {}", text.replace(r#","confirms_backup":false"#, ""));
+                let what = format!("applied a fleet: {text}");
                 return Ok((what, Outcome::Fleet(Box::new(diff))));
             }
             Change::CreateToken { name, token } => {

@@ -32,10 +32,9 @@ pub(crate) struct Depot {
     pub evicted: bool,
     /// It has left the fleet, and nothing waits for it any more.
     pub released: bool,
-    /// Its reports and offers since the roots were founded or restored, as far as a byte counts.
-    pub turns_since_restore: u8,
-    /// The tick by which its claims of revived sensors will have been paid for.
-    pub revivals_paid_at: u64,
+    /// See [`super::held`].
+    #[serde(default)]
+    pub is_held: bool,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
     /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
@@ -61,8 +60,7 @@ impl Default for Depot {
             losses: LossHistory::default(),
             evicted: false,
             released: false,
-            turns_since_restore: 0,
-            revivals_paid_at: 0,
+            is_held: false,
             staged: None,
             may_claim_sensors: false,
             uncounted: None,

@@ -76,7 +76,7 @@ impl Compilers {
         let mut compiler = spare.unwrap_or_else(|| OwnedCompiler::new(self.catalog.clone(), |it| it.compiler()));
         let layout = compiler.with_dependent_mut(|_, compiler| compiler.layout(depot));
         idle().push(compiler);
-        Layout { labels: self.catalog.labels_at(depot).into(), ..layout }
+        layout
     }
 }
 

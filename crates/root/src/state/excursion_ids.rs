@@ -118,7 +118,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Claim, Claims, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
+    use tiertrack_query::{Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText};
 
     use super::*;
     use crate::{Change, Command};
@@ -176,14 +176,6 @@ mod tests {
         assert_eq!(last.map(|name| text(&mut before, name, "")), last.map(|name| text(&mut after, name, "")));
         assert_ne!(text(&mut after, "butter", ""), text(&mut after, "vaccines", ""));
         assert!(after.excursions.ids_of(&after.catalog, &["5-0-1-0".into()]).is_err());
-    }
-
-    #[test]
-    fn a_first_sensor_that_was_retired_and_brought_back_since_the_backup_keeps_its_ids() {
-        let (mut before, mut after) = (state_after([apply(&["b"]), apply(&["a"])]), state_after([]));
-        let claims = &[Claim::Ended { sensor: 0, ended: 1 }];
-        assert!(after.catalog.reclaim(&[Claims { depot: 0, covered_to: 0, version: 0, claims }]));
-        assert_eq!(text(&mut before, "a", ""), text(&mut after, "a", ""));
     }
 
     #[test]

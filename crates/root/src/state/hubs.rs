@@ -250,7 +250,7 @@ impl State {
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
             HubToRoot::Hears(depots) => self.hubs[hub as usize].witness.hears = depots,
             HubToRoot::BothRunning(pairs) => self.hear_both_running(pairs),
-            HubToRoot::Offers(offers) => self.hear_offers(hub, offers),
+            HubToRoot::Held(depots) => self.hear_held(hub, depots),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
             HubToRoot::Report(report) => self.take_report(cohort, report, cost, arrival),

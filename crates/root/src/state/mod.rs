@@ -2,7 +2,7 @@
 //!
 //! | Subject | Modules |
 //! |---|---|
-//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `offers`, `ownership`, `loss_history`, `ledger`, `rows` |
+//! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | Whether an operator's change is safe to make | `vetting` |
@@ -34,6 +34,7 @@ mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
 mod handover;
+mod held;
 mod hubs;
 mod invariants;
 pub(super) mod ledger;
@@ -41,7 +42,6 @@ mod liveness;
 mod loss_history;
 mod meter;
 mod moves;
-mod offers;
 mod overlaps;
 mod ownership;
 pub(super) mod paging;
@@ -268,12 +268,10 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.clock.is_unbroken = false;
-        self.catalog.is_restored = true;
-        self.catalog.forget_unread_older_columns();
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.note_restore();
-        self.depots.iter_mut().for_each(|depot| (depot.turns_since_restore, depot.may_claim_sensors) = (0, true));
+        self.depots.iter_mut().for_each(|depot| depot.may_claim_sensors = true);
     }
 
     /// Tells one network from another that was founded anew. A restore keeps it.

@@ -75,7 +75,7 @@ impl State {
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             depot.may_claim_sensors &= !has_moved;
-            depot.turns_since_restore = depot.turns_since_restore.saturating_add(has_moved.into());
+            depot.is_held &= !has_moved;
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));

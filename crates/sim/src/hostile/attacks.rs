@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use tiertrack_protocol::message::{
-    DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Offer, Presence, Usage, Welcome,
-};
+use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
-use tiertrack_query::{Claim, ExcursionEvent, Extremes, Key, Layout, Sensor, Span, Stage};
+use tiertrack_query::{ExcursionEvent, Extremes, Key, Layout, Sensor, Span, Stage};
 
 use super::forger::Lies;
 use super::*;
@@ -117,43 +115,13 @@ fn an_announcement_that_repeats_a_name_is_not_committed() {
     recover(&mut world).unwrap();
 }
 
-/// The sensors that the root has for a depot, after the thief's hub has said that this depot had one more.
-fn sensors_after_a_false_offer(depot: usize) -> usize {
-    let basis = (config_of_first_depot().layout.fleet, 3, 0);
-    let lie = move |message: &mut HubToRoot| {
-        if matches!(message, HubToRoot::Report(report) if report.seq == 3) {
-            let labels = vec![("kind".into(), "made up".into())];
-            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
-            *message =
-                HubToRoot::Offers(vec![(format!("d{depot}"), Offer { restore_id: EPOCH as u64, basis, claims })]);
-        }
-    };
-    under_attack(THIEF_HUB, ToRoot(lie)).control.state.catalog().depots[depot].sensors.len()
-}
-
 #[test]
-fn a_hub_cannot_make_up_sensors_for_a_depot_that_reports_through_another() {
-    assert_eq!(sensors_after_a_false_offer(2), 3);
-}
-
-#[test]
-#[should_panic(expected = "the root has a sensor that no fleet ever had")]
-fn known_issue_soon_after_a_restore_a_stolen_key_can_make_up_sensors() {
-    assert_eq!(sensors_after_a_false_offer(0), 3, "the root has a sensor that no fleet ever had");
-}
-
-#[test]
-fn a_depot_that_makes_offers_without_end_makes_no_other_stale() {
-    let mut rng = Rng::with_seed(1);
-    let lie = move |message: &mut DepotToHub| {
+fn a_depot_that_says_that_it_is_held_without_end_makes_no_other_stale() {
+    makes_no_other_stale(ToHub(|message: &mut DepotToHub| {
         if let DepotToHub::Opening { session, .. } = *message {
-            let labels = vec![("kind".into(), (0..8000).map(|_| rng.char(' '..='~')).collect())];
-            let claims = vec![Claim::Forgotten { name: "false".into(), labels, profile: Default::default(), ended: 0 }];
-            *message =
-                DepotToHub::Offer { session, offer: Offer { restore_id: EPOCH as u64, claims, ..Offer::default() } };
+            *message = DepotToHub::Held { session };
         }
-    };
-    makes_no_other_stale(ToHub(lie));
+    }));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 
 use rayon::prelude::*;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot, Offer};
+use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot};
 use tiertrack_protocol::wire::Message;
 
 use super::forger::Lies;
@@ -37,10 +37,6 @@ impl Inventions {
     fn graft_on(&mut self, cursor: &mut Cursor) {
         self.inventor.graft(&mut cursor.log);
     }
-
-    fn make_up_claims(&mut self, offer: &mut Offer) {
-        offer.claims.extend((0..3).filter_map(|_| self.inventor.invent()));
-    }
 }
 
 impl Lies for Inventions {
@@ -51,7 +47,6 @@ impl Lies for Inventions {
                 self.inventor.graft(&mut report.behind);
                 self.graft_on(&mut report.cursor);
             }
-            DepotToHub::Offer { offer, .. } if is_rare_due => self.make_up_claims(offer),
             DepotToHub::Piece { .. } | DepotToHub::Archive(_) | DepotToHub::Legend(_) if is_rare_due => {
                 self.mutate(message)
             }
@@ -68,8 +63,7 @@ impl Lies for Inventions {
                     self.graft_on(&mut member.cursor);
                 }
             }
-            HubToRoot::Offers(offers) if is_rare_due => offers.iter_mut().for_each(|it| self.make_up_claims(&mut it.1)),
-            HubToRoot::Drained { .. } if is_rare_due => self.mutate(message),
+            HubToRoot::Drained { .. } | HubToRoot::Held(_) if is_rare_due => self.mutate(message),
             _ => {}
         }
     }

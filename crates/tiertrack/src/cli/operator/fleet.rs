@@ -211,8 +211,5 @@ fn describe(diff: &FleetDiff) -> String {
         ("- retire sensors", &diff.sensors_retired),
     ];
     let line = |(what, names): (&str, &Vec<String>)| format!("{what}: {}\n", up_to(NAMES_SHOWN, names));
-    if diff.confirms_backup {
-        return "~ confirm the backup's fleet, so that depots give up any later one\n".to_owned();
-    }
     kinds.into_iter().filter(|(_, names)| !names.is_empty()).map(line).collect()
 }
