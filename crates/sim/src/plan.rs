@@ -299,7 +299,10 @@ impl fmt::Display for Plan {
         writeln!(f, "seed {seed}: {ending:?}, {roots} roots, {} hubs, homes {homes:?}", self.roster.hubs.len())?;
         writeln!(f, "{:?}\n{:?}", self.tuning, self.weather)?;
         writeln!(f, "true clocks: {true_clocks}, commits within {commit_delay} ms, logs kept for {retention} ms")?;
+        writeln!(f, "archive: {}, unruly sensors: {}", self.has_archive, self.unruly_sensors)?;
         self.questions.iter().try_for_each(|(name, question)| writeln!(f, "{name} = {:?}", question.text()))?;
-        self.steps.iter().try_for_each(|(at, action)| writeln!(f, "at {at} ms: {action:?}"))
+        self.rules.iter().try_for_each(|(name, rule)| writeln!(f, "{name} = {:?}", rule.text()))?;
+        self.steps.iter().try_for_each(|(at, action)| writeln!(f, "at {at} ms: {action:?}"))?;
+        self.rebuilt_at_rest.iter().try_for_each(|depot| writeln!(f, "at rest: d{depot} loses its disk"))
     }
 }

@@ -8,6 +8,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_query::Millis;
 
 use super::action::Action;
+use super::clock::DAY;
 use super::gap::Gaps;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
@@ -65,16 +66,22 @@ pub fn guard<T>(work: impl FnOnce() -> Result<T>) -> Result<T, Violation> {
     })
 }
 
-/// The plan without whichever steps the violation does not need.
+/// The plan without whichever steps, queries and rules the violation does not need.
 pub fn shrink(mut plan: Plan, kind: &str) -> Plan {
+    let simplify = |plan: Plan, change: &dyn Fn(&mut Plan)| {
+        let mut simpler = plan.clone();
+        change(&mut simpler);
+        if run(&simpler, false).is_err_and(|violation| violation.kind == kind) { simpler } else { plan }
+    };
     for step in (0..plan.steps.len()).rev() {
-        let mut shorter = plan.clone();
-        shorter.steps.remove(step);
-        if run(&shorter, false).is_err_and(|violation| violation.kind == kind) {
-            plan = shorter;
-        }
+        plan = simplify(plan, &|plan| _ = plan.steps.remove(step));
     }
-    plan
+    for name in Vec::from_iter(plan.questions.keys().chain(plan.rules.keys()).cloned()) {
+        plan = simplify(plan, &|plan| _ = (plan.questions.remove(&name), plan.rules.remove(&name)));
+    }
+    plan = simplify(plan, &|plan| plan.unruly_sensors = false);
+    plan = simplify(plan, &|plan| plan.retention = 400 * DAY);
+    simplify(plan, &|plan| plan.rebuilt_at_rest = None)
 }
 
 pub(super) fn play(world: &mut World) -> Result<()> {

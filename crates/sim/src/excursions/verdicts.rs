@@ -1,0 +1,178 @@
+//! Compares what is listed under one rule at one depot with its runs.
+
+use anyhow::{Result, ensure};
+use tiertrack_query::Time;
+
+use super::disorder::{Listing, Runs};
+use super::{Ruling, Run, Scene, Twins, disorder};
+use crate::clock::DAY;
+use crate::gap::{Gap, Gaps};
+use crate::roster::Sensor;
+use crate::truth::Fact;
+
+impl Ruling {
+    pub(super) fn judge(
+        &mut self,
+        depot: usize,
+        (mut listed, twins): (Listing, &Twins),
+        scene: &Scene,
+        tally: &mut [u64; 4],
+        gaps: &mut Gaps,
+    ) -> Result<()> {
+        let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
+        let sensors = self.spells(entry);
+        if trail.is_looking_back {
+            ensure!(listed.is_empty(), "an excursion is listed before its depot has looked back");
+            let is_due = |(&sensor, run): (&usize, &Run)| self.is_excursion(run, &sensors[sensor]) == Some(true);
+            gaps.extend((!trail.ended.is_empty() || trail.running.iter().any(is_due)).then_some(Gap::ListedLate));
+            return Ok(());
+        }
+        let all = listed.len();
+        let disordered = self.judge_disorder(depot, &mut listed, twins, scene)?;
+        tally[3] += (all - listed.len()) as u64;
+
+        let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
+        let count = listed.len();
+        let mut listed = Listing::from_iter(listed.into_iter().map(|(id, it)| (by_spell(id), it)));
+        ensure!(listed.len() == count, "an excursion is listed twice: under two numbers, among {listed:?}");
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        for run in trail.ended.iter().chain(trail.running.values()) {
+            let (first, sensor) = (run.readings[0], usize::from(run.readings[0].reading.sensor));
+            let breaks = truth.breaks.partition_point(|it| it.0 < first.logged_at);
+            if !disordered.contains(&(entry.first_of_stay(sensor), breaks)) {
+                let spell = self.spell_of(entry, sensor);
+                self.compare(depot, (run, spell, &sensors[spell]), &mut listed, twins, scene, tally)?;
+            }
+        }
+        ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
+        Ok(())
+    }
+
+    /// Checks the stays whose readings have not all come in order, and takes their excursions out of `listed`. Returns the first number of
+    /// each, and how many breaks came before it.
+    fn judge_disorder(
+        &mut self,
+        depot: usize,
+        listed: &mut Listing,
+        twins: &Twins,
+        scene: &Scene,
+    ) -> Result<Vec<(usize, usize)>> {
+        let (trail, truth, entry) = (&mut self.trails[depot], &scene.truths[depot], &scene.roster.depots[depot]);
+        trail.listings.resize_with(truth.stays.len(), Default::default);
+        let is_promised = trail.heard_at.is_some() && !trail.was_left_out;
+        let mut disordered = Vec::new();
+        for (stay, (before, checked)) in truth.stays.iter().zip(&mut trail.listings) {
+            let is_its = |&(sensor, start): &(usize, Time)| {
+                entry.first_of_stay(sensor) == stay.first_number
+                    && stay.by_time.binary_search_by_key(&start, |&it| truth.facts[it].logged.reading.time).is_ok()
+            };
+            let own = Listing::from_iter(listed.iter().filter(|it| is_its(it.0)).map(|(&id, &it)| (id, it)));
+            disorder::check_growth(before, &own)?;
+            if !stay.came_in_order {
+                disordered.push((stay.first_number, stay.breaks));
+                listed.retain(|id, _| !own.contains_key(id));
+                let mut numbers = (0..entry.sensors.len()).filter(|&no| entry.first_of_stay(no) == stay.first_number);
+                let fleet = truth.version_at(truth.covered_to);
+                let is_over = self.until.is_some()
+                    || stay.breaks < truth.breaks.len()
+                    || scene.released >> depot & 1 == 1
+                    || numbers.all(|no| entry.sensors[no].retired_in.is_some_and(|version| version <= fleet));
+                let state = Some((stay.by_time.len(), is_over));
+                if std::mem::replace(checked, state) != state || *before != own || scene.is_at_rest {
+                    let is_under_it = |Fact { logged, .. }: &Fact| {
+                        self.until.is_none_or(|until| logged.logged_at <= until)
+                            && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
+                    };
+                    let facts =
+                        stay.by_time.iter().map(|&index| (index, &truth.facts[index])).filter(|it| is_under_it(it.1));
+                    let since = if is_promised { self.since } else { Some(Time::MAX) };
+                    let runs =
+                        Runs { rule: &self.rule, sensors: &entry.sensors, facts: facts.collect(), since, is_over };
+                    let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
+                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()))?;
+                }
+            }
+            *before = own;
+        }
+        Ok(disordered)
+    }
+
+    /// Checks one run, and takes its excursion out of `listed`.
+    fn compare(
+        &self,
+        depot: usize,
+        (run, sensor, spell): (&Run, usize, &Sensor),
+        listed: &mut Listing,
+        twins: &Twins,
+        scene: &Scene,
+        tally: &mut [u64; 4],
+    ) -> Result<()> {
+        let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
+        let (first, stay) = (run.readings[0], scene.roster.depots[depot].first_of_stay(sensor));
+        let verdict = self.is_excursion(run, spell);
+        if verdict == Some(false) {
+            return Ok(());
+        }
+        // A new rule looks back only as far as a log must be kept, which here is seconds.
+        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.events.trimmed_to);
+        // Nor need it look back for more than a day.
+        let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
+        let a_day_back = last_before.map(|it| it.reading.time - DAY);
+        let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
+        let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
+        let twins = Vec::from_iter(
+            starts
+                .clone()
+                .filter_map(|(_, it)| twins.get(&(stay, it.reading.time)))
+                .flatten()
+                .map(|it| it.end.map(|end| (end, it.is_cut))),
+        );
+        let found = starts.into_iter().find_map(|(at, it)| Some((at, listed.remove(&(sensor, it.reading.time))?)));
+        let Some((skipped, excursion)) = found else {
+            // A run that two rules of one name both find is listed under one of them, for as long as they agree on it.
+            let is_cut = |end: Option<(Time, bool)>| end.is_some_and(|(_, is_cut)| is_cut);
+            // One that was followed only until its rule ended is all there in a twin that went on.
+            let last = run.readings[run.readings.len() - 1].reading.time;
+            let went_on =
+                |twin: Option<(Time, bool)>| run.rule_ended_at.is_some() && twin.is_some_and(|it| it.0 > last);
+            let agrees = |twin: Option<(Time, bool)>| {
+                twin == run.end || is_cut(run.end) && (twin.is_none() || is_cut(twin) || went_on(twin))
+            };
+            if twins.iter().any(|&twin| agrees(twin)) {
+                return Ok(());
+            }
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.trimmed_to);
+            let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
+            let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
+            let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
+            ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
+            tally[2] += 1;
+            return Ok(());
+        };
+        let describe = || format!("from {first:?} to {:?} is {excursion:?}", run.end);
+        let start = run.readings[skipped].reading.time;
+        // One that became an excursion only after its rule had been changed is cut when it did.
+        let by_rule = run.rule_ended_at.map_or(Time::MAX, |time| time.max(start + self.rule.held_for));
+        let end = run.end.map(|(end, is_cut)| (end.min(by_rule).max(start), is_cut));
+        let is_twice = !excursion.is_cut && twins.contains(&end) && skipped == 0 && !is_trimmed;
+        ensure!(!is_twice, "an excursion is listed twice: {}", describe());
+        // Restored roots may be told when the depot heard of a retirement, which is before the report that shows it.
+        let is_told = truth.events.roots_were_restored && spell.retired_in.is_some();
+        let last = run.readings[run.readings.len() - 1].logged_at;
+        let is_sooner = |(end, is_cut)| is_told && is_cut && (Some(last)..Some(end)).contains(&excursion.end);
+        ensure!(
+            excursion.end.map(|end| (end, excursion.is_cut)) == end || excursion.is_cut && end.is_some_and(is_sooner),
+            "an excursion ends wrongly: {}",
+            describe()
+        );
+        let values = || run.readings[skipped..].iter().map(|it| it.reading.value);
+        let (min, max) = (excursion.extremes.min, excursion.extremes.max);
+        let is_exact = (values().min(), values().max()) == (Some(min), Some(max));
+        let has_had = is_exact || values().any(|value| value == min) && values().any(|value| value == max);
+        let must_be_exact = run.end.is_some_and(|(_, is_cut)| !is_cut);
+        ensure!(if must_be_exact { is_exact } else { has_had }, "an excursion's extremes are wrong: {}", describe());
+        tally[0] += 1;
+        tally[1] += u64::from(excursion.is_cut);
+        Ok(())
+    }
+}

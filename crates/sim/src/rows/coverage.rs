@@ -1,0 +1,123 @@
+//! Checks what a row says of its coverage, and that it is current and settled when it must be.
+
+use anyhow::{Result, bail, ensure};
+use tiertrack_protocol::answers::Row;
+use tiertrack_query::{Time, Version};
+
+use super::{Group, Scene, Seen, Watch, is_superseded};
+use crate::gap::Gap;
+use crate::question::{Bound, Tally};
+
+impl Watch {
+    /// Checks all that a row says of what it covers, as one of a group or else of the whole.
+    pub(super) fn check_coverage(&mut self, number: Option<usize>, row: &Row, scene: &Scene) -> Result<Seen> {
+        let mut seen = self.seen.remove(&(number, row.window)).unwrap_or_default();
+        // A depot that is brought back is like one that is added.
+        seen.settled &= seen.released & !scene.released == 0;
+        if !row.held || seen.coverage.is_empty() {
+            seen.released = scene.released;
+        }
+        let group = number.map_or(&self.whole, |number| &self.groups[number]);
+        let members = &group.members;
+        seen.settled &= seen.coverage.len() == members.len();
+        let (mut least, mut stale) = (None, 0);
+        for (index, (depot, sensors)) in members.iter().enumerate() {
+            let source = scene.sources[*depot];
+            let time = row.coverage.get(source.depot.as_str()).copied().unwrap_or(source.covered_to).unwrap_or(-1);
+            ensure!(Some(time) <= source.covered_to.or(Some(-1)), "a row covers more than its source: {source:?}");
+            match seen.coverage.get_mut(index) {
+                Some((_, last)) if time < *last => {
+                    bail!("a row's coverage moved backward: {} from {last}", source.depot)
+                }
+                Some((_, last)) => *last = time,
+                None => seen.coverage.push((*depot, time)),
+            }
+            if scene.released >> depot & 1 == 0 && !self.has_left(group, (*depot, sensors), row, scene) {
+                let entry = &scene.roster.depots[*depot];
+                let is_silent =
+                    |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
+                stale += u32::from(source.stale || scene.time - time > 10_000 || sensors.iter().any(is_silent));
+                least = Some(time.min(least.unwrap_or(Time::MAX)));
+            }
+        }
+        if self.has_no_sensors(group, row, scene) {
+            (least, stale) = (None, 0);
+        }
+        ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
+        ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
+
+        let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
+        let end = row.window.zip(tumbles_every).map(|(start, every)| start + every);
+        let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
+        ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
+        seen.settled |= row.settled && least.is_some();
+        let is_relative = matches!(self.question.bound, Bound::Percent(_));
+        // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
+        let [has_broken, was_retired] = self.unknown_parts(group, row, scene);
+        let is_outgrown = || row.held && is_relative && end.is_some() && (has_broken || was_retired);
+        if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
+            ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
+            if !row.settled && !is_superseded(row) && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
+                let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
+                ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
+                self.gaps.insert(Gap::UnsettledAfterRetirement);
+            }
+        } else if scene.must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
+            self.gaps.insert(Gap::HeldForGood);
+        }
+        self.seen.insert((number, row.window), seen.clone());
+        Ok(seen)
+    }
+
+    /// When the last of a group's sensors was retired, if all have been.
+    pub(super) fn last_retirement(&self, group: &Group, scene: &Scene) -> Option<(Version, Time)> {
+        scene.last_retirement(group.members.iter().flat_map(|(depot, all)| all.iter().map(|&sensor| (*depot, sensor))))
+    }
+
+    /// Whether a depot has said that its sensors in a row were retired, before the row's window and before those of others.
+    fn has_left(&self, group: &Group, (depot, sensors): (usize, &[usize]), row: &Row, scene: &Scene) -> bool {
+        let Some((version, time)) = scene.last_retirement(sensors.iter().map(|&sensor| (depot, sensor))) else {
+            return false;
+        };
+        let truth = &scene.truths[depot];
+        !row.held
+            && self.last_retirement(group, scene).is_none_or(|(last, _)| version < last)
+            && truth.version_at(truth.covered_to) >= version
+            && row.window.is_none_or(|start| start >= time)
+    }
+
+    /// Whether all of a row's sensors were retired before its window, their depots have said so, and it shows no readings.
+    fn has_no_sensors(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
+        let Some((version, time)) = self.last_retirement(group, scene) else { return false };
+        let knows = |&(depot, _): &(usize, _)| {
+            let truth = &scene.truths[depot];
+            scene.released >> depot & 1 == 1 || truth.version_at(truth.covered_to) >= version
+        };
+        let is_empty = [row.low, row.high] == [self.question.result(Tally::EMPTY, std::iter::empty()); 2];
+        !row.held && group.members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
+    }
+
+    /// Whether a row's window was open when a hole ended one of its depots' stays, and when one was retired. After a hole "its open windows
+    /// may never settle". The contract allows a retirement no such thing.
+    fn unknown_parts(&self, group: &Group, row: &Row, scene: &Scene) -> [bool; 2] {
+        let Some((start, every)) = row.window.zip(self.question.every) else { return [false; 2] };
+        let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
+        let mut truths = group.members.iter().map(|&(depot, _)| (depot, &scene.truths[depot]));
+        let has_broken = truths.clone().any(|(_, truth)| truth.breaks.iter().copied().any(was_open));
+        let was_retired =
+            truths.any(|(depot, truth)| scene.released >> depot & 1 == 1 && was_open((truth.covered_to, truth.newest)));
+        [has_broken, was_retired]
+    }
+
+    /// Whether a row has covered readings that are in a hole, which came before their depot had reported on this query. Nothing could make
+    /// that row both current and right, so it is held without that depot.
+    fn is_unknowable(&self, group: &Group, row: &Row, scene: &Scene) -> bool {
+        let Some(((since, _), start)) = self.since.zip(row.window) else { return false };
+        // A sliding row is held with every window that had begun by then.
+        let last = |newest| if self.question.over.is_some() { self.newest_at_break.1 } else { newest };
+        group.members.iter().any(|&(depot, _)| {
+            row.coverage.get(scene.sources[depot].depot.as_str()) == Some(&None)
+                && scene.truths[depot].breaks.iter().any(|&(_, newest)| since <= newest && start <= last(newest))
+        })
+    }
+}
