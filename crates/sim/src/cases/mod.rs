@@ -40,6 +40,7 @@ mod rule_times;
 mod short_marks;
 mod slow_copies;
 mod storage;
+mod survivors;
 mod tallies;
 mod traces;
 
