@@ -1,6 +1,7 @@
 //! `tiertrack generate`: a made-up fleet in Coldway's proportions, the same for the same seed.
 
 pub(crate) mod hard;
+mod national;
 mod queries;
 mod richer;
 
@@ -50,7 +51,7 @@ pub fn run(Args { dir, shape }: Args) -> anyhow::Result<()> {
     ensure!(!taken, "{} already holds a fleet; remove it, or name another folder", dir.display());
     shape.write(&dir)?;
     let Shape { hubs, queries, .. } = shape;
-    let (depots, sensors) = (shape.depots(), hubs * SENSORS_PER_HUB);
+    let (depots, sensors) = (shape.depots(), shape.sensors());
     println!("wrote {hubs} hubs, {depots} depots, {sensors} sensors and {queries} queries to {}", dir.display());
     Ok(())
 }
@@ -64,12 +65,20 @@ pub enum Workload {
     Standard,
     /// Probes that jitter, loading peaks, and queries that share little and cut across hubs.
     Hard,
+    /// Mostly small depots and slow sensors, under very uneven hubs. Each hub brings 300 depots and 70,000 sensors, and the full size is 100.
+    National,
 }
 
 impl Workload {
     /// The workload that a fleet was generated for. Any other fleet gets the standard one.
     pub fn of(fleet: &Fleet) -> Workload {
-        if fleet.sensor_labels.iter().any(|label| label == hard::PROBE) { Workload::Hard } else { Workload::Standard }
+        if fleet.depot_labels.iter().any(|label| label == national::SITE) {
+            Workload::National
+        } else if fleet.sensor_labels.iter().any(|label| label == hard::PROBE) {
+            Workload::Hard
+        } else {
+            Workload::Standard
+        }
     }
 }
 
@@ -82,8 +91,8 @@ pub struct Shape {
     /// The same seed gives the same fleet.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many queries, all different.
-    #[arg(long, default_value_t = QUERIES, value_parser = Range::<usize>::new().range(queries::POSSIBLE))]
+    /// How many queries, all different. The national workload has 1,000 by default.
+    #[arg(long, default_value_t = QUERIES, default_value_if("workload", "national", "1000"), value_parser = Range::<usize>::new().range(queries::POSSIBLE))]
     pub queries: usize,
     // Zero, which is off, because Coldway's hubs are alike. Raise it to test uneven ones, with which thrashing took
     // 0.385% of raw volume against 0.373%. See journal/dividing-allowances.md.
@@ -112,25 +121,39 @@ impl Shape {
     }
 
     fn depots(&self) -> usize {
-        (self.hubs * DEPOTS_PER_TWO_HUBS).div_ceil(2)
+        match self.workload {
+            Workload::National => self.hubs * national::DEPOTS_PER_HUB,
+            _ => (self.hubs * DEPOTS_PER_TWO_HUBS).div_ceil(2),
+        }
+    }
+
+    fn sensors(&self) -> usize {
+        self.hubs * if self.workload == Workload::National { national::SENSORS_PER_HUB } else { SENSORS_PER_HUB }
+    }
+
+    /// How many depots each hub has, and how many sensors each depot.
+    fn sizes(&self, rng: &mut impl Rng) -> (Vec<usize>, Vec<usize>) {
+        if self.workload == Workload::National {
+            return (national::hub_sizes(self.hubs), national::depot_sizes(self.hubs, rng));
+        }
+        let hubs: Vec<_> = (1..=self.hubs).map(|rank| (rank as f64).powf(-self.skew)).collect();
+        let depots: Vec<_> = (0..self.depots()).map(|_| (0.6 * rng.sample::<f64, _>(StandardNormal)).exp()).collect();
+        (apportion(self.depots(), 1, &hubs).collect(), apportion(self.sensors(), SMALLEST_DEPOT, &depots).collect())
     }
 
     /// Each hub is the home of one region's depots.
     pub fn fleet(&self) -> Fleet {
         let mut rng = Pcg64Mcg::seed_from_u64(self.seed);
-        let (depots, sensors) = (self.depots(), self.hubs * SENSORS_PER_HUB);
-        let hub_weights: Vec<_> = (1..=self.hubs).map(|rank| (rank as f64).powf(-self.skew)).collect();
-        let depot_weights: Vec<_> = (0..depots).map(|_| (0.6 * rng.sample::<f64, _>(StandardNormal)).exp()).collect();
-        let mut depot_sizes = apportion(sensors, SMALLEST_DEPOT, &depot_weights);
+        let (depots, sensors, (hub_sizes, depot_sizes)) = (self.depots(), self.sensors(), self.sizes(&mut rng));
 
         let mut fleet = Fleet {
             depot_labels: vec!["region".into()],
             sensor_labels: ["kind", "product_line", "unit"].map(String::from).into(),
             ..Fleet::default()
         };
-        for (index, hub_size) in apportion(depots, 1, &hub_weights).enumerate() {
+        for (index, hub_size) in hub_sizes.into_iter().enumerate() {
             let (hub, region) = (id('h', index, 2, self.hubs), id('r', index, 2, self.hubs));
-            for depot_size in depot_sizes.by_ref().take(hub_size) {
+            for &depot_size in &depot_sizes[fleet.depots.len()..][..hub_size] {
                 let depot = id('d', fleet.depots.len(), 4, depots);
                 for _ in 0..depot_size {
                     let name = id('s', fleet.sensors.len(), 5, sensors);
@@ -140,8 +163,10 @@ impl Shape {
             }
             fleet.hubs.push(FleetHub { name: hub, address: None });
         }
-        if self.workload == Workload::Hard {
-            hard::add_labels(&mut fleet, &mut rng);
+        match self.workload {
+            Workload::Standard => {}
+            Workload::Hard => hard::add_labels(&mut fleet, &mut rng),
+            Workload::National => national::add_columns(&mut fleet, &depot_sizes, &mut rng),
         }
         fleet
     }
@@ -151,12 +176,13 @@ impl Shape {
         match self.workload {
             Workload::Standard => queries::draw(&mut Pcg64Mcg::seed_from_u64(!self.seed), self.queries, self.exact),
             Workload::Hard => hard::queries(self.queries, self.exact),
+            Workload::National => national::queries(&mut Pcg64Mcg::seed_from_u64(!self.seed), self.queries, self.exact),
         }
     }
 
     /// Writes the fleet folder, replacing any that is there.
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
-        Shape::write_files(dir, self.fleet(), &self.queries())
+        self.write_files(dir, self.fleet(), &self.queries())
     }
 
     /// The same, with rankings, percentiles and sliding rows as well, and the label that some of them need.
@@ -164,20 +190,21 @@ impl Shape {
         let (mut fleet, mut queries) = (self.fleet(), self.queries());
         richer::add_limits(&mut fleet);
         queries.extend(richer::queries());
-        Shape::write_files(dir, fleet, &queries)
+        self.write_files(dir, fleet, &queries)
     }
 
-    fn write_files(dir: &Path, fleet: Fleet, queries: &Queries) -> anyhow::Result<()> {
+    fn write_files(&self, dir: &Path, fleet: Fleet, queries: &Queries) -> anyhow::Result<()> {
         let Fleet { depot_labels, depots, sensor_labels, sensors, .. } = fleet;
         // No generated field needs quoting.
         let line = |first: &str, second: &str, labels: &[String]| format!("{first},{second},{}\n", labels.join(","));
         let depots: String = depots.iter().map(|depot| line(&depot.name, &depot.hub, &depot.labels)).collect();
         let sensors: String = sensors.iter().map(|sensor| line(&sensor.name, &sensor.depot, &sensor.labels)).collect();
+        let more_rules = if self.workload == Workload::National { national::more_rules() } else { String::new() };
         let files = [
             ("depots.csv", line("depot", "hub", &depot_labels) + &depots),
             ("sensors.csv", line("sensor", "depot", &sensor_labels) + &sensors),
             ("queries.toml", toml::to_string(queries)?),
-            ("rules.toml", include_str!("rules.toml").into()),
+            ("rules.toml", include_str!("rules.toml").to_owned() + &more_rules),
         ];
         fs::create_dir_all(dir)
             .and_then(|()| files.iter().try_for_each(|(name, text)| fs::write(dir.join(name), text)))

@@ -5,6 +5,7 @@
 
 mod feeder;
 mod model;
+mod pace;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use tiertrack_query::{Fleet, Time};
 
 pub use self::feeder::feed;
 use self::model::{Dock, Model, Mood, Probe};
+use self::pace::{Muddle, Pace};
 use crate::workload::generate::{Workload, hard};
 
 /// Coldway has 60,000 sensors, of which 300 thrash.
@@ -38,6 +40,8 @@ pub enum Profile {
     Hopping { period_s: u32 },
     /// As many are volatile, scattered over one half of the fleet and then the other, for a period each.
     Flipping { period_s: u32 },
+    /// Calm, but the national workload's sensors that read each minute or faster do so three times as often.
+    Peak,
     /// Every sensor is random.
     Flood,
     /// Calm, but the cooling of one freezer has failed: the first of the fleet, or with `nth`, a later one.
@@ -51,11 +55,12 @@ impl FromStr for Profile {
         let period = |prefix| Some(text.strip_prefix(prefix)?.parse::<NonZeroU32>().ok()?.get());
         match (text, period("hop:"), period("flip:")) {
             ("calm", ..) => Ok(Profile::Calm),
+            ("peak", ..) => Ok(Profile::Peak),
             ("thrash", ..) => Ok(Profile::Thrash),
             ("flood", ..) => Ok(Profile::Flood),
             (_, Some(period_s), _) => Ok(Profile::Hopping { period_s }),
             (_, _, Some(period_s)) => Ok(Profile::Flipping { period_s }),
-            _ => Err("use calm, thrash, hop:SECONDS, flip:SECONDS or flood"),
+            _ => Err("use calm, peak, thrash, hop:SECONDS, flip:SECONDS or flood"),
         }
     }
 }
@@ -64,6 +69,9 @@ impl FromStr for Profile {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Sample {
     pub sensor: Arc<str>,
+    /// The sensor's place among its depot's.
+    #[serde(skip)]
+    pub place: usize,
     pub time: Time,
     pub value: f64,
 }
@@ -83,6 +91,7 @@ pub struct DepotTrace {
     sensors: Vec<Simulated>,
     /// Only the hard workload has deliveries.
     dock: Option<Dock>,
+    muddle: Muddle,
     cast: Cast,
     profile: Profile,
     rng: Pcg64Mcg,
@@ -93,6 +102,8 @@ pub struct DepotTrace {
 struct Simulated {
     name: Arc<str>,
     model: Model,
+    /// Without one, it reads each second and is never late.
+    pace: Option<Pace>,
     /// Set for a sensor that can be volatile.
     ranks: Option<Ranks>,
     /// Its place among the fleet's freezers, if it is in one.
@@ -128,7 +139,16 @@ impl Traces {
         let trace = |depot: &tiertrack_query::FleetDepot| {
             let (depot, mut rng) = (depot.name.clone(), Pcg64Mcg::from_rng(&mut rng));
             let dock = is_hard.then(|| Dock::new(&mut rng));
-            DepotTrace { depot, sensors: Vec::new(), dock, cast: Cast::default(), profile, rng, steps: 0 }
+            DepotTrace {
+                depot,
+                sensors: Vec::new(),
+                dock,
+                muddle: Muddle::default(),
+                cast: Cast::default(),
+                profile,
+                rng,
+                steps: 0,
+            }
         };
         let mut depots: Vec<_> = fleet.depots.iter().map(trace).collect();
 
@@ -140,10 +160,16 @@ impl Traces {
         for sensor in &fleet.sensors {
             let [kind, line, make] = columns.map(|column| column.map_or("", |column| &sensor.labels[column]));
             let depot = &mut depots[places[&sensor.depot]];
-            let probe = if is_hard { Probe::named(make) } else { Probe::STANDARD };
+            let probe = match workload {
+                Workload::Standard => Probe::STANDARD,
+                Workload::Hard => Probe::named(make),
+                Workload::National => Probe::NOISY,
+            };
+            let period = || tiertrack_query::Profile::read(fleet, &sensor.labels).ok()?.period;
+            let pace = (workload == Workload::National).then(period).flatten().map(|it| Pace::new(it, &mut depot.rng));
             let model = Model::new(kind, line, probe, &mut depot.rng);
             let freezer = model.is_freezer().then(|| freezers.next()).flatten();
-            depot.sensors.push(Simulated { name: sensor.name.as_str().into(), model, ranks: None, freezer });
+            depot.sensors.push(Simulated { name: sensor.name.as_str().into(), model, pace, ranks: None, freezer });
         }
 
         let cast =
@@ -183,15 +209,15 @@ impl DepotTrace {
         self.profile = profile;
     }
 
-    /// Moves on one second, and stamps each sensor's reading with `time`.
+    /// Moves on one second, and returns what is sent at `time`. Outside the national workload, that is one reading of each sensor.
     pub fn step(&mut self, time: Time) -> Vec<Sample> {
-        let DepotTrace { sensors, dock, cast, profile, rng, steps, .. } = self;
+        let DepotTrace { sensors, dock, muddle, cast, profile, rng, steps, .. } = self;
         let activity = dock.as_mut().map_or(1.0, |dock| dock.step(rng));
         let second = *steps;
         *steps += 1;
         let period = |period_s: u32| (second / u64::from(period_s.max(1))) as usize;
         let is_volatile = |ranks: Ranks| match *profile {
-            Profile::Calm | Profile::Flood | Profile::Thaw { .. } => false,
+            Profile::Calm | Profile::Peak | Profile::Flood | Profile::Thaw { .. } => false,
             Profile::Thrash => ranks.scattered < cast.volatile,
             Profile::Hopping { period_s } => {
                 (ranks.by_depot + period(period_s) * cast.volatile) % cast.able < cast.volatile
@@ -200,15 +226,26 @@ impl DepotTrace {
                 ranks.in_half.0 == period(period_s) % 2 && ranks.in_half.1 < cast.volatile
             }
         };
-        let sample = |Simulated { name, model, ranks, freezer }: &mut Simulated| {
+        let mut sent = Vec::new();
+        for (place, Simulated { name, model, pace, ranks, freezer }) in sensors.iter_mut().enumerate() {
             let mood = match *profile {
                 Profile::Flood => Mood::Random,
                 Profile::Thaw { nth } if *freezer == Some(nth) => Mood::Failed,
                 _ if ranks.is_some_and(is_volatile) => Mood::Random,
                 _ => Mood::Calm,
             };
-            Sample { sensor: name.clone(), time, value: model.step(second, mood, activity, rng) }
-        };
-        sensors.iter_mut().map(sample).collect()
+            let Some(pace) = pace else {
+                sent.push(Sample { sensor: name.clone(), place, time, value: model.step(second, mood, activity, rng) });
+                continue;
+            };
+            let (count, wait_s) = pace.due(second, *profile == Profile::Peak);
+            for later in (0..count).rev() {
+                model.skip(wait_s - 1.0, rng);
+                let (time, value) = (Pace::date(time, later, rng), model.step(second, mood, activity, rng));
+                muddle.take(Sample { sensor: name.clone(), place, time, value }, pace, second, &mut sent, rng);
+            }
+        }
+        muddle.release(second, &mut sent);
+        sent
     }
 }

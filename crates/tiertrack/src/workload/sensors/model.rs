@@ -38,6 +38,8 @@ pub(super) struct Probe {
 
 impl Probe {
     pub const STANDARD: Probe = Probe { noise: 0.05, steps_per_degree: 10.0 };
+    /// The national workload's, which hardly ever repeats itself.
+    pub const NOISY: Probe = Probe { noise: 0.1, steps_per_degree: 100.0 };
     /// Steps of 0.0625 °C. About nine readings in ten repeat the one before.
     const DS18B20: Probe = Probe { noise: 0.015, steps_per_degree: 16.0 };
     /// Steps of 0.26 °C, behind a noisy converter.
@@ -143,6 +145,23 @@ impl Model {
         matches!(self, Model::Thermometer(unit) if unit.middle < -10.0)
     }
 
+    /// Lets some calm seconds pass unread, in one draw.
+    pub fn skip(&mut self, seconds: f64, rng: &mut impl Rng) {
+        match self {
+            _ if seconds <= 0.0 => {}
+            Model::Thermometer(unit) => {
+                let open_s = if unit.door.skip(seconds, rng) { seconds.min(DOOR_STAYS_OPEN_S) } else { 0.0 };
+                unit.warmth = unit.warmth * ((open_s - seconds) / COOLING_S).exp() + open_s * WARMING_PER_OPEN_S;
+            }
+            Model::Door(door) => _ = door.skip(seconds, rng),
+            Model::Pallets { count, move_rate } => {
+                // A move is of one to three pallets either way, so its variance is 14/3.
+                let spread = (*move_rate * seconds * 14.0 / 3.0).sqrt();
+                *count = (*count + (spread * normal(rng)).round() as i32).max(0);
+            }
+        }
+    }
+
     pub fn step(&mut self, second: u64, mood: Mood, activity: f64, rng: &mut impl Rng) -> f64 {
         match (self, mood) {
             (Model::Thermometer(unit), Mood::Calm | Mood::Failed) => {
@@ -178,6 +197,14 @@ impl Unit {
 }
 
 impl Door {
+    fn skip(&mut self, seconds: f64, rng: &mut impl Rng) -> bool {
+        let rates = self.open_rate + 1.0 / DOOR_STAYS_OPEN_S;
+        if !rng.random_bool((-rates * seconds).exp()) {
+            self.open = rng.random_bool(self.open_rate / rates);
+        }
+        self.open
+    }
+
     fn step(&mut self, activity: f64, rng: &mut impl Rng) -> bool {
         self.open ^= rng.random::<f64>() < if self.open { 1.0 / DOOR_STAYS_OPEN_S } else { self.open_rate * activity };
         self.open
