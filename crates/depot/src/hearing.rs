@@ -70,13 +70,9 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    /// The same, unless that has to wait. An open cut is ended only by a write at the present.
+    /// The same, unless that has to wait.
     pub(super) fn log_heard_if_possible(&mut self) -> io::Result<()> {
-        if self.unsaved != Unsaved::Nothing
-            || self.note.is_none()
-            || self.log.has_open_cut()
-            || self.log.tip().mark.count == 0
-        {
+        if self.unsaved != Unsaved::Nothing || self.note.is_none() || self.log.tip().mark.count == 0 {
             return Ok(());
         }
         self.log_heard(0).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })

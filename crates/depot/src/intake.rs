@@ -75,6 +75,7 @@ impl<L: Log> Depot<L> {
         match (self.is_admitted(), self.clock.is_set()) {
             (false, _) => Err(IntakeError::NotAdmitted),
             (_, false) => Err(IntakeError::ClockNotSet),
+            _ if self.is_rebasing() => Err(IntakeError::Fetching),
             _ => Ok(()),
         }
     }
@@ -115,13 +116,9 @@ impl<L: Log> Depot<L> {
         readings.filter(move |reading| last(reading).is_some_and(|last| reading.time <= last.time))
     }
 
-    /// It changes at each start, and whenever something that was acknowledged may no longer count where it was logged: at a reset, at a
-    /// restore of the roots, and when damage makes a gap.
+    /// It changes at each start and each rebase, since what was acknowledged may then no longer count where it was logged.
     pub fn log_id(&self) -> LogId {
-        let damage = Vec::from_iter(self.log.gaps().into_iter().filter(|gap| gap.after >= 0));
-        let run = (self.boot, self.restore_id(), damage);
-        let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&run).expect("integers can be serialised"));
-        LogId((hash as u32).max(1))
+        LogId(((self.boot ^ (self.boot >> 32)) as u32).max(1))
     }
 
     /// What it has refused since it started.
@@ -137,15 +134,6 @@ impl<L: Log> Depot<L> {
     pub fn inherit_rejections(&mut self, reasons: Reasons) {
         let longest_period = || self.numbering.layout.sensors.iter().filter_map(|it| it.profile().longest_wait()).max();
         self.rejections.inherit(reasons, longest_period);
-    }
-
-    /// Lists the next millisecond as lost, for readings that were acknowledged and then destroyed before they had a log time.
-    pub fn list_loss(&mut self, now: Now) -> Result<(), IntakeError> {
-        self.check_ready()?;
-        let time = self.clock.at(now).max(self.sealed).max(self.log.last_time().unwrap_or(0)) + 1;
-        self.clock.commit();
-        self.seal(time)?;
-        Ok(self.log.add_cut(time)?)
     }
 
     /// Records a message that could not be split into items.
@@ -202,6 +190,7 @@ impl<L: Log> Depot<L> {
         batch: impl IntoIterator<Item = Item<'a>>,
         may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
+        self.follow_cuts(now);
         self.check_ready()?;
         let (clock, layout) = (self.clock.at(now), self.numbering.layout.clone());
         let mut receipt = Receipt { fleet: layout.fleet, ..Receipt::default() };

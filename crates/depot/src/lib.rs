@@ -9,15 +9,20 @@ pub mod fetch;
 mod full_disk;
 mod hearing;
 mod held;
+mod holes;
 mod intake;
 mod look_back;
+mod losses;
 mod messages;
 mod moves;
 mod note;
 mod numbering;
+mod offering;
+mod opening;
 mod pace;
 mod parents;
 mod pending;
+mod rebase;
 mod rejected;
 mod rejection_log;
 mod reporting;
@@ -27,6 +32,7 @@ mod session;
 mod silence;
 mod snapshots;
 mod spread;
+mod standing;
 mod supply;
 mod suspicion;
 mod trimming;
@@ -41,12 +47,13 @@ use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, SEAL_LEASE};
-use tiertrack_protocol::{Cursor, DepotConfig, Effects, Event, Now, Route};
-use tiertrack_query::{Layout, Log, Millis, Time};
+use tiertrack_protocol::{DepotConfig, Effects, Event, Now, Route};
+use tiertrack_query::{Cut, Gap, Layout, Log, Millis, Time};
 
 use self::archive::Archiver;
 use self::fetch::Fetcher;
 use self::full_disk::Unsaved;
+use self::holes::Holes;
 pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
 use self::look_back::LookingBack;
 pub use self::look_back::Pace;
@@ -54,6 +61,8 @@ pub use self::moves::Place;
 use self::note::read_note;
 pub use self::note::{SavedConfig, layout_in_note};
 use self::numbering::Numbering;
+use self::offering::Queue;
+use self::opening::HeldWelcome;
 use self::parents::Parents;
 use self::pending::PendingIndex;
 pub use self::pending::{MOST_PENDING, Origin};
@@ -62,6 +71,7 @@ use self::rejection_log::RejectionLog;
 use self::session::Session;
 use self::snapshots::Snapshots;
 pub use self::snapshots::totals_to_bytes;
+use self::standing::Standing;
 use self::supply::Supplier;
 pub use self::supply::extract;
 use self::suspicion::Suspicion;
@@ -110,8 +120,15 @@ pub struct Depot<L> {
     unwritten_seal: Option<(Time, Time)>,
     /// The last log time of earlier boots.
     inherited: Time,
-    /// Another process has this depot's place at the root, for now.
-    is_copy: bool,
+    standing: Standing,
+    /// It is on the active link, and has yet to be answered.
+    held_welcome: Option<HeldWelcome>,
+    holes: Holes,
+    strays: Queue,
+    /// The log's, when this boot began.
+    known_cuts: Vec<Cut>,
+    /// The root's time has shown that its clock was slow after an open cut.
+    was_slow_at_cut: bool,
     confirmed: Time,
     /// The root's wall time, when last heard.
     root_time: Time,
@@ -137,8 +154,8 @@ pub struct Depot<L> {
     rejections: RejectionLog,
     unnoted: Unnoted,
     pending: PendingIndex,
-    /// A cursor from which it cannot report, because that would need readings that are gone.
-    dead_end: Option<Cursor>,
+    /// The time of a cursor from which it cannot report, and the gap that that needs.
+    dead_end: Option<(Time, Gap)>,
     fault: Option<String>,
     out: Outbox,
 }
@@ -151,7 +168,7 @@ impl<L: Log> Depot<L> {
         let fleet_changed_at =
             note.as_ref().and_then(|note| note.inherited.as_ref()?.heard.last()).map_or(-1, |last| last.0 - 1);
         // The next batch ends an open cut, so a slow clock must not date that before the readings that were lost.
-        let lost_to = log.open_cut_reaches().unwrap_or(-1);
+        let lost_to = log.cuts().iter().map(|cut| cut.to).max().unwrap_or(-1);
         let clock = LogClock::new(now, log.last_time().map(|last| last.max(lost_to)));
         let fall_back_at = now.mono + if note.is_some() { RESTART_WAIT } else { FIRST_START_WAIT };
         let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
@@ -165,7 +182,12 @@ impl<L: Log> Depot<L> {
             sealed: log.last_time().map_or(-1, |last| (last + SEAL_LEASE).max(lost_to)).max(fleet_changed_at),
             unwritten_seal: None,
             inherited: log.last_time().unwrap_or(-1),
-            is_copy: false,
+            standing: Standing::Unchecked,
+            held_welcome: None,
+            holes: Holes::default(),
+            strays: Queue::default(),
+            known_cuts: log.cuts(),
+            was_slow_at_cut: false,
             confirmed: -1,
             root_time: -1,
             ageing: Ageing::new(now.mono, note.as_ref().map(|it| it.calendar).unwrap_or_default(), log.last_time()),
@@ -192,6 +214,9 @@ impl<L: Log> Depot<L> {
             log,
         };
         depot.numbering = depot.with_periods(depot.numbering.clone());
+        if depot.is_admitted() && !depot.log.branches().is_empty() {
+            depot.begin_offering(depot.sealed);
+        }
         Ok(depot)
     }
 
@@ -209,9 +234,9 @@ impl<L: Log> Depot<L> {
         self.note.is_some()
     }
 
-    /// Whether another process is reporting under this depot's name. Readings would never count, so none are taken.
+    /// Whether another process has this depot's place at the root, for now.
     pub fn is_copy(&self) -> bool {
-        self.is_copy
+        matches!(self.standing, Standing::Refused)
     }
 
     pub fn config(&self) -> Option<&Arc<DepotConfig>> {
@@ -254,8 +279,19 @@ impl<L: Log> Depot<L> {
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
-        let outcome = self.handle(now, event).and_then(|()| self.look_back_if_due(now.mono));
-        if let Err(error) = outcome.and_then(|()| self.report_if_due(now)) {
+        self.follow_cuts(now);
+        let outcome = self.handle(now, event);
+        self.tend_gaps(now);
+        let mut offer_at = Mono::NEVER;
+        let outcome = outcome.and_then(|()| {
+            self.answer_welcome_if_able(now)?;
+            offer_at = self.offer_if_due(now);
+            self.follow_cuts(now);
+            self.look_back_if_due(now.mono)
+                .and_then(|()| self.report_if_due(now))
+                .or_else(|it| self.fetch_if_gone(now.mono, it))
+        });
+        if let Err(error) = outcome {
             // The next welcome starts again from what is on disk.
             self.note_failure(&error, "cannot report");
             self.fault = Some(error.to_string());
@@ -267,6 +303,7 @@ impl<L: Log> Depot<L> {
             self.fetcher.tend(now.mono, (&self.log, self.session.is_some()), &mut self.parents, &mut self.out);
         let supply_at = self.supply_if_due(now.mono);
         let archive_at = self.archive_if_due(now.mono);
+        self.follow_cuts(now);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
         }
@@ -276,7 +313,7 @@ impl<L: Log> Depot<L> {
         self.trim_if_due(now);
         let config = self.digest();
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
-        self.session.take_if(|session| Some(session.conn) != self.parents.active());
+        self.follow_active_link();
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(|session| {
             let own = work_at(session).filter(|_| !self.looking_back.holds_report(session)).or(session.piece_due_at());
@@ -285,6 +322,7 @@ impl<L: Log> Depot<L> {
         self.out.finish(
             dial_at
                 .min(fetch_at)
+                .min(offer_at)
                 .min(supply_at)
                 .min(archive_at)
                 .min(report_at.unwrap_or(Mono::NEVER))

@@ -8,11 +8,14 @@ use std::sync::Arc;
 
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Gap, Log, LookBack, STRETCH, is_gone};
+use tiertrack_query::{Gap, Log, LookBack, Millis, STRETCH};
 
 use super::Depot;
 use super::numbering::Numbering;
 use super::session::Session;
+
+/// A new rule looks back a day, for runs that may have begun a day before that.
+const RULES_READ: Millis = 2 * 86_400_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -38,8 +41,8 @@ pub(super) struct LookingBack {
     job: Option<Job>,
     /// `None` just after a slice. The depot is not told how long that took, so the rest is timed from its next step.
     due_at: Option<Mono>,
-    /// The last job needed readings that are gone. Reports wait for the next, so that it fails at a known cursor if it does.
-    has_failed: bool,
+    /// The past that it must read is being fetched, and reports go on meanwhile.
+    awaits_fetch: bool,
 }
 
 struct Job {
@@ -54,12 +57,16 @@ struct Job {
 
 impl LookingBack {
     pub fn new(pace: Pace) -> LookingBack {
-        LookingBack { pace, job: None, due_at: Some(Mono::ZERO), has_failed: false }
+        LookingBack { pace, job: None, due_at: Some(Mono::ZERO), awaits_fetch: false }
+    }
+
+    pub fn abandon(&mut self) {
+        self.job = None;
     }
 
     pub fn holds_report(&self, session: &Session) -> bool {
         let is_young = self.job.as_ref().map_or(0, |job| job.slices) < self.pace.before_report;
-        self.due_at(session).is_some() && (is_young || self.has_failed)
+        self.due_at(session).is_some() && is_young && !self.awaits_fetch
     }
 
     /// `None` if there is nothing to do until the session has moved on.
@@ -77,18 +84,29 @@ impl Job {
         let first = session.numbering.layout.first_to_look_back_for(versions.start() - 1);
         (first.filter(|first| versions.contains(first)), &self.gaps) == (session.look_back_for, &log.gaps())
             && self.numbering.layout.branch() == session.numbering.layout.branch()
-            && (old.floor, old.losses.latest, old.mark.is_some()) == (new.floor, new.losses.latest, true)
-            && new.mark.is_some()
+            && old.broke_at == new.broke_at
     }
 }
 
 impl<L: Log> Depot<L> {
+    /// A rule takes a gap for the start of a run, and does not fail. So any that it could reach is fetched first.
+    pub(super) fn gap_that_rules_read(&self, cursor: Cursor) -> Option<Gap> {
+        let since = (cursor.time - RULES_READ).max(cursor.broke_at.unwrap_or(-1));
+        self.log.gaps().into_iter().rfind(|gap| gap.to > since && !self.holes.has_had(gap.end))
+    }
+
     pub(super) fn look_back_if_due(&mut self, mono: Mono) -> io::Result<()> {
+        let owed_at = self.session.as_ref().filter(|it| it.look_back_for.is_some()).map(|it| it.cursor);
+        let gap = owed_at.and_then(|cursor| self.gap_that_rules_read(cursor));
+        self.looking_back.awaits_fetch = gap.is_some_and(|gap| self.fetch_gap(gap));
+        if self.looking_back.awaits_fetch {
+            (self.looking_back.job, self.looking_back.due_at) = (None, Some(mono + 10 * self.looking_back.pace.rest));
+            return Ok(());
+        }
         let (state, Some(session)) = (&mut self.looking_back, &mut self.session) else { return Ok(()) };
         // One that has barely begun makes way for one that takes in any newer rules too.
         let is_kept = |job: &Job| job.slices > state.pace.before_report && job.serves(session, &self.log);
         state.job.take_if(|job| !Arc::ptr_eq(&job.numbering, &session.numbering) && !is_kept(job));
-        state.has_failed &= session.look_back_for.is_some();
         let Some(first) = session.look_back_for else { return Ok(()) };
         if mono < *state.due_at.get_or_insert(mono + state.pace.rest) {
             return Ok(());
@@ -102,17 +120,10 @@ impl<L: Log> Depot<L> {
             };
             let mut job = Job { look_back, slices: slices + 1, numbering: numbering.clone(), cursor, gaps };
             let is_done = work(&mut job.look_back, log, session, state.pace)?;
-            (state.job, state.has_failed) = ((!is_done).then_some(job), state.has_failed && !is_done);
+            state.job = (!is_done).then_some(job);
             Ok(())
         })();
         state.due_at = None;
-        if outcome.as_ref().is_err_and(is_gone) {
-            state.has_failed = !state.has_failed;
-            if state.has_failed {
-                return Ok(());
-            }
-            self.dead_end = Some(cursor);
-        }
         outcome
     }
 }

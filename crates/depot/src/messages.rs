@@ -8,6 +8,7 @@ use tiertrack_protocol::{Conn, Event, Horizon, Now, validate};
 use tiertrack_query::Log;
 
 use super::Depot;
+use super::standing::Standing;
 
 impl<L: Log> Depot<L> {
     pub(super) fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
@@ -33,13 +34,18 @@ impl<L: Log> Depot<L> {
                 }
             }
         }
-        self.session.take_if(|session| Some(session.conn) != self.parents.active());
+        self.follow_active_link();
         Ok(())
     }
 
     fn close_faulty(&mut self, mono: Mono, conn: Conn, why: validate::Fault) {
         tracing::error!(why, "closing the link to a hub");
         self.parents.hang_up(mono, conn, &mut self.out);
+    }
+
+    pub(super) fn follow_active_link(&mut self) {
+        self.session.take_if(|session| Some(session.conn) != self.parents.active());
+        self.held_welcome.take_if(|held| Some(held.conn) != self.parents.active());
     }
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
@@ -60,12 +66,14 @@ impl<L: Log> Depot<L> {
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
             HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) => {}
             // Word from one hub may be older than a welcome from another.
-            HubToDepot::Copy if self.session.is_some() => {}
+            HubToDepot::Copy if self.session.is_some() || self.held_welcome.is_some() => {}
             HubToDepot::Copy => {
                 tracing::error!(
                     "another process is reporting with this depot's key; switch off the one that is a copy"
                 );
-                self.is_copy = true;
+                if !self.standing.is_offering() {
+                    self.enter(Standing::Refused);
+                }
                 self.parents.refused();
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }

@@ -6,9 +6,10 @@ use tiertrack_protocol::Now;
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{MAY_BE_STALE, SEAL_LEASE, SENSOR_QUIET};
-use tiertrack_query::{Log, Time, is_gone};
+use tiertrack_query::{Log, Time, gap_in, is_gone};
 
 use super::Depot;
+use super::losses::lost_between;
 
 impl<L: Log> Depot<L> {
     pub(super) fn report_if_due(&mut self, now: Now) -> io::Result<()> {
@@ -46,6 +47,7 @@ impl<L: Log> Depot<L> {
         }
         let (facts, log_id) = (self.facts(), self.log_id());
         let rule_end = self.session.as_ref().and_then(|it| self.next_rule_end(it.cursor)).unwrap_or(Time::MAX);
+        let hole = self.session.as_ref().and_then(|it| self.hole_to_show(now, it.cursor.hole, it.cursor.time));
         let session = self.session.as_mut().expect("it was there a moment ago");
         let (conn, from, is_first) = (session.conn, session.cursor, !session.has_reported);
         if !session.has_periods_of(&self.numbering) {
@@ -62,9 +64,14 @@ impl<L: Log> Depot<L> {
         let rejecting = self.rejections.report(to, self.confirmed);
         let is_timely = self.parents.clock(conn).is_some_and(|(_, is_timely)| is_timely);
         let clock_error = self.clock.wall_error(now, is_timely, from.clock_error);
-        let report =
-            session.report(now.mono, &self.log, &self.archiver, (to, limit), log_id, (&facts, rejecting, clock_error));
-        self.dead_end = report.as_ref().is_err_and(is_gone).then_some(from);
+        let report = session.report(
+            now.mono,
+            &self.log,
+            &self.archiver,
+            (to, limit),
+            (log_id, hole),
+            (&facts, rejecting, clock_error),
+        );
         let mut report = report?;
         // Damage that this meets is dealt with when the hub asks for those records.
         report.records = self.supplier.for_report(&self.log, (from, report.cursor), is_first).unwrap_or_default();
@@ -72,12 +79,22 @@ impl<L: Log> Depot<L> {
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
         self.fault = None;
+        report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = Mono::ZERO;
         }
         if let Some(report) = self.session.as_mut().and_then(|session| session.upload_if_backlog(now.mono, report)) {
             self.parents.send(now.mono, conn, DepotToHub::Report(report), &mut self.out);
         }
+        Ok(())
+    }
+
+    /// Ends a session that has met a gap. The next welcome is held until that has been fetched.
+    pub(super) fn fetch_if_gone(&mut self, mono: Mono, error: io::Error) -> io::Result<()> {
+        let Some((session, gap)) = self.session.as_ref().zip(gap_in(&error, &self.log)) else { return Err(error) };
+        self.dead_end = Some((session.cursor.time, gap));
+        self.seek_again(mono, session.conn);
+        self.fetch_gap(gap);
         Ok(())
     }
 

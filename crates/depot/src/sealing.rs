@@ -2,16 +2,17 @@
 
 use std::io;
 
-use tiertrack_protocol::message::HubHeartbeat;
-use tiertrack_protocol::timing::{LONGEST_LEAP, SEAL_LEASE};
+use tiertrack_protocol::timing::SEAL_LEASE;
 use tiertrack_protocol::{Cursor, Now};
 use tiertrack_query::{Log, Time};
 
 use super::Depot;
+use super::standing::Standing;
 
 impl<L: Log> Depot<L> {
     /// Ensures that nothing is ever logged at or before `time` again, even after a crash.
     pub(super) fn seal(&mut self, time: Time) -> io::Result<()> {
+        assert!(!self.standing.is_offering(), "a seal would take the log times of readings that are being offered");
         if time > self.sealed {
             self.save_note_for_seal()?;
             self.log_heard_if_possible()?;
@@ -41,10 +42,10 @@ impl<L: Log> Depot<L> {
         // The welcome is about to commit it to this clock anyway.
         self.clock.commit();
         let time = self.clock.at(now) - 1;
-        // A write would end an open cut, which has to wait until the cursor has been looked for.
-        if !self.log.has_open_cut()
-            && let Err(error) = self.seal(time)
-        {
+        if self.standing.is_offering() {
+            return self.seal_without_write(time);
+        }
+        if let Err(error) = self.seal(time) {
             // The change is taken all the same, since it may be what makes room.
             tracing::error!(%error, "cannot seal the log before a change of the fleet");
         }
@@ -52,7 +53,9 @@ impl<L: Log> Depot<L> {
     }
 
     pub(super) fn seal_without_write(&mut self, time: Time) {
-        if time > self.sealed {
+        if let Standing::Offering(offering) = &mut self.standing {
+            offering.promised = offering.promised.max(time);
+        } else if time > self.sealed {
             let firm = self.unwritten_seal.map_or(self.sealed, |it| it.0);
             (self.sealed, self.unwritten_seal) = (time, Some((firm, time)));
         }
@@ -62,21 +65,5 @@ impl<L: Log> Depot<L> {
     pub(super) fn firmly_sealed(&self) -> Time {
         let last = self.log.last_time().unwrap_or(-1);
         self.unwritten_seal.filter(|it| last < it.1).map_or(self.sealed, |it| it.0.max(last))
-    }
-
-    /// What damage took off the end of the log may have been logged at any time until now. So the stretch that is listed for it
-    /// must not be ended by a seal in the past, nor be passed by a report that needs no seal.
-    /// A clock that is behind the root's would follow that in seconds anyway, so it does now.
-    pub(super) fn end_open_cut(&mut self, now: Now, heartbeat: HubHeartbeat) -> io::Result<()> {
-        if self.log.has_open_cut() {
-            let own = self.clock.at(now);
-            let root = heartbeat.wall_offset.map_or(own, |offset| offset.at(heartbeat.clock));
-            let time = root.clamp(own, own + LONGEST_LEAP).max(self.sealed + 2);
-            self.save_note_for_seal()?;
-            self.write_seal(time)?;
-            self.sealed = time;
-            self.clock.reach(now, time);
-        }
-        Ok(())
     }
 }

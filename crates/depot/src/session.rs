@@ -22,7 +22,7 @@ use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, Receive
 use tiertrack_protocol::rejections::{Reasons, Rejections};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CLOCK_GRAIN, CURSOR_ROUNDING, LONG_BACKLOG, POSTPONE_REPORT};
-use tiertrack_protocol::{Conn, Cursor, Intervals, LogId, Losses, Silent, Tuning};
+use tiertrack_protocol::{Conn, Cursor, Intervals, LogId, Silent, Tuning};
 
 /// The first step of a long catch-up is small, since only the later ones wait for spare budget.
 const FIRST_STEP_ENTRIES: usize = 50;
@@ -259,7 +259,7 @@ impl Session {
         log: &dyn Log,
         archiver: &Archiver,
         (to, limit): (Time, Time),
-        log_id: LogId,
+        (log_id, hole): (LogId, Option<(Time, Time)>),
         (facts, rejecting, clock_error): (&Facts, Reasons, i32),
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
@@ -310,7 +310,9 @@ impl Session {
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
             log: log_id,
-            losses: Losses { damaged_files: log.damaged_files(), ..old.losses },
+            hole,
+            reset_at: old.reset_at.max(tip.facts.reset_at.filter(|at| (0..time).contains(at))),
+            damaged_files: log.damaged_files(),
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             ..old
         };

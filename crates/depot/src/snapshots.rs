@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Evaluator, Floor, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
+use tiertrack_query::{Evaluator, Layout, Log, Millis, SavedEvaluator, Time, is_gone};
 
 use tiertrack_protocol::Cursor;
 
@@ -58,8 +58,7 @@ impl Snapshots {
         let (cursor, last) = (*cursor, self.attempted);
         let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
             && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
-        let is_due = !is_recent
-            || (cursor.floor, cursor.losses, cursor.looking_back) != (last.floor, last.losses, last.looking_back);
+        let is_due = !is_recent || (cursor.broke_at, cursor.looking_back) != (last.broke_at, last.looking_back);
         let has_gone_quiet = cursor.readings != last.readings && cursor.mark == Some(log.tip().mark);
         if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
             return Ok(());
@@ -80,7 +79,7 @@ impl Snapshots {
     }
 
     pub fn keep(&mut self, evaluator: &Evaluator, cursor: Cursor) {
-        self.kept.retain(|(_, kept)| kept.time < cursor.time && leads_to(*kept, cursor));
+        self.kept.retain(|(_, kept)| kept.time < cursor.time && kept.broke_at == cursor.broke_at);
         if self.kept.len() == Self::MOST {
             self.kept.remove(1);
         }
@@ -97,25 +96,26 @@ impl Snapshots {
         self.kept.iter().rfind(|kept| kept.1.time <= time)
     }
 
-    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Evaluator> {
-        if let Some((evaluator, kept)) =
-            self.kept.iter().rfind(|(_, kept)| kept.time <= cursor.time && leads_to(*kept, cursor))
-        {
-            match evaluator.carried_to(log, layout, cursor.time) {
-                Ok((evaluator, counted)) if kept.readings.wrapping_add(counted) == cursor.readings => {
-                    return Ok(evaluator);
-                }
-                Err(error) if !is_gone(&error) => return Err(error),
-                // Restored roots may have left out readings that it counts. And a gap since it may hold nothing that is needed.
-                _ => {}
-            }
-        }
-        Evaluator::at(log, layout.clone(), Floor { time: -1, ..cursor.floor }, cursor.time)
+    /// Drops those that are not of the log as it now is, and takes up any totals that came with it.
+    pub fn follow_new_line(&mut self, log: &dyn Log) {
+        let earlier = std::mem::replace(self, Snapshots::load(log)).kept;
+        let is_of_line = |cursor: &Cursor| log.tip_at(cursor.time).is_ok_and(|tip| tip.mark == cursor.mark());
+        let (from, to) = (self.saved_to, log.last_time());
+        self.kept
+            .extend(earlier.into_iter().filter(|(_, it)| from < Some(it.time) && Some(it.time) < to && is_of_line(it)));
     }
-}
 
-/// Whether both may count the same readings, as far as the earlier goes. A report that never arrived may have counted some
-/// that were then lost.
-fn leads_to(earlier: Cursor, later: Cursor) -> bool {
-    earlier.floor == later.floor && earlier.losses.last_by(earlier.time) == later.losses.last_by(earlier.time)
+    /// The evaluator at `cursor`, if one of these leads there.
+    pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Option<Evaluator>> {
+        let leads_there = |kept: Cursor| kept.time <= cursor.time && kept.broke_at == cursor.broke_at;
+        let Some((evaluator, kept)) = self.kept.iter().rfind(|it| leads_there(it.1)) else { return Ok(None) };
+        match evaluator.carried_to(log, layout, cursor.time) {
+            Ok((evaluator, counted)) => {
+                Ok((kept.readings.wrapping_add(counted) == cursor.readings).then_some(evaluator))
+            }
+            // A gap since then may hold nothing that is needed.
+            Err(error) if is_gone(&error) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
 }

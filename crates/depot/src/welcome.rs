@@ -1,24 +1,22 @@
-//! A welcome names a cursor and a config. The depot takes up the config, and opens a session at the cursor.
+//! A welcome names a cursor and a config. The depot takes up the config, and then [opens](super::opening) a session at the cursor.
 
 use std::io;
-use std::sync::Arc;
 
-use tiertrack_protocol::clock::PeerClock;
-use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, Need, Welcome};
+use tiertrack_protocol::message::{HubHeartbeat, Need, Welcome};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{ROOT_TIME_WAIT, SEAL_LEASE};
-use tiertrack_protocol::{Conn, Cursor, Now};
-use tiertrack_query::{Layout, Log, is_gone};
+use tiertrack_protocol::timing::{CLOCKS_AGREE, LONGEST_LEAP, ROOT_TIME_WAIT};
+use tiertrack_protocol::{Conn, Now};
+use tiertrack_query::{Evaluator, Floor, Layout, Log, MemoryLog};
 
 use super::Depot;
-use super::numbering::Numbering;
-use super::session::Session;
+use super::opening::HeldWelcome;
+use super::standing::Standing;
 
 impl<L: Log> Depot<L> {
     /// A welcome commits the depot to its clock. One without the root's time could not overrule a clock that has leapt,
     /// or a slow one that is to end a cut.
     fn awaits_root_time(&mut self, mono: Mono, welcome: &Welcome) -> bool {
-        (self.clock.is_tentative() || self.log.has_open_cut())
+        (self.clock.is_tentative() || self.has_open_cut())
             && welcome.heartbeat.wall_offset.is_none()
             && mono < *self.awaits_time_until.get_or_insert(mono + ROOT_TIME_WAIT)
     }
@@ -28,7 +26,9 @@ impl<L: Log> Depot<L> {
             return Ok(());
         }
         self.parents.on_heartbeat(now.mono, conn, welcome.heartbeat);
-        let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
+        if self.parents.clock(conn).is_none() {
+            return Ok(());
+        }
         let own = self.config().cloned();
         let sent = self.parents.config(conn, &welcome);
         let Some(config) = sent.or(own.clone().filter(|own| own.digest == welcome.digest)) else {
@@ -37,14 +37,14 @@ impl<L: Log> Depot<L> {
         };
         // An open cut must end at the present, so a depot that cannot tell that comes again until the root can.
         let lacks_time = !self.clock.is_set() && welcome.heartbeat.wall_offset.is_none();
-        if lacks_time && self.log.has_open_cut()
+        if lacks_time && self.has_open_cut()
             || self.awaits_root_time(now.mono, &welcome)
             || self.suspects(now, conn, &welcome, &config)
         {
             self.parents.hang_up(now.mono, conn, &mut self.out);
             return Ok(());
         }
-        self.session = None;
+        (self.session, self.held_welcome) = (None, None);
         self.parents.welcomed(now.mono, conn, &welcome, &mut self.out);
         if self.holds(now.mono, conn, &welcome, &config) {
             return Ok(());
@@ -53,7 +53,12 @@ impl<L: Log> Depot<L> {
         self.supplier.welcomed(conn);
         self.archiver.welcomed(conn, &welcome);
         let cursor = welcome.cursor;
-        self.is_copy = false;
+        if self.is_copy() {
+            self.enter(Standing::Unchecked);
+        }
+        if self.is_admitted() && self.restore_id() != welcome.restore_id {
+            self.fetcher.rebased(cursor.time);
+        }
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
         // Restored roots may have given its fleet's version to another.
@@ -70,62 +75,26 @@ impl<L: Log> Depot<L> {
         }
         let numbering = self.renumber(now, &config.layout)?;
         let numbering = self.with_periods(numbering.into());
-        let mut resumed = loop {
-            match self.resume(conn, hub, &welcome, numbering.clone()) {
-                Err(error) if is_gone(&error) => break None,
-                Err(error) if self.log.recover(&error)? => {}
-                outcome => break outcome?,
-            }
-        };
-        if resumed.is_some() {
-            // What the root has covered must never be logged into.
-            self.sealed = self.sealed.max(cursor.time);
-            self.set_clock(now, conn, welcome.heartbeat);
-            self.clock.reach(now, cursor.time);
-            self.save_note(config, numbering.clone(), welcome.restore_id)?;
-            self.end_open_cut(now, welcome.heartbeat)?;
-            let time = if self.log.last_time().is_some() { cursor.time } else { self.clock.at(now) - SEAL_LEASE };
-            self.seal(time.max(cursor.time).max(0))?;
-            self.log_heard_if_possible()?;
-            if self.numbering.period_changes != numbering.period_changes {
-                resumed = self.resume(conn, hub, &welcome, self.numbering.clone())?;
-            }
+        // One that cannot be evaluated must not get into the note.
+        Evaluator::at(&MemoryLog::new(), numbering.layout.clone(), Floor::NONE, -1)?;
+        self.set_clock(now, conn, welcome.heartbeat);
+        self.clock.reach(now, cursor.time);
+        self.hurry_clock_for_open_cut(now, welcome.heartbeat);
+        self.save_note(config, numbering, welcome.restore_id)?;
+        if !self.standing.is_offering() && !self.log.branches().is_empty() {
+            self.begin_offering(self.sealed);
         }
-        let Some((session, opening)) = resumed else {
-            tracing::warn!(covered_to = cursor.time, "the root covers readings that this disk does not have");
-            self.parents.send(now.mono, conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
-            return Ok(());
-        };
-
-        self.session = Some(session);
-        // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
-        self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
-        self.send_legend(now.mono);
-        // Only now, or the welcome's own heartbeat would pass for the answer to it.
-        self.parents.send(now.mono, conn, opening, &mut self.out);
+        self.held_welcome = Some(HeldWelcome { conn, welcome });
         Ok(())
     }
 
-    /// A session from the welcome's cursor, and its opening. `None` if that is not a place in this log to carry on from.
-    fn resume(
-        &self,
-        conn: Conn,
-        hub: PeerClock,
-        welcome: &Welcome,
-        numbering: Arc<Numbering>,
-    ) -> io::Result<Option<(Session, DepotToHub)>> {
-        let (cursor, layout) = (welcome.cursor, numbering.layout.clone());
-        if !self.has_place(cursor)? || self.dead_end == Some(cursor) {
-            return Ok(None);
+    /// An open cut must not be ended in the past. A clock that is behind the root's would follow that in seconds anyway.
+    fn hurry_clock_for_open_cut(&mut self, now: Now, heartbeat: HubHeartbeat) {
+        let own = self.clock.at(now);
+        if let Some(offset) = heartbeat.wall_offset.filter(|_| self.has_open_cut()) {
+            let time = offset.at(heartbeat.clock).clamp(own, own + LONGEST_LEAP);
+            self.was_slow_at_cut |= time > own + CLOCKS_AGREE;
+            self.clock.reach(now, time);
         }
-        let evaluator = self.snapshots.rewind(&self.log, &layout.looked_back_to(cursor.looked_back()), cursor)?;
-        Session::open(conn, hub, welcome, numbering, evaluator, &self.log).map(Some)
-    }
-
-    /// Whether the cursor is a place in this log.
-    pub(super) fn has_place(&self, cursor: Cursor) -> io::Result<bool> {
-        let Some(mark) = cursor.mark else { return Ok(true) };
-        // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
-        Ok(self.log.last_time().is_some() && self.log.tip_at(cursor.time)?.mark == mark)
     }
 }

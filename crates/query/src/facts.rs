@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Break, Heard, PendingSpans, Record, SensorNo, SensorRun, Time, Version};
+use crate::{Break, Heard, Mark, PendingSpans, Record, SensorNo, SensorRun, Time, Version};
 
 /// Forgetting the oldest only brings the next into force early. They take about 10 bytes each, in every segment's head.
 const MOST_HEARD: usize = 256;
@@ -14,6 +14,8 @@ const MOST_HEARD: usize = 256;
 const MOST_PERIOD_CHANGES: usize = 16_384;
 /// A cursor names only the last few, and the root keeps the rest.
 const MOST_LOST: usize = 64;
+/// At about 14 bytes each. An older image only has more to fetch and offer.
+const MOST_BOOTS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
@@ -44,6 +46,12 @@ pub struct Facts {
     /// All other facts are of the log since then.
     #[serde(default)]
     pub broke: Option<Break>,
+    /// As in the last [`Record::Reset`].
+    #[serde(default)]
+    pub reset_at: Option<Time>,
+    /// The last mark of each earlier boot, oldest first. So a checkpoint shows an old image how much of this log it has.
+    #[serde(default)]
+    pub boot_ends: Vec<Mark>,
 }
 
 /// How the numbers of a log's first sensors differ from the catalog's. It never changes, and only a migrated log has one that is not empty.
@@ -63,7 +71,10 @@ impl Facts {
                 self.period_changes.extend(self.among_known(runs).into_iter().map(|run| (logged_at, run)));
                 self.periods = runs_of(sensors_in(&self.periods).symmetric_difference(&sensors_in(runs)).copied());
             }
-            Record::Inherited(facts) => *self = Facts { count: self.count, ..Facts::clone(facts) },
+            Record::Inherited(facts) => {
+                let Facts { roots, heard, periods, period_changes, numbers, .. } = Facts::clone(facts);
+                *self = Facts { roots, heard, periods, period_changes, numbers, ..std::mem::take(self) };
+            }
             &Record::NewRoots { id, shared } => {
                 self.roots = id;
                 for (_, heard) in &mut self.heard {
@@ -76,12 +87,18 @@ impl Facts {
             Record::Late { reading, .. } => drop(self.late.insert(reading.sensor, logged_at)),
             &Record::Lost { from, to } => self.lost.push((from, to)),
             &Record::Break { newest } => self.broke = Some(Break { logged_at, newest }),
+            &Record::Reset { at } => self.reset_at = Some(at),
             _ => {}
         }
         self.lost.drain(..self.lost.len().saturating_sub(MOST_LOST));
         self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));
         self.period_changes.drain(..self.period_changes.len().saturating_sub(MOST_PERIOD_CHANGES));
         (self.count, self.last_at) = (self.count.saturating_add(1), Some(logged_at));
+    }
+
+    pub(crate) fn end_boot(&mut self, last: Mark) {
+        self.boot_ends.push(last);
+        self.boot_ends.drain(..self.boot_ends.len().saturating_sub(MOST_BOOTS));
     }
 
     pub fn last_heard(&self) -> Option<Heard> {

@@ -120,7 +120,12 @@ impl Tip {
             }
             Arc::make_mut(&mut self.facts).apply(batch.logged_at, record);
         }
-        self.mark = self.mark.after(batch);
+        let next = self.mark.after(batch);
+        // The checkpoints of earlier releases have no facts, and their segments must still add up.
+        if next.boot != self.mark.boot && self.mark.count > 0 && self.facts.count > 0 {
+            Arc::make_mut(&mut self.facts).end_boot(self.mark);
+        }
+        self.mark = next;
         true
     }
 }

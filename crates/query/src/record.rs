@@ -76,6 +76,8 @@ pub enum Record {
     Rejected { sensor: SensorNo, reason: u8, count: u32, first: Time, last: Time, least: i64, greatest: i64 },
     /// The versions from here on are those of this [`crate::Branch`]. Of the earlier ones, only those up to `shared` mean the same in it.
     NewRoots { id: u64, shared: Version },
+    /// Another disk had the log up to this log time. Whatever else it had, and no other holds, is gone.
+    Reset { at: Time },
 }
 
 /// Why a reading is pending.

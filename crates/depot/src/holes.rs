@@ -1,0 +1,172 @@
+//! A miss is a fetch, and a fetch that nobody can answer is a **hole**.
+//!
+//! The disk is only a cache of the covered log. Whatever needs one of its gaps has it fetched, and recent gaps are fetched anyway while
+//! hubs still have them. A hole is tried again whenever more copies come within reach.
+//!
+//! The hole is crude on purpose. Any reading that it may hold is pending, and if the values at the root's cursor need it, counting
+//! starts afresh at a **break**. Nothing guesses what it held.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::HOLE_AFTER;
+use tiertrack_protocol::{Cursor, Now};
+use tiertrack_query::{Base, Batch, Facts, Gap, Log, LogNumbers, Mark, Millis, Record, Time};
+
+use super::fetch::{FetchId, Want};
+use super::offering::without_resolved;
+use super::rebase::Switch;
+use super::{Depot, IntakeError};
+
+/// What hubs keep. With no archive, a depot that waited for a miss would by then be too late to become the last copy.
+const REFILLED: Millis = 7 * 86_400_000;
+/// In case a copy has come back with no word of it. A try costs the link about 2 KB.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(300);
+/// How long one old reading may hold up the live ones in its batch. It outlasts a fetch that finds nothing.
+const LONGEST_REFUSAL: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
+
+/// Each gap is named by the mark at its end.
+#[derive(Default)]
+pub(super) struct Holes {
+    fetching: BTreeMap<Mark, FetchId>,
+    /// Those that nobody has supplied, each with the time from which it may be tried again.
+    unsupplied: BTreeMap<Mark, Mono>,
+    /// When intake was first refused for the fetches that are running.
+    refusing_since: Option<Mono>,
+}
+
+impl Holes {
+    /// Whether nobody has supplied the log that ends there, and nothing has come within reach since.
+    pub fn has(&self, end: Mark) -> bool {
+        self.unsupplied.get(&end).is_some_and(|&again_at| again_at != Mono::LONG_AGO)
+    }
+
+    /// The same, though it may be worth another try.
+    pub fn has_had(&self, end: Mark) -> bool {
+        self.unsupplied.contains_key(&end)
+    }
+
+    pub fn add(&mut self, mono: Mono, end: Mark) {
+        self.unsupplied.insert(end, mono + TRY_AGAIN_AFTER);
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// Has a gap fetched, unless it is a hole. Returns whether there is reason to wait.
+    pub(super) fn fetch_gap(&mut self, gap: Gap) -> bool {
+        let want = Want::Gap { end: gap.end, time: gap.to };
+        if !self.holes.has(gap.end) {
+            self.holes.fetching.entry(gap.end).or_insert_with(|| self.fetcher.start(want));
+        }
+        self.holes.fetching.contains_key(&gap.end)
+    }
+
+    /// Has the gaps with `from <= logged_at <= to` fetched, for a reader. Returns whether there is reason to wait.
+    pub fn fetch_log(&mut self, from: Time, to: Time) -> bool {
+        let gaps = self.log.gaps().into_iter().filter(|gap| gap.after < to && from <= gap.to);
+        gaps.fold(false, |is_fetching, gap| self.fetch_gap(gap) | is_fetching) && !self.parents.open().is_empty()
+    }
+
+    /// For a reading that cannot be judged without this gap. It is to be kept as pending, unless its batch can come again shortly.
+    pub(super) fn lacks(&mut self, now: Now, gap: Gap) -> Result<(), IntakeError> {
+        let may_come = self.fetch_gap(gap) && !self.holes.has_had(gap.end) && !self.parents.open().is_empty();
+        match may_come && now.mono < *self.holes.refusing_since.get_or_insert(now.mono) + LONGEST_REFUSAL {
+            true => Err(IntakeError::Fetching),
+            false => Ok(()),
+        }
+    }
+
+    /// Fills the gaps that have come, and asks for those that are due.
+    pub(super) fn tend_gaps(&mut self, now: Now) {
+        // A welcome that waited for every new try might never be answered.
+        if self.held_welcome.is_none() {
+            let has_news = self.fetcher.take_news();
+            let due = self.holes.unsupplied.values_mut().filter(|at| has_news || **at <= now.mono);
+            due.for_each(|at| *at = Mono::LONG_AGO);
+        }
+        for (end, fetch) in self.holes.fetching.clone() {
+            let Some(fetched) = self.fetcher.take(fetch) else { continue };
+            self.holes.fetching.remove(&end);
+            match self.replayable(fetched).and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1))) {
+                Ok(true) => continue,
+                Ok(false) => tracing::warn!(?end, "nobody in reach has a part of the log"),
+                Err(error) => {
+                    self.note_if_full(&error);
+                    self.note_failure(&error, "cannot put back a part of the log");
+                }
+            }
+            self.holes.add(now.mono, end);
+        }
+        let gaps = self.log.gaps();
+        let is_gap = |end: &Mark| gaps.iter().any(|gap| gap.end == *end);
+        self.holes.fetching.extract_if(.., |end, _| !is_gap(end)).for_each(|(_, fetch)| self.fetcher.cancel(fetch));
+        if self.session.as_ref().is_some_and(|session| session.is_current()) {
+            self.holes.unsupplied.retain(|end, _| is_gap(end));
+            let since = self.refilled_since(now);
+            let next = gaps.iter().rfind(|gap| gap.to >= since && !self.holes.has(gap.end));
+            if let Some(&gap) = next.filter(|_| self.holes.fetching.is_empty() && !self.log.is_short_of_room()) {
+                self.fetch_gap(gap);
+            }
+        }
+        self.holes.refusing_since.take_if(|_| self.holes.fetching.is_empty());
+    }
+
+    fn refilled_since(&self, now: Now) -> Time {
+        self.clock.at(now).saturating_sub(REFILLED.min(self.retention))
+    }
+
+    fn fill(&mut self, base: &Base, mut batches: Vec<Batch>) -> io::Result<bool> {
+        if !self.log.fill(base, &batches)? {
+            return Ok(false);
+        }
+        // A break has forgotten what was pending in its hole.
+        let broke_at = self.log.tip().facts.broke.map_or(-1, |it| it.logged_at);
+        batches.retain(|batch| batch.logged_at < broke_at);
+        self.strays.add(still_pending(batches));
+        Ok(true)
+    }
+
+    /// The log times for the alarm, which the last cursor gave as `shown`. A hole is forgotten with age, unless readings wait for it.
+    pub(super) fn hole_to_show(&self, now: Now, shown: Option<(Time, Time)>, covered_to: Time) -> Option<(Time, Time)> {
+        let since = if self.log.tip().facts.pending.count() > 0 { -1 } else { self.refilled_since(now) };
+        // After a restart it takes a fetch to know it again.
+        let is_hole = |gap: &Gap| self.holes.has_had(gap.end) || shown.is_some_and(|it| it.1 == gap.to);
+        let holes = self.log.gaps().into_iter().filter(|gap| (since..=covered_to).contains(&gap.to) && is_hole(gap));
+        holes.map(|gap| (gap.after + 1, gap.to)).reduce(|first, last| (first.0, last.1))
+    }
+
+    /// The switch to a line that has this cursor's mark, and then a break.
+    pub(super) fn switch_to_break(&self, now: Now, cursor: Cursor) -> io::Result<Switch> {
+        let Cursor { time, newest, .. } = cursor;
+        let shared = self.log.shared_with(&[cursor.mark()])?.min(time);
+        let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
+        let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
+        records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
+        let numbers = self.numbering.table.clone();
+        records.extend(
+            (numbers != LogNumbers::default()).then(|| Record::Inherited(Facts { numbers, ..Facts::default() }.into())),
+        );
+        // A break forgets what was pending. That in the part which is left behind is offered anyway.
+        let mut batches = Vec::new();
+        for (from, to) in self.log.tip_at(shared).map(|tip| tip.facts.pending.to_read()).unwrap_or_default() {
+            self.log.batches(from - 1, to, &mut |_, batch| {
+                batches.extend((!batch.others.is_empty()).then(|| batch.part(batch.readings.len(), batch.len())));
+                ControlFlow::Continue(())
+            })?;
+        }
+        records.extend(still_pending(batches).into_iter().flat_map(|batch| batch.others));
+        Ok(Switch { shared, base, fetched: Vec::new(), sealed: time, records })
+    }
+}
+
+fn still_pending(batches: Vec<Batch>) -> Vec<Batch> {
+    let mut batches = without_resolved(batches);
+    batches.retain_mut(|batch| {
+        batch.readings.clear();
+        batch.others.retain(|record| matches!(record, Record::Pending { .. }));
+        !batch.is_empty()
+    });
+    batches
+}

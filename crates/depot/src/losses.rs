@@ -1,0 +1,105 @@
+//! Readings that were destroyed before they counted.
+//!
+//! Only a cursor can say whether damage took anything that had yet to count. So the log goes on past a gap or a cut until the next
+//! welcome. If it lies after that cursor and nobody has a copy, the depot rebases to just before it, and logs that it is lost. The
+//! covered log thus never has a stretch that is left out, and each reading's `previous` is one that counts.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_protocol::{LostRange, Now};
+use tiertrack_query::{Batch, Cut, Facts, Log, Record, Time};
+
+use super::rebase::Switch;
+use super::{Depot, IntakeError};
+
+/// A checkpoint keeps twice as many. Any more are listed as one range, with the good readings among them.
+const MOST_AT_ONCE: usize = 32;
+
+impl<L: Log> Depot<L> {
+    /// Comes before any write. Damage may have cut the line back since the last, and its boot must not go on from there.
+    pub(super) fn follow_cuts(&mut self, now: Now) {
+        let cuts = self.log.cuts();
+        if std::mem::replace(&mut self.known_cuts, cuts) == self.known_cuts || self.known_cuts.is_empty() {
+            return;
+        }
+        if let Some(conn) = self.session.as_ref().map(|session| session.conn) {
+            self.seek_again(now.mono, conn);
+        }
+        self.start_boot();
+        self.follow_new_line(self.known_cuts.iter().fold(self.sealed, |sealed, cut| sealed.max(cut.to)));
+    }
+
+    /// The log times that are missing from the line. An open cut has no end.
+    pub(super) fn damage(&self) -> Vec<LostRange> {
+        let cuts = self.log.cuts().into_iter().map(|cut| (cut.after + 1, if cut.is_open { Time::MAX } else { cut.to }));
+        self.log.gaps().into_iter().map(|gap| (gap.after + 1, gap.to)).chain(cuts).collect()
+    }
+
+    pub(super) fn has_open_cut(&self) -> bool {
+        self.known_cuts.iter().any(|cut| cut.is_open)
+    }
+
+    /// The records that a line which goes on from `time` needs, for what this one lacks after that.
+    pub(super) fn losses_after(&self, now: Now, time: Time) -> io::Result<Vec<Record>> {
+        let mut ranges = Vec::from_iter(self.log.gaps().iter().map(|gap| (gap.after + 1, gap.to)));
+        for cut in self.log.cuts() {
+            ranges.push((cut.after + 1, self.end_of(now, cut)?));
+        }
+        ranges.sort_unstable();
+        ranges.retain(|range| range.0.max(time + 1) <= range.1);
+        if let Some(end) = ranges.iter().skip(MOST_AT_ONCE - 1).map(|range| range.1).max() {
+            ranges.truncate(MOST_AT_ONCE);
+            ranges[MOST_AT_ONCE - 1].1 = end;
+        }
+        Ok(ranges.into_iter().map(|(from, to)| Record::Lost { from: from.max(time + 1), to }).collect())
+    }
+
+    /// What an open cut took may have been logged at any time before the next reading. If a slow clock has dated that, then at any
+    /// time until now.
+    fn end_of(&self, now: Now, cut: Cut) -> io::Result<Time> {
+        let mut end = if cut.is_open { self.clock.at(now).max(self.sealed) } else { cut.to };
+        if cut.is_open && !self.was_slow_at_cut {
+            self.log.replay(cut.to, end, &mut |logged_at, _| {
+                end = logged_at - 1;
+                ControlFlow::Break(())
+            })?;
+        }
+        Ok(end.max(cut.to))
+    }
+
+    /// The switch that lists what the line lacks after `time`, if it lacks anything that it does not list.
+    pub(super) fn switch_past_losses(&self, now: Now, time: Time) -> io::Result<Option<Switch>> {
+        let mut records = self.losses_after(now, time)?;
+        let (listed, gaps) = (&self.log.tip().facts.lost, self.log.gaps());
+        // A cut stands until a session opens.
+        records.retain(|record| {
+            matches!(*record, Record::Lost { from, .. }
+                if gaps.iter().any(|gap| gap.holds(from)) || !listed.iter().any(|it| it.0 <= from && from <= it.1))
+        });
+        let Some(&Record::Lost { from, to }) = records.first() else { return Ok(None) };
+        tracing::error!(from, to, "readings were destroyed before they counted, and nobody has a copy");
+        Ok(Some(Switch { sealed: to, records, ..Switch::at(from - 1) }))
+    }
+
+    /// Lists the next millisecond as lost, for readings that were acknowledged and then destroyed before they had a log time.
+    pub fn list_loss(&mut self, now: Now) -> Result<(), IntakeError> {
+        self.follow_cuts(now);
+        self.check_ready()?;
+        self.clock.commit();
+        self.log_heard(self.clock.at(now))?;
+        let time = self.clock.at(now).max(self.sealed).max(self.log.last_time().unwrap_or(0)) + 1;
+        let others = vec![Record::Lost { from: time, to: time }];
+        self.log.append_batch(Batch { logged_at: time, boot: self.boot, readings: Vec::new(), others })?;
+        self.sealed = time;
+        Ok(())
+    }
+}
+
+/// The parts of the lost ranges with `after < logged_at <= to`.
+pub(super) fn lost_between(facts: &Facts, after: Time, to: Time) -> Vec<LostRange> {
+    let mut parts =
+        Vec::from_iter(facts.lost.iter().map(|it| (it.0.max(after + 1), it.1.min(to))).filter(|it| it.0 <= it.1));
+    parts.sort_unstable();
+    parts
+}

@@ -1,0 +1,260 @@
+//! Readings that were acknowledged once, on their way through intake again.
+//!
+//! They are those of the branches that a rebase or damage has left behind, and the **strays** that hubs hold off the log. Intake drops what the line
+//! has, so to offer too much, or twice, is harmless. A reading keeps its log time if that is still free, and so keeps its receipt true.
+//!
+//! Branches come before anything else is logged or sealed, even after a crash, or their log times would be taken. Strays hold nothing up.
+
+mod judging;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_query::{Batch, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
+
+use super::hearing::changed_periods;
+use super::standing::Standing;
+use super::{Depot, IntakeError};
+
+/// The most batches and records in one step: some tens of milliseconds of work, so that links are still attended to.
+const SLICE: (usize, usize) = (256, 20_000);
+/// No cursor can fall inside a log time, so those that have lost theirs are spread over several. Each takes about so many readings,
+/// whose own times are about so far apart.
+const AT_ONE_TIME: (usize, Millis) = (50_000, 3_600_000);
+/// While a fetch runs, or the disk fails.
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// Batches that are waiting their turn.
+#[derive(Default)]
+pub(super) struct Queue {
+    batches: VecDeque<Batch>,
+    /// What has been moved to the latest log time.
+    moved: Option<Moved>,
+    not_before: Mono,
+    /// The last were logged under a fleet that these roots cannot account for, so their numbers mean other sensors.
+    is_foreign: bool,
+    /// Where these strays parted from the log, until one of them has proved new to it.
+    parted_at: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Moved {
+    to: Time,
+    readings: usize,
+    /// The own time of the first.
+    first: Time,
+}
+
+pub(super) struct Offering {
+    queue: Queue,
+    /// The one that the queue was filled from.
+    branch: Option<u64>,
+    /// Receipts have had log times up to this, so no new reading may.
+    pub promised: Time,
+}
+
+impl Queue {
+    pub fn add(&mut self, batches: Vec<Batch>) {
+        self.batches.extend(without_resolved(batches));
+    }
+
+    /// The log time for readings that cannot have their own, where `free` is the first that can be had.
+    fn time_to_move_to(&self, free: Time, readings: &[Reading]) -> Time {
+        let is_full = |moved: Moved| {
+            moved.readings >= AT_ONE_TIME.0
+                || readings.iter().any(|it| it.time.abs_diff(moved.first) > AT_ONE_TIME.1 as u64)
+        };
+        free + Time::from(self.moved.is_some_and(|moved| moved.to == free && is_full(moved)))
+    }
+}
+
+impl<L: Log> Depot<L> {
+    pub(super) fn begin_offering(&mut self, mut promised: Time) {
+        if let Standing::Offering(unfinished) = &self.standing {
+            promised = promised.max(unfinished.promised);
+        }
+        // Should this reach into time that is covered, the log no longer fits the cursor, and is rebased.
+        (self.sealed, self.unwritten_seal) = (self.log.last_time().map_or(-1, |last| last - 1), None);
+        self.enter(Standing::Offering(Offering { queue: Queue::default(), branch: None, promised }));
+    }
+
+    /// Does one slice of work, if there is any. Returns when to call again.
+    pub(super) fn offer_if_due(&mut self, now: Now) -> Mono {
+        let is_offering = self.standing.is_offering();
+        if self.session.is_some() && self.strays.batches.is_empty() {
+            self.take_strays();
+        }
+        if !is_offering && (self.session.is_none() || self.strays.batches.is_empty()) {
+            return Mono::NEVER;
+        }
+        let mut queue = std::mem::take(self.queue());
+        if now.mono >= queue.not_before
+            && let Err(error) = self.offer_slice(now, &mut queue)
+        {
+            queue.not_before = now.mono + TRY_AGAIN_AFTER;
+            if let IntakeError::Log(error) = error {
+                self.note_if_full(&error);
+                self.note_failure(&error, "cannot log readings again");
+                self.fault = Some(error.to_string());
+            }
+        }
+        let due_at = queue.not_before;
+        if is_offering == self.standing.is_offering() {
+            *self.queue() = queue;
+        }
+        due_at
+    }
+
+    fn queue(&mut self) -> &mut Queue {
+        match &mut self.standing {
+            Standing::Offering(offering) => &mut offering.queue,
+            _ => &mut self.strays,
+        }
+    }
+
+    fn take_strays(&mut self) {
+        let stretches = self.fetcher.take_stranded();
+        self.strays.is_foreign = false;
+        self.strays.parted_at = stretches.first().map(|first| first.after.max(0));
+        self.strays.add(stretches.into_iter().flat_map(|stretch| stretch.batches).collect());
+    }
+
+    fn offer_slice(&mut self, now: Now, queue: &mut Queue) -> Result<(), IntakeError> {
+        let (mut batches, mut records) = (0, 0);
+        while batches < SLICE.0 && records < SLICE.1 {
+            match queue.batches.pop_front() {
+                Some(batch) => {
+                    (batches, records) = (batches + 1, records + batch.len());
+                    self.offer_batch(now, queue, &batch).inspect_err(|_| queue.batches.push_front(batch.clone()))?;
+                }
+                None if self.take_next_branch(queue)? => {}
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether there was one. If not, the offering is over.
+    fn take_next_branch(&mut self, queue: &mut Queue) -> io::Result<bool> {
+        let Standing::Offering(offering) = &mut self.standing else { return Ok(false) };
+        offering.branch.map_or(Ok(()), |done| self.log.mark_offered(done))?;
+        offering.branch = None;
+        if let Some(&next) = self.log.branches().first() {
+            queue.add(self.log.branch(next)?);
+            self.log.defer_syncs();
+            offering.branch = Some(next);
+            return Ok(true);
+        }
+        let promised = offering.promised;
+        self.seal_without_write(promised);
+        self.numbering = self.with_periods(self.numbering.clone());
+        self.enter(Standing::Unchecked);
+        Ok(false)
+    }
+
+    fn offer_batch(&mut self, now: Now, queue: &mut Queue, batch: &Batch) -> Result<(), IntakeError> {
+        for record in &batch.others {
+            if let (Record::Heard(heard), Some(config)) = (record, self.config()) {
+                queue.is_foreign = !config.layout.accounts_for(heard.lineage);
+            }
+        }
+        if queue.is_foreign {
+            return Ok(());
+        }
+        let pending = batch.others.iter().filter_map(|record| match record {
+            Record::Pending { reading, .. } => Some(*reading),
+            _ => None,
+        });
+        let readings = Vec::from_iter(batch.counted().chain(pending));
+        let is_stray = !self.standing.is_offering();
+        // Another disk's clock must not carry this log into the future.
+        let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
+        self.save_unsaved_note()?;
+        self.log_again(own_time, batch)?;
+        let Some(first) = readings.first() else { return Ok(()) };
+
+        let known = self.log.tip().facts.last_heard().map_or(0, |heard| heard.sensors);
+        if readings.iter().any(|reading| u32::from(reading.sensor) >= known) {
+            self.log_heard(own_time)?;
+        }
+        let free = self.first_free_time();
+        let logged_at = if own_time >= free { own_time } else { queue.time_to_move_to(free, &readings) };
+        // Nothing that counts may be in a range that is listed as lost.
+        let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
+        let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
+        let before = self.log.tip().mark.count;
+        self.offer(now, logged_at, &readings)?;
+        let added = (self.log.tip().mark.count - before) as usize;
+        let facts = &self.log.tip().facts;
+        // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.
+        let was_never_here = added > 0 && !facts.lost.iter().any(|it| (it.0..=it.1).contains(&batch.logged_at));
+        if let Some(at) = queue.parted_at.take_if(|_| was_never_here).filter(|&at| facts.reset_at < Some(at)) {
+            let others = vec![Record::Reset { at: at.min(logged_at - 1) }];
+            self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
+        }
+        if added > 0 && logged_at != own_time {
+            let new = Moved { to: logged_at, readings: 0, first: first.time };
+            queue.moved.insert(queue.moved.filter(|moved| moved.to == logged_at).unwrap_or(new)).readings += added;
+        }
+        Ok(())
+    }
+
+    fn first_free_time(&self) -> Time {
+        (self.sealed + 1).max(self.log.last_time().unwrap_or(0))
+    }
+
+    /// Logs those of a batch's other records that are news to the line, at `time` or as soon after it as is free.
+    fn log_again(&mut self, time: Time, batch: &Batch) -> io::Result<()> {
+        let (facts, layout, free) = (&self.log.tip().facts, &self.numbering.layout, self.first_free_time());
+        let last = facts.last_heard().map(|heard| (heard.fleet, heard.version));
+        let is_news = |record: &Record| {
+            matches!(record, Record::Heard(heard)
+                if Some((heard.fleet, heard.version)) > last && heard.version <= layout.version.max(layout.fleet))
+        };
+        let hears_news = self.standing.is_offering() && batch.others.iter().any(is_news);
+        let renewed = |record: &Record| match record {
+            Record::Heard(_) | Record::NewRoots { .. } => hears_news.then(|| record.clone()),
+            Record::Inherited(_) => (hears_news && last.is_none() && facts.broke.is_none()).then(|| record.clone()),
+            // Each is a change from what its own line had.
+            Record::Periods(runs) if hears_news => {
+                let owed = sensors_in(&changed_periods(facts, layout));
+                Some(Record::Periods(runs_of(owed.intersection(&sensors_in(runs)).copied())))
+            }
+            Record::Rejected { .. } => (batch.logged_at >= free).then(|| record.clone()),
+            &Record::Reset { at } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
+            &Record::Lost { from, to } if self.standing.is_offering() => (to >= free
+                && facts.lost.iter().all(|it| it.1 != to))
+            .then_some(Record::Lost { from: from.max(free), to }),
+            _ => None,
+        };
+        let others = Vec::from_iter(batch.others.iter().filter_map(renewed));
+        if others.is_empty() {
+            return Ok(());
+        }
+        // No log time is shared by batches of two versions.
+        let after_last = self.log.tip().last_logged_at().map_or(0, |last| last + Time::from(hears_news));
+        let batch = Batch { logged_at: time.max(free).max(after_last), boot: self.boot, readings: Vec::new(), others };
+        self.log.append_batch(batch)?;
+        self.has_logged_heard = false;
+        Ok(())
+    }
+}
+
+/// Leaves out the pending readings whose wait these batches also end. Each has been logged again among them, or discarded.
+pub(super) fn without_resolved(mut batches: Vec<Batch>) -> Vec<Batch> {
+    let mut resolved = BTreeMap::<_, Vec<_>>::new();
+    for record in batches.iter().flat_map(|batch| &batch.others) {
+        if let Record::Resolved(it) = record {
+            resolved.entry((it.kept_at, it.sensor)).or_default().push(*it);
+        }
+    }
+    for Batch { logged_at, others, .. } in batches.iter_mut().filter(|_| !resolved.is_empty()) {
+        others.retain(|record| {
+            !matches!(*record, Record::Pending { reading, .. }
+                if resolved.get(&(*logged_at, reading.sensor)).into_iter().flatten().any(|it| it.covers(*logged_at, reading)))
+        });
+    }
+    batches
+}

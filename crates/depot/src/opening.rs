@@ -1,0 +1,153 @@
+//! Answering a welcome. It is **held** until the log can go on from its cursor, which may take a fetch, a rebase and an offering.
+
+use std::io;
+use std::sync::Arc;
+
+use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, Welcome};
+use tiertrack_protocol::timing::SEAL_LEASE;
+use tiertrack_protocol::{Conn, Cursor, Now};
+use tiertrack_query::{Evaluator, Floor, Gap, Log, gap_in, gone, is_gone};
+
+use super::Depot;
+use super::numbering::Numbering;
+use super::rebase::{Rebuilding, Switch};
+use super::session::Session;
+use super::standing::Standing;
+
+pub(super) struct HeldWelcome {
+    pub conn: Conn,
+    pub welcome: Welcome,
+}
+
+/// What comes of trying to bring the log to a cursor.
+enum Fit {
+    /// The cursor is in the line, and nothing after it is amiss.
+    Fits,
+    /// Something is being fetched or offered.
+    NotYet,
+    Hole,
+}
+
+impl<L: Log> Depot<L> {
+    pub(super) fn answer_welcome_if_able(&mut self, now: Now) -> io::Result<()> {
+        let Some(held) = self.held_welcome.take() else { return Ok(()) };
+        let is_answered = loop {
+            self.follow_cuts(now);
+            match self.try_to_answer(now, &held) {
+                Err(error) if self.log.recover(&error)? => {}
+                outcome => break outcome?,
+            }
+        };
+        self.held_welcome = (!is_answered).then_some(held);
+        Ok(())
+    }
+
+    /// Returns whether it did.
+    fn try_to_answer(&mut self, now: Now, held: &HeldWelcome) -> io::Result<bool> {
+        match self.bring_log_to(now, held.welcome.cursor)? {
+            Fit::NotYet => return Ok(false),
+            Fit::Hole => {}
+            Fit::Fits => match self.open_session(now, held) {
+                Err(error) if is_gone(&error) => {
+                    if gap_in(&error, &self.log).is_some_and(|gap| self.fetch_gap(gap)) {
+                        return Ok(false);
+                    }
+                }
+                outcome => return outcome.map(|()| true),
+            },
+        }
+        let HeldWelcome { conn, welcome } = held;
+        tracing::error!(covered_to = welcome.cursor.time, "nobody in reach has the log that the root's values rest on");
+        self.enter(Standing::AwaitingBreak);
+        self.seal_without_write(welcome.cursor.time);
+        self.parents.send(now.mono, *conn, DepotToHub::Lost { session: welcome.session }, &mut self.out);
+        Ok(true)
+    }
+
+    fn bring_log_to(&mut self, now: Now, cursor: Cursor) -> io::Result<Fit> {
+        if self.standing.is_offering() {
+            return Ok(Fit::NotYet);
+        }
+        let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
+        let ahead = self.log.gaps().into_iter().filter(|gap| gap.to > cursor.time && !is_inside(gap));
+        if ahead.fold(false, |is_fetching, gap| self.fetch_gap(gap) | is_fetching) {
+            return Ok(Fit::NotYet);
+        }
+        let has_place = self.has_place(cursor)?;
+        let break_ahead = self.log.tip().facts.broke.map(|it| it.logged_at).filter(|&at| at > cursor.time);
+        let switch = if cursor.is_at_break() && !(has_place && break_ahead == Some(cursor.time + 1)) {
+            self.switch_to_break(now, cursor)?
+        } else if !has_place {
+            return Ok(if matches!(self.rebuild(now, cursor)?, Rebuilding::Impossible) {
+                Fit::Hole
+            } else {
+                Fit::NotYet
+            });
+        } else if break_ahead.is_some() && !cursor.is_at_break() {
+            // Restored roots know nothing of it.
+            Switch { records: self.losses_after(now, cursor.time)?, ..Switch::at(cursor.time) }
+        } else if let Some(switch) = self.switch_past_losses(now, cursor.time)? {
+            switch
+        } else {
+            return Ok(Fit::Fits);
+        };
+        self.rebase(switch)?;
+        Ok(Fit::NotYet)
+    }
+
+    /// Whether the cursor is known to be a place in this log.
+    pub(super) fn has_place(&self, cursor: Cursor) -> io::Result<bool> {
+        match self.log.tip_at(cursor.time) {
+            _ if cursor.covered_to().is_none() => Ok(true),
+            // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
+            _ if self.log.last_time().is_none() => Ok(false),
+            Err(error) if is_gone(&error) => Ok(false),
+            tip => tip.map(|tip| tip.mark == cursor.mark() && (cursor.is_at_break() || !tip.is_of_hole())),
+        }
+    }
+
+    fn open_session(&mut self, now: Now, HeldWelcome { conn, welcome }: &HeldWelcome) -> io::Result<()> {
+        let (conn, cursor) = (*conn, welcome.cursor);
+        let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
+        if !self.known_cuts.is_empty() {
+            self.log.forget_cuts()?;
+            (self.known_cuts, self.was_slow_at_cut) = (Vec::new(), false);
+        }
+        // What the root has covered must never be logged into.
+        self.sealed = self.sealed.max(cursor.time);
+        let time = if self.log.last_time().is_some() { cursor.time } else { self.clock.at(now) - SEAL_LEASE };
+        self.seal(time.max(cursor.time).max(0))?;
+        self.log_heard_if_possible()?;
+
+        let numbering = self.numbering.clone();
+        let evaluator = self.evaluator_at(cursor, &numbering)?;
+        let (session, opening) = Session::open(conn, hub, welcome, numbering, evaluator, &self.log)?;
+        self.enter(Standing::Fits);
+        self.session = Some(session);
+        // A clock that waited out a pause would make a new report look old. The opening fetches a better one.
+        self.on_heartbeat(now, conn, HubHeartbeat { hold: welcome.heartbeat.hold || !is_timely, ..welcome.heartbeat });
+        self.send_legend(now.mono);
+        // Only now, or the welcome's own heartbeat would pass for the answer to it.
+        self.parents.send(now.mono, conn, opening, &mut self.out);
+        Ok(())
+    }
+
+    /// It is [`gone`] if that, or the report that follows, needs a gap.
+    fn evaluator_at(&self, cursor: Cursor, numbering: &Arc<Numbering>) -> io::Result<Evaluator> {
+        let gaps = self.log.gaps();
+        if let Some((_, gap)) = self.dead_end.filter(|(time, gap)| *time == cursor.time && gaps.contains(gap)) {
+            return Err(gone(gap.to));
+        }
+        let layout = numbering.layout.looked_back_to(cursor.looked_back());
+        if let Some(evaluator) = self.snapshots.rewind(&self.log, &layout, cursor)? {
+            return Ok(evaluator);
+        }
+        match self.gap_that_rules_read(cursor).filter(|_| !layout.monitors.is_empty()) {
+            Some(gap) => Err(gone(gap.to)),
+            None => {
+                let floor = Floor { logged_at: cursor.broke_at.unwrap_or(-1), time: -1 };
+                Evaluator::at(&self.log, layout, floor, cursor.time)
+            }
+        }
+    }
+}

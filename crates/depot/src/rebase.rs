@@ -1,0 +1,161 @@
+//! Putting a log onto the line that has counted.
+//!
+//! A lost disk, an old image, a clone, damage and a backup that is put back all come to the same: a welcome names a cursor from which this
+//! log cannot go on. The depot then fetches the log that the cursor is in, and switches to it in one write. What it had of its own stays on
+//! the disk as a branch, and is [offered](super::offering) to intake, which takes nothing twice.
+//!
+//! So nothing here has to be exact but the marks. To leave too much behind only makes more to offer, and to act on a stale welcome only
+//! makes another rebase. Each rebase draws a new boot, since a boot may append to only one line.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_protocol::{Cursor, LostRange, Now};
+use tiertrack_query::{Base, Batch, Log, Mark, Record, Stretch, Time};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Depot;
+use super::fetch::{FetchId, Fetched, Want};
+use super::numbering::Numbering;
+use super::standing::Standing;
+
+/// A fetch of the log that ends at a cursor.
+pub(super) struct Rebuild {
+    pub fetch: FetchId,
+    mark: Mark,
+    time: Time,
+}
+
+/// The line to switch to: this one up to `shared`, then any gap up to `base`, then `fetched`, and then `records` of this depot's own.
+pub(super) struct Switch {
+    pub shared: Time,
+    pub base: Option<Base>,
+    pub fetched: Vec<Batch>,
+    /// Nothing more is logged at or before this.
+    pub sealed: Time,
+    pub records: Vec<Record>,
+}
+
+impl Switch {
+    /// One that keeps this log up to `time`.
+    pub fn at(time: Time) -> Switch {
+        Switch { shared: time, base: None, fetched: Vec::new(), sealed: time, records: Vec::new() }
+    }
+}
+
+pub(super) enum Rebuilding {
+    Fetching,
+    Done,
+    /// Nobody in reach has the log.
+    Impossible,
+}
+
+impl<L: Log> Depot<L> {
+    /// Takes the next step towards a log that has this cursor.
+    pub(super) fn rebuild(&mut self, now: Now, cursor: Cursor) -> io::Result<Rebuilding> {
+        let (mark, time) = (cursor.mark(), cursor.time);
+        // A late report moves the cursor only a little, so a long fetch is not begun again for it.
+        let leads_there = |it: &Rebuild| it.mark.boot == mark.boot && it.mark.count <= mark.count && it.time <= time;
+        let (fetch, mark, time) = match &self.standing {
+            Standing::Fetching(running) if leads_there(running) => (running.fetch, running.mark, running.time),
+            _ if self.holes.has(mark) => return Ok(Rebuilding::Impossible),
+            _ => {
+                tracing::warn!(covered_to = time, "the root's cursor is not in this log, so the log is being fetched");
+                let fetch = self.fetcher.start(Want::Rebuild { end: mark, time });
+                self.enter(Standing::Fetching(Rebuild { fetch, mark, time }));
+                return Ok(Rebuilding::Fetching);
+            }
+        };
+        let Some(fetched) = self.fetcher.take(fetch) else { return Ok(Rebuilding::Fetching) };
+        self.enter(Standing::Unchecked);
+        let Some((base, batches)) = self.replayable(fetched)? else {
+            self.holes.add(now.mono, mark);
+            return self.rebuild(now, cursor);
+        };
+        let shared = self.log.shared_with(&[&base.tip.facts.boot_ends[..], &[base.tip.mark]].concat())?;
+        let last_covered = batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at());
+        let is_same_disk = match last_covered.filter(|&last| last > shared) {
+            Some(last) => self.has_had_log_time(last)?,
+            None => self.damage().iter().any(|range| range.0 <= time && time <= range.1),
+        };
+        let mut records = self.losses_after(now, time)?;
+        records.extend((!is_same_disk).then_some(Record::Reset { at: time }));
+        self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records })?;
+        Ok(Rebuilding::Done)
+    }
+
+    /// Whether it has logged something just then, or may have and has lost it to damage. Such a disk needs no alarm for being another.
+    fn has_had_log_time(&self, time: Time) -> io::Result<bool> {
+        let mut has_had = self.damage().iter().any(|&(from, to): &LostRange| from <= time && time <= to);
+        self.log.batches(time - 1, time, &mut |_, _| {
+            has_had = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(has_had)
+    }
+
+    /// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.
+    pub(super) fn replayable(&self, fetched: Fetched) -> io::Result<Option<(Base, Vec<Batch>)>> {
+        let Fetched { shared, totals, stretches, holes } = fetched;
+        let base = match (shared, totals) {
+            (Some(time), _) => Some(self.log.base_at(time)?),
+            (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
+            _ => holes.is_empty().then(Base::default),
+        };
+        let found = match base {
+            Some(base) => Some((base, stretches.into_iter().flat_map(|stretch| stretch.batches).collect())),
+            None => from_first_break(stretches),
+        };
+        // Only a false copy does not add up, and that is as good as none.
+        Ok(found.filter(|(base, batches): &(Base, Vec<Batch>)| base.clone().advance(batches).is_ok()))
+    }
+
+    pub(super) fn rebase(&mut self, switch: Switch) -> io::Result<()> {
+        let Switch { shared, base, fetched: mut batches, sealed, records } = switch;
+        let promised = self.sealed.max(self.log.last_time().unwrap_or(-1));
+        // Its records may be of sensors that only the note in memory has.
+        self.save_unsaved_note()?;
+        self.start_boot();
+        batches.push(Batch { logged_at: sealed + 1, boot: self.boot, readings: Vec::new(), others: records });
+        self.write(true, |log| log.rebase(shared, base.as_ref(), &batches))?;
+        tracing::info!(shared, at = sealed, "rebased the log");
+        if let Some(Base { time, totals: Some(totals), .. }) = base
+            && let Err(error) = self.log.save_totals(time, &totals)
+        {
+            tracing::warn!(%error, "cannot save the totals that were fetched");
+        }
+        self.follow_new_line(promised);
+        self.fetcher.rebased(sealed);
+        // A log that was migrated may number its sensors in its own way.
+        let Some(note) = self.note.as_ref().filter(|note| note.numbers != self.facts().numbers) else { return Ok(()) };
+        let numbering = Numbering::new(&note.config.layout, &self.facts().numbers)?;
+        self.save_note(note.config.clone(), numbering.into(), note.restore_id)
+    }
+
+    /// Every start draws its first boot at random, so each of these is as unlikely to be another's.
+    pub(super) fn start_boot(&mut self) {
+        self.boot = xxh3_64(&self.boot.to_le_bytes()).max(1);
+    }
+
+    /// Forgets all that rested on the last line, and offers what is left of it. No new reading is then logged by `promised`.
+    pub(super) fn follow_new_line(&mut self, promised: Time) {
+        self.snapshots.follow_new_line(&self.log);
+        self.looking_back.abandon();
+        (self.dead_end, self.has_logged_heard) = (None, false);
+        self.begin_offering(promised);
+    }
+}
+
+/// Nothing after a break depends on what came before.
+fn from_first_break(stretches: Vec<Stretch>) -> Option<(Base, Vec<Batch>)> {
+    let mut mark = stretches.first()?.parent;
+    let mut batches = stretches.into_iter().flat_map(|stretch| stretch.batches).peekable();
+    loop {
+        if let Batch { logged_at, others, .. } = batches.peek()?
+            && let Some(&Record::Break { newest }) = others.first()
+        {
+            return Some((Base::of_hole(mark, logged_at - 1, newest), batches.collect()));
+        }
+        mark = mark.after(&batches.next()?);
+    }
+}
