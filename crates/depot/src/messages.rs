@@ -17,7 +17,7 @@ impl<L: Log> Depot<L> {
             Event::Tick => {}
             Event::Accepted(conn, _) => self.out.close(conn),
             Event::Connected(conn) => {
-                self.parents.connected(now.mono, conn, config, &mut self.out);
+                self.parents.connected(now.mono, conn, config, self.has_waiting(), &mut self.out);
                 self.fetcher.more_in_reach(conn);
             }
             Event::Reached(conn) => self.parents.reached(now.mono, conn, &mut self.out),
@@ -64,7 +64,6 @@ impl<L: Log> Depot<L> {
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Relayed(_) => {}
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
-            HubToDepot::RefusedUnder(..) | HubToDepot::TallyCut(_) => {}
             // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() || self.held_welcome.is_some() => {}
             HubToDepot::Copy => {
@@ -74,7 +73,6 @@ impl<L: Log> Depot<L> {
                 if !self.standing.is_offering() {
                     self.enter(Standing::Refused);
                 }
-                self.parents.refused();
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
             HubToDepot::Retired => self.retire(now, conn)?,
@@ -95,9 +93,7 @@ impl<L: Log> Depot<L> {
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
-            HubToDepot::Drain { cursor, restore_id, sensors, .. } => {
-                self.drain(conn, (*cursor, restore_id), &sensors)?
-            }
+            HubToDepot::Drain { cursor, restore_id, sensors } => self.drain(conn, (*cursor, restore_id), &sensors)?,
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
             }
@@ -117,6 +113,13 @@ impl<L: Log> Depot<L> {
             HubToDepot::Archived(archived) => self.hear_archived(conn, archived),
         }
         Ok(())
+    }
+
+    /// Whether it holds records that it does not know to be covered. A copy that has none needs no turn.
+    fn has_waiting(&self) -> bool {
+        let tip = self.log.tip();
+        let mut times = tip.last.iter().flatten().map(|last| last.logged_at).chain(tip.facts.last_at);
+        times.any(|time| time > self.confirmed)
     }
 
     pub(super) fn seek_again(&mut self, mono: Mono, conn: Conn) {

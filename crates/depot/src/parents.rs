@@ -93,8 +93,8 @@ pub(super) struct Parents {
     served_at: Mono,
     /// It is fetching from hubs that it has no other use for, and keeps those links until then.
     fetches_until: Mono,
-    /// When it could first have been served, until a hub has welcomed or refused it.
-    unanswered_since: Option<Mono>,
+    /// It has yet to answer its last welcome, as while it fetches. It says often that it is alive, so that it is left where it is.
+    owes_answer: bool,
 }
 
 impl Parents {
@@ -112,7 +112,7 @@ impl Parents {
             turn_at: fall_back_at,
             served_at: Mono::LONG_AGO,
             fetches_until: Mono::LONG_AGO,
-            unanswered_since: Some(fall_back_at),
+            owes_answer: false,
         }
     }
 
@@ -202,6 +202,7 @@ impl Parents {
                 false
             }
         };
+        self.owes_answer &= !matches!(message, DepotToHub::Opening { .. } | DepotToHub::Lost { .. });
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.
         let is_late = matches!(
             message,
@@ -293,8 +294,8 @@ impl Parents {
         }
     }
 
-    /// `config` is the one that the depot has.
-    pub fn connected(&mut self, mono: Mono, conn: Conn, config: Option<Digest>, out: &mut Outbox) {
+    /// `config` is the one that the depot has, and `has_waiting` is as in its hello.
+    pub fn connected(&mut self, mono: Mono, conn: Conn, config: Option<Digest>, has_waiting: bool, out: &mut Outbox) {
         let Some(hub) = self.links.get(&conn).map(|link| link.hub) else { return };
         (self.hubs[hub].not_before, self.hubs[hub].has_hung_up) = (mono + LEADERLESS, false);
         if self.links[&conn].address == self.hubs[hub].route.address {
@@ -310,7 +311,6 @@ impl Parents {
         (link.stage, link.heard_at) = (Stage::Open, mono);
         link.expect_round_trip(mono - link.dialled_at);
         let (process, rank) = (self.process, hub.try_into().unwrap_or(u8::MAX));
-        let has_waiting = self.unanswered_since.is_some_and(|at| mono - at >= REDIAL_EVERY);
         self.send(mono, conn, DepotToHub::Hello { process, serial: conn, rank, need, has_waiting }, out);
         if matches!(need, Need::Seeking(Some(_))) {
             out.send_tail_probe(conn);
@@ -323,11 +323,6 @@ impl Parents {
             self.hubs[link.hub].has_hung_up |= link.stage == Stage::Handshaking;
             self.active.take_if(|active| *active == conn);
         }
-    }
-
-    /// The root has taken this process for a copy.
-    pub fn refused(&mut self) {
-        self.unanswered_since = None;
     }
 
     /// Closes a link after a failure that a new one might repeat.
@@ -346,7 +341,7 @@ impl Parents {
 
     /// Makes a link the active one. The hub of the last is told that its session is over.
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
-        (self.tuning, self.unanswered_since) = (welcome.tuning, None);
+        (self.tuning, self.owes_answer) = (welcome.tuning, true);
         self.learn_home(&welcome.home, Some(conn));
         let last = self.active.replace(conn);
         self.links.entry(conn).and_modify(|link| link.told = Need::Standby);
@@ -401,6 +396,7 @@ impl Parents {
             let ask_at = match link.asked_at {
                 _ if !is_active && is_seeking != was_seeking => mono,
                 Some(_) => continue,
+                None if is_active && self.owes_answer => link.heard_at + ANSWER,
                 None if is_active => link.heard_at + self.tuning.heartbeat() + self.tuning.beat / 2,
                 None if !is_seeking => late_at.filter(|&at| link.heard_at < at).unwrap_or(link.heard_at + KEEPALIVE),
                 None => link.heard_at + if link.has_no_root { 2 * REDIAL_EVERY } else { ANSWER },
@@ -673,7 +669,11 @@ mod tests {
                 for action in out.finish(mono).actions {
                     let Effect::Dial(conn, route) = action else { continue };
                     parents.reached(mono, conn, &mut out);
-                    if route == last { parents.connected(mono, conn, None, &mut out) } else { parents.closed(conn) }
+                    if route == last {
+                        parents.connected(mono, conn, None, false, &mut out)
+                    } else {
+                        parents.closed(conn)
+                    }
                 }
                 parents.idle().any(|(_, link)| link.hub == hubs - 1)
             });
@@ -704,7 +704,7 @@ mod tests {
         let (conns, addresses): (Vec<_>, Vec<_>) =
             restarted.links.iter().map(|(&conn, it)| (conn, &*it.address)).unzip();
         assert_eq!(addresses, ["new", "old"]);
-        restarted.connected(Mono::ZERO, conns[0], None, &mut out);
+        restarted.connected(Mono::ZERO, conns[0], None, false, &mut out);
         assert_eq!(restarted.homes(), [Home { name: "h1".into(), address: Some("new".into()) }]);
     }
 

@@ -79,7 +79,7 @@ impl Hub {
             let may_have_moved = may_have_moved || sensors.any(|it| Some(&it.name) == sensor.as_ref() && it.added > 0);
             let cursor = self.members.get(&depot).map_or(Cursor::START, |member| member.cursor());
             let missed_to = cursor.archival.missed.map_or(-1, |lost| lost.to + 1);
-            let left_to_archive = cursor.archival.to.max(missed_to).max(cursor.floor.logged_at);
+            let left_to_archive = cursor.archival.to.max(missed_to).max(cursor.broke_at.unwrap_or(-1));
             History {
                 depot,
                 stretches,

@@ -30,8 +30,7 @@ pub use self::archive::{ArchiveReply, ArchiveRequest, Recorded};
 use self::cohort::adoption::Arrivals;
 use self::cohort::backlog::Arriving;
 use self::cohort::member::Member;
-use self::cohort::report::{Remains, ReportStream};
-use self::cohort::tallies::Ration;
+use self::cohort::report::ReportStream;
 use self::copy::Copying;
 use self::depots::DepotLink;
 use self::depots::accounts::Account;
@@ -114,13 +113,11 @@ pub struct Hub {
 
     links: BTreeMap<Conn, DepotLink>,
     members: BTreeMap<DepotId, Member>,
-    remains: Remains,
     arriving: BTreeMap<DepotId, Arriving>,
     accounts: BTreeMap<DepotId, Account>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
     rivals: Rivals,
-    ration: Ration,
     arrivals: Arrivals,
     /// Held depots that the root has yet to be told of, each with the tag of the config that it turned down.
     held: BTreeMap<DepotId, u16>,
@@ -166,13 +163,11 @@ impl Hub {
             signposts: Vec::new(),
             links: BTreeMap::new(),
             members: BTreeMap::new(),
-            remains: Remains::new(),
             arriving: BTreeMap::new(),
             accounts: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
             rivals: Rivals::default(),
-            ration: Ration::default(),
             arrivals: Arrivals::default(),
             held: BTreeMap::new(),
             parked_at: Mono::ZERO,
@@ -343,6 +338,7 @@ impl Hub {
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
         match message {
             RootToHub::Refused => {}
+            RootToHub::WantValues(_) => {}
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),
@@ -465,15 +461,13 @@ impl Hub {
         let answered = is_first || sync.answers;
         let mut gone = Vec::new();
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
-        let mut has_news = answered || !sync.left_behind.is_empty();
-        self.keep_remains(&sync.left_behind);
+        let mut has_news = answered;
         for (&depot, member) in &mut self.members {
             if let Some(membership) = sync.members.remove(&depot) {
                 if !member.is_adopted() {
                     self.announcer.forget(Some(member.name()));
                 }
                 has_news |= member.sync(membership, is_first);
-                member.withheld = sync.withheld.remove(&depot).unwrap_or_default();
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
                 gone.push(depot);
             }

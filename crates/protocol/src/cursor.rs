@@ -8,15 +8,18 @@ use std::fmt;
 
 use compact_str::{CompactString, ToCompactString};
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Departure, Floor, Mark, RuleTerms, SensorNo, Time, Version};
+use tiertrack_query::{Departure, Mark, RuleTerms, SensorNo, Time, Version};
 
+use crate::Archival;
 use crate::rejections::Reasons;
 use crate::time::Duration;
 use crate::timing::{FRESHNESS_STEP, LEAST_FRESHNESS, SENSOR_QUIET};
-use crate::{Archival, Losses};
 
 /// Times from peers are refused beyond this (the year 10889), so that arithmetic on them cannot overflow.
 pub const END_OF_TIME: Time = 1 << 48;
+
+/// The first and the last log time of some readings that were destroyed before they counted.
+pub type LostRange = (Time, Time);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
@@ -30,18 +33,16 @@ pub struct Cursor {
     pub ending: Option<Version>,
     /// The version of the fleet that was in force at the depot at `time`. Sensors that it had retired are out of `latest`.
     pub fleet: Version,
-    /// How many readings count. It carries on across a lost disk.
+    /// How many readings count. It carries on across a break.
     pub readings: u64,
     /// The newest reading time among them.
     pub newest: Time,
-    /// Which log this is a place in. `None` where nothing above the floor is covered yet, so that any log will do.
+    /// Which log this is a place in.
     pub mark: Option<Mark>,
     /// Of the process that made it.
     #[serde(default)]
     pub log: LogId,
-    pub floor: Floor,
     pub freshness: FreshnessLimit,
-    pub losses: Losses,
     /// Why the depot has been rejecting readings lately.
     pub rejecting: Reasons,
     /// By how many seconds its system clock is ahead of the network's time, or zero if that is within the tolerance.
@@ -87,9 +88,7 @@ impl Cursor {
         newest: -1,
         mark: None,
         log: LogId::UNKNOWN,
-        floor: Floor::NONE,
         freshness: FreshnessLimit(0),
-        losses: Losses::NONE,
         rejecting: Reasons(0),
         clock_error: 0,
         archival: Archival::NONE,
@@ -130,26 +129,6 @@ impl Cursor {
         (self.time >= 0).then_some(self.time)
     }
 
-    /// Where a depot starts afresh if it loses its disk with this cursor as its last.
-    pub fn after_loss(self) -> Cursor {
-        let floor = Floor { logged_at: self.time + 1, time: self.newest };
-        Cursor {
-            time: floor.logged_at,
-            mark: None,
-            // It is a millisecond past what that log reported.
-            log: LogId::UNKNOWN,
-            floor,
-            copied_to: self.copied_to.map(|to| if to == self.time { floor.logged_at } else { to }),
-            losses: Losses { latest: self.losses.latest, damaged_files: self.losses.damaged_files, ..Losses::NONE },
-            ..self
-        }
-    }
-
-    /// Whether a depot has been reset, and nothing has been covered since.
-    pub fn is_at_floor(self) -> bool {
-        self.mark.is_none() && self.floor != Floor::NONE
-    }
-
     /// Whether a step here from `earlier` covers more, though the depot has not heard that this rule has begun, or has ended.
     pub fn outruns(self, rule: RuleTerms, earlier: Cursor) -> bool {
         rule.version() > self.version && earlier.time < self.time
@@ -166,6 +145,12 @@ impl Cursor {
         rule.ended.is_some_and(is_reached) && rule.born <= self.looked_back()
     }
 
+    /// Whether its break, its reset and its hole are at log times that it covers.
+    pub fn has_faults_in_its_past(self) -> bool {
+        let times = self.hole.into_iter().flat_map(<[Time; 2]>::from).chain(self.broke_at).chain(self.reset_at);
+        times.into_iter().all(|time| (0..=self.time).contains(&time))
+    }
+
     pub fn can_follow(self, earlier: Cursor) -> bool {
         (earlier.time + 1..END_OF_TIME).contains(&self.time)
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
@@ -174,11 +159,8 @@ impl Cursor {
             && self.fleet >= earlier.fleet
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
-            && self.floor == earlier.floor
             && self.broke_at == earlier.broke_at
-            && self.reset_at.is_none_or(|at| (0..self.time).contains(&at))
-            && self.hole.is_none_or(|(from, to)| 0 <= from && from <= to && to <= self.time)
-            && self.losses.can_follow(earlier.losses, earlier.time, self.time)
+            && self.has_faults_in_its_past()
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)
             && self.mark.is_some()

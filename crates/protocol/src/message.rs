@@ -11,15 +11,14 @@ use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
 
 use crate::archival::{Archived, Legend};
+use crate::cursor::LostRange;
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::inquiry::{Question, Responses, Sample};
-use crate::losses::LostRange;
 use crate::pending::PendingList;
 use crate::rejections::Rejections;
 use crate::relay::{CoveredLog, Relayed};
 use crate::time::{ClockOffset, Duration, Mono, Wall};
 use crate::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silence, Silent, Token, Tuning};
-use crate::{LastChanges, Lasts, Past};
 
 /// The depots that one run of one hub speaks for, or one parked depot. Never reused.
 pub type CohortId = u64;
@@ -48,7 +47,8 @@ pub enum DepotToHub {
         session: u32,
         need: Need,
     },
-    /// The session goes on, though the depot has nothing that it may report. Answered with a heartbeat.
+    /// The session goes on, though the depot has nothing that it may report, or is still fetching what it needs to answer its welcome.
+    /// Answered with a heartbeat.
     Alive,
     /// Answers a welcome: the depot's exact state at that cursor, but for what the welcome gave. Reports carry on from it.
     /// Answered with a heartbeat.
@@ -57,7 +57,7 @@ pub enum DepotToHub {
         values: Spans<MeasureNo>,
         silent: Silent,
     },
-    /// Answers a welcome: that cursor is not a place in this log.
+    /// Answers a welcome: nobody in reach has the log that the values at that cursor depend on. The root then makes a break.
     Lost {
         session: u32,
     },
@@ -163,15 +163,6 @@ pub struct DepotReport {
     pub behind: bool,
     /// Answer with a heartbeat.
     pub wants_heartbeat: bool,
-    /// The first report of a session starts from no bounds.
-    pub lasts: Option<LastChanges>,
-    /// The last so many readings that count since the last cursor, for a [`crate::Tally`].
-    pub times: crate::Times,
-    pub exact: crate::ExactLasts,
-    /// Of the hashes of the readings that count since the last cursor, for a [`crate::Trail`].
-    pub sum: Option<u32>,
-    /// The last mark of each boot that has ended since the last cursor, in order.
-    pub boot_ends: Vec<tiertrack_query::Mark>,
     /// What was found destroyed since the last cursor, before it could count.
     pub lost: Vec<LostRange>,
     /// All since the last cursor. `None` if they would have held the report up, and the hub must then ask for them.
@@ -200,7 +191,7 @@ pub enum HubToDepot {
         id: u64,
         question: Question,
     },
-    /// Another process is reporting under this depot's name. The link is then closed.
+    /// Another process has this depot's place, until its turn is over. The link is then closed.
     Copy,
     /// In place of a welcome: the root says that this depot has been retired from the fleet.
     Retired,
@@ -212,17 +203,12 @@ pub enum HubToDepot {
         restore_id: u64,
         /// As in the root's [`Drain`].
         sensors: Arc<[String]>,
-        past: Option<Arc<Past>>,
     },
     NextPiece,
     /// The report that ends at this log time, and was `behind`, has come. Heartbeats from now on say whether to hold after it.
     Taken(Time),
     /// Another process has this depot's name. Show that this one is still running at this time on the hub's clock.
     Challenge(Mono),
-    /// Comes just before [`HubToDepot::Copy`], with the restore id of the roots that refuse it, and [`Place::may_be_original`].
-    RefusedUnder(u64, bool),
-    /// The readings that were named in the report that ends at this log time are not passed on, so those after it would be of no use.
-    TallyCut(Time),
     /// Answered with one [`DepotToHub::Records`], on any link. It replaces any that has yet to be, and a welcome cancels it.
     WantRecords(Wanted),
     /// For new totals, or for those with this id from this offset.
@@ -245,8 +231,6 @@ pub enum HubToDepot {
 pub struct Welcome {
     pub session: u32,
     pub cursor: Cursor,
-    /// The root knows that the depot lost its disk, and no older report can move `cursor` any more.
-    pub frozen: bool,
     /// The intervals that the root keeps for this depot alone, at `cursor`. If the depot chose new ones instead, nearly
     /// all of them would have to go up to the root again.
     pub per_depot: Spans<MeasureNo>,
@@ -263,12 +247,10 @@ pub struct Welcome {
     pub received: Option<Received>,
     /// The hub is staging a backlog of this depot's, which would have to be sent again to another.
     pub is_staging: bool,
-    /// As in the [`Place`], while the depot has yet to report above its floor.
-    pub past: Option<Arc<Past>>,
+    /// As in the [`Place`].
+    pub came_through: Option<String>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     pub staged_through: Option<Time>,
-    /// Comes with `past`, if this hub has the last reports of one of its eras.
-    pub trail: Option<crate::Trail>,
 }
 
 /// The start of a backlog that the depot was sending when its last session ended.
@@ -351,7 +333,7 @@ pub enum HubToRoot {
         to: Time,
         lost: Option<(Time, Time)>,
     },
-    /// All the members that the hub hears, though they are not confirming in. It stands until the next on this link.
+    /// All the depots that the hub has welcomed and hears, though they are not confirming in. It stands until the next on this link.
     Hears(Vec<DepotId>),
     /// Pairs of processes that the hub has heard running at once, by their depot's name.
     BothRunning(Vec<(String, [ProcessId; 2])>),
@@ -366,6 +348,13 @@ pub enum HubToRoot {
         fleet: Version,
         /// The archive had moves already, and these came without the homes of all sensors.
         lacks_homes: bool,
+    },
+    /// Answers [`RootToHub::WantValues`], with what an opening at the cursor of this time has, under the config of this digest.
+    Values {
+        depot: DepotId,
+        time: Time,
+        digest: Digest,
+        values: Spans<MeasureNo>,
     },
     /// As in [`DepotToHub::LoggedTo`].
     LoggedTo(DepotId, Time),
@@ -401,10 +390,8 @@ pub struct Request {
     pub applicant: Applicant,
     /// It has answered a call, or was in the middle of a move to this hub.
     pub is_invited: bool,
-    /// It says that the cursor at this time is not in its log.
+    /// It says that its values at the cursor of this time cannot be worked out.
     pub lost_at: Option<Time>,
-    /// It says so, and has been at this hub for less than the wait before a reset.
-    pub is_new: bool,
     /// This hub has yet to turn it away, so the request does not show that it has dialled again.
     pub is_first: bool,
 }
@@ -425,7 +412,7 @@ pub enum Verdict {
     Admitted,
     /// Another process has reported lately, and may still be running.
     Wait,
-    /// Both have been running at once, and the other keeps its place.
+    /// Both have been running at once, and the other keeps its place for now.
     Copy,
 }
 
@@ -437,27 +424,6 @@ pub struct Adoption {
     pub depots: Vec<(DepotId, Time)>,
     /// Their exact values there, merged. Not needed if nobody stays behind.
     pub values: Option<Spans<Cell>>,
-    /// The hub is leaving out what is [`Withheld`] of them. One of release 0.2.0 cannot.
-    pub withholds: bool,
-}
-
-/// Cells over `latest` that a depot's values are left out of, because those from before its reset are still there.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Withheld {
-    /// They count again at cursors that are later than this.
-    pub until: Time,
-    /// The first and last of each run, in order.
-    pub cells: Vec<(Cell, Cell)>,
-}
-
-impl Withheld {
-    pub fn has(&self, cell: Cell, cursor: Time) -> bool {
-        cursor <= self.until && self.lists(cell)
-    }
-
-    pub fn lists(&self, cell: Cell) -> bool {
-        self.cells.get(self.cells.partition_point(|run| run.1 < cell)).is_some_and(|run| run.0 <= cell)
-    }
 }
 
 /// Names the entries and events between two of a depot's cursors, which are too many for one report.
@@ -505,8 +471,6 @@ pub struct HubReport {
     pub grant: u64,
     /// Somebody is waiting for the acknowledgement.
     pub ack_now: bool,
-    /// The open windows of all the depots that the last sync said were left behind. Answered with a sync.
-    pub remains: Option<Spans<Cell>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -520,12 +484,6 @@ pub struct MemberReport {
     /// What has happened between the cursor that the root holds and this one.
     pub excursions: Vec<ExcursionEvent>,
     pub silent: Vec<(SensorNo, Option<Silence>)>,
-    /// If the cursor has not moved, there are none unless the depot is being parked. `None` if it or its hub is of release 0.2.0.
-    pub lasts: Option<LastChanges>,
-    /// The last so many readings that count since the cursor that the root holds.
-    pub times: crate::Times,
-    /// The last mark of each boot that has ended since that cursor, in order, unless this one has it.
-    pub boot_ends: Vec<tiertrack_query::Mark>,
     /// As in the [`DepotReport`]s since the cursor that the root holds.
     pub lost: Vec<LostRange>,
 }
@@ -567,6 +525,8 @@ pub enum RootToHub {
     FactsTaken,
     /// The id of the network's archive.
     Archive(u64),
+    /// Answered only if the hub can work them out from a copy of the depot's log.
+    WantValues(Box<WantValues>),
     /// Follows the place of a retired depot that is covered further than it is archived.
     Drain(Box<Drain>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
@@ -582,6 +542,16 @@ pub enum RootToHub {
     Relayed(DepotId, Relayed, Option<Box<CoveredLog>>),
 }
 
+/// Asks for a retired depot's exact values at its last cursor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantValues {
+    pub name: String,
+    pub depot: DepotId,
+    pub cursor: Cursor,
+    /// It has only its digest until the root has compiled it.
+    pub config: Arc<DepotConfig>,
+}
+
 /// What a hub needs to take a retired depot's last pieces for the archive.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Drain {
@@ -590,8 +560,6 @@ pub struct Drain {
     pub cursor: Cursor,
     /// By number.
     pub sensors: Arc<[String]>,
-    /// If nothing has been covered since a reset, which the depot may not have heard of.
-    pub past: Option<Arc<Past>>,
 }
 
 /// What an operator's change means for one hub. It voids nothing, and the hub takes it up when it likes, but in order.
@@ -648,11 +616,7 @@ pub struct Sync {
     pub revoked: Vec<u64>,
     /// The id of the network's archive, once a hub has offered one.
     pub archive: Option<u64>,
-    /// By member, for those that have any.
-    pub withheld: BTreeMap<DepotId, Vec<Withheld>>,
-    /// Depots that were reset while the hub was away. Their values at the cursors of these times are still in `intervals`.
-    pub left_behind: Vec<(DepotId, Time)>,
-    /// The process that has each member's place, where its cursor does not show that. A place may have been lost with a link.
+    /// The process that has each member's place. A place may have been lost with a link.
     pub holders: BTreeMap<DepotId, ProcessId>,
 }
 
@@ -660,7 +624,7 @@ pub struct Sync {
 pub struct Membership {
     pub reported: ReportedState,
     pub config: Digest,
-    /// It has lost its disk or left the fleet, so park it.
+    /// It must break, or has left the fleet, so park it.
     pub evicted: bool,
 }
 
@@ -670,12 +634,11 @@ pub struct ReportedState {
     pub cursor: Cursor,
     pub per_depot: Intervals<MeasureNo>,
     pub silent: Silent,
-    pub lasts: Lasts,
 }
 
 impl ReportedState {
     pub fn at(cursor: Cursor) -> ReportedState {
-        ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default(), lasts: Lasts::default() }
+        ReportedState { cursor, per_depot: Intervals::default(), silent: Silent::default() }
     }
 }
 
@@ -688,7 +651,6 @@ pub struct Place {
     /// How many depots are in that cohort, or with no cohort, have the same home. They may be about to arrive too.
     pub peers: u32,
     pub cursor: Cursor,
-    pub frozen: bool,
     pub per_depot: Spans<MeasureNo>,
     pub home: Home,
     pub digest: Digest,
@@ -696,13 +658,10 @@ pub struct Place {
     pub retired: bool,
     /// Left out if the hub has it.
     pub config: Option<Arc<DepotConfig>>,
-    /// What has counted so far, if the depot is frozen or has just been reset.
-    pub past: Option<Arc<Past>>,
-    pub withheld: Vec<Withheld>,
+    /// The hub that its covered log last came through, if that is another.
+    pub came_through: Option<String>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     pub staged_through: Option<Time>,
-    /// In a refusal, that the process which has its place could be the copy.
-    pub may_be_original: bool,
 }
 
 /// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.

@@ -140,6 +140,10 @@ pub const BURST_LULL: Duration = millis(20);
 pub const PARK_AFTER: Duration = secs(8);
 /// The same while the budget is short, since parking costs a large report and a sync.
 pub const PARK_AFTER_WHEN_SHORT: Duration = secs(40);
+/// A retired depot stays a source for up to this long, while a hub reads an hour of its log to work out its last values.
+pub const VALUES_WAIT: Duration = secs(3);
+/// If it cannot be let go without them, the next hub is asked after this long.
+pub const VALUES_RETRY: Duration = secs(15);
 /// Parking is never urgent, so a hub parks at most one absent member in this time.
 pub const PARK_EVERY: Duration = secs(10);
 /// How soon to look again, when a report cannot yet be vouched for.
@@ -195,9 +199,6 @@ pub const SEAL_LEASE: Duration = millis(1200);
 pub const FIRST_START_WAIT: Duration = secs(5);
 /// The same for a depot that has run before, whose home is most likely up.
 pub const RESTART_WAIT: Duration = millis(1500);
-/// How long a depot that has just started, and finds the roots restored, waits to hear what other hubs remember. It is time for
-/// a handshake and a hello on a poor link, with a packet resent.
-pub const RECALL_WAIT: Duration = secs(4);
 /// Long enough to dial a hub over a cellular link, and hear from it whether the clock has jumped.
 pub const CLOCK_WAIT: Duration = millis(2500);
 
@@ -247,10 +248,6 @@ impl Tuning {
 
 /// The process that reports for a depot keeps its place until it would be shown as stale.
 pub const OWNER_HOLD: Duration = STALE_AFTER;
-/// A depot that is merely out of reach is not reset until another process has asked for its place for this long. An image that
-/// is switched on by mistake, and off again, then changes nothing. Promise 6 leaves room for no more: such a process repeats
-/// its claim only every [`REDIAL_EVERY`], and the reset and its first report follow.
-pub const RESET_WAIT: Duration = secs(12);
 /// Against a copy that has readings waiting, it keeps its place for this long after it has caught up. Each change of hands costs a
 /// fetch of the last turn's readings, so most of a turn should be left for its own.
 pub const OWNER_TURN: Duration = secs(60);

@@ -105,11 +105,11 @@ impl Hub {
     }
 
     /// A retired depot has no session, and is asked for its last pieces without one.
-    pub(crate) fn drain(&mut self, Drain { name, depot, cursor, sensors, past }: Drain) {
+    pub(crate) fn drain(&mut self, Drain { name, depot, cursor, sensors }: Drain) {
         let conns = self.conns(|link| self.archive.is_some() && link.name() == name && link.is_unknown());
         for &conn in &conns {
-            let (sensors, past) = (sensors.clone(), past.clone());
-            self.send(conn, &HubToDepot::Drain { cursor: cursor.into(), restore_id: self.restore_id, sensors, past });
+            let sensors = sensors.clone();
+            self.send(conn, &HubToDepot::Drain { cursor: cursor.into(), restore_id: self.restore_id, sensors });
         }
         let sensors = sensors.iter().map(|name| Sensor { name: name.clone(), ..Sensor::default() }).collect();
         let mut source =

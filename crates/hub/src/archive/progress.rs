@@ -112,13 +112,8 @@ impl Source {
 
     /// The log times at which the copy may not be just what counts.
     fn doubts(&self) -> Ranges {
-        let Cursor { losses, floor, .. } = self.cursor;
-        // Damage has made the depot use some marks twice.
-        let legend = self.legend.as_ref().filter(|_| losses.short_at.is_none());
-        let differs_to = legend.map_or(Time::MAX, |legend| legend.differs_to.unwrap_or(-1));
-        let unlisted_to = losses.oldest_if_full().map_or(-1, |oldest| oldest.1);
-        let left_out = losses.ranges().map(|(from, to)| (from - 1, to));
-        left_out.chain([(-1, differs_to.max(unlisted_to).max(floor.logged_at))]).collect()
+        let differs_to = self.legend.as_ref().map_or(Time::MAX, |legend| legend.differs_to.unwrap_or(-1));
+        Ranges::from_iter([(-1, differs_to.max(self.cursor.broke_at.unwrap_or(-1)))])
     }
 }
 
@@ -145,7 +140,7 @@ impl Progress {
             // It may not have heard of that loss, or may be another disk, which has those readings.
             self.restart_at(said);
         }
-        let is_same_log = |it: &Source| it.cursor.floor == source.cursor.floor && source.drained.is_none();
+        let is_same_log = |it: &Source| it.cursor.broke_at == source.cursor.broke_at && source.drained.is_none();
         let is_same_process = std::mem::replace(&mut self.process, process) == process && process.is_some();
         if !is_same_process
             || !self.current.as_ref().is_some_and(is_same_log)

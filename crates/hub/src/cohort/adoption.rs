@@ -63,12 +63,11 @@ impl Hub {
         let needs_values = from.is_some() && *left != count;
         *left = left.saturating_sub(count);
 
-        let (mut depots, mut values, mut withholds) = (Vec::new(), Spans::new(), false);
+        let (mut depots, mut values) = (Vec::new(), Spans::new());
         for (&depot, member) in &mut self.members {
             let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else { continue };
 
             depots.push((depot, time));
-            withholds |= !member.withheld.is_empty();
             let spans = member.send_adoption();
             for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_per_depot(*rule)) {
                 if span != Span::ZERO || rule.fold.is_extreme() {
@@ -76,6 +75,6 @@ impl Hub {
                 }
             }
         }
-        Adoption { from, depots, values: needs_values.then_some(values), withholds }
+        Adoption { from, depots, values: needs_values.then_some(values) }
     }
 }

@@ -8,28 +8,24 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
 
 use super::backlog::{Backlog, rows_of};
-use super::tallies::Lists;
 use crate::allowance::Loan;
 use tiertrack_protocol::LostRange;
 use tiertrack_protocol::backlog::{Items, is_backlog};
 use tiertrack_protocol::clock::DRIFT;
 use tiertrack_protocol::depot_config::{ancestors, by_cell};
 use tiertrack_protocol::intervals::{is_sane, merge_into};
-use tiertrack_protocol::lasts::MOST_EXACT;
 use tiertrack_protocol::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
-    ReportedState, Withheld,
+    ReportedState,
 };
-use tiertrack_protocol::past::MOST_STARTS;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::validate::{
     Fault, MOST_STAGED, are_sane_events, are_sane_losses, has_few_windows, most_staged,
 };
 use tiertrack_protocol::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
-use tiertrack_protocol::{ExactLasts, Lasts, Past};
 
 /// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 76;
@@ -55,7 +51,6 @@ struct Earlier {
     time: Time,
     confirmed: Option<Mono>,
     intervals: Intervals<MeasureNo>,
-    exact: ExactLasts,
     loan: Loan,
 }
 
@@ -76,17 +71,6 @@ pub(crate) struct Member {
     confirmed: Option<Mono>,
     intervals: Intervals<MeasureNo>,
     silent: Silent,
-    lasts: Lasts,
-    exact: ExactLasts,
-    /// Those that the root may lack, each with the time of the cursor that came with it.
-    boot_ends: Vec<(Time, Mark)>,
-    /// It has not reported since its opening, so its next changes to `lasts` are from none.
-    is_opening: bool,
-    pub lists: Lists,
-    /// From the root's last place for it.
-    pub past: Option<Arc<Past>>,
-    /// From that or the last sync.
-    pub withheld: Vec<Withheld>,
     /// From the place that it came by.
     pub staged_through: Option<Time>,
     batches: VecDeque<Additions>,
@@ -108,7 +92,7 @@ pub(crate) struct Member {
     heard: Mono,
     reported_at: Mono,
     behind: bool,
-    /// It has lost its disk or left the fleet, so it is parked at the first chance.
+    /// It must break, or has left the fleet, so it is parked at the first chance.
     leaving: bool,
     /// A report that parks it is in flight.
     parking: bool,
@@ -132,13 +116,6 @@ impl Member {
             confirmed: None,
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
-            lasts: Lasts::default(),
-            exact: Vec::new(),
-            boot_ends: Vec::new(),
-            is_opening: true,
-            lists: Lists::default(),
-            past: place.past,
-            withheld: place.withheld,
             staged_through: place.staged_through,
             batches: VecDeque::new(),
             backlog: None,
@@ -250,7 +227,6 @@ impl Member {
         tuning: Tuning,
         horizon: Horizon,
     ) -> Result<(), Fault> {
-        self.lists.opened();
         if let Some(backlog) = &mut self.backlog {
             return backlog.ahead.open(values, silent, tuning, horizon);
         }
@@ -264,7 +240,6 @@ impl Member {
             adopting.values = values.clone();
         }
         self.intervals = values.into_iter().chain(self.spans(tuning, true)).collect();
-        (self.silent, self.behind, self.is_opening) = (silent, false, true);
         self.loan = Loan::none(&self.config.layout, tuning);
         Ok(())
     }
@@ -334,29 +309,25 @@ impl Member {
         let (intervals, silent, loan) = (self.intervals.clone(), self.silent.clone(), self.loan.clone());
         let place = Place { cursor: self.cursor, ..Place::default() };
         let blank = Member::new(String::new(), place, self.config.clone(), Tuning::default(), self.heard);
-        let (lasts, is_opening) = (self.lasts.clone(), self.is_opening);
-        Member { pending_adoption: None, intervals, silent, lasts, is_opening, loan, ..blank }
+        Member { pending_adoption: None, intervals, silent, loan, ..blank }
     }
 
     fn catch_up_with(&mut self, mut ahead: Member) {
         self.set_aside();
         self.batches.append(&mut ahead.batches);
-        self.lists.append(ahead.lists);
-        self.note_boot_ends(ahead.boot_ends);
-        (self.lasts, self.exact, self.is_opening) = (ahead.lasts, ahead.exact, ahead.is_opening);
         (self.cursor, self.confirmed, self.reported_at) = (ahead.cursor, ahead.confirmed, ahead.reported_at);
         (self.intervals, self.silent, self.loan, self.behind) =
             (ahead.intervals, ahead.silent, ahead.loan, ahead.behind);
     }
 
-    /// Call before the cursor moves on, and its intervals and exact last times are replaced.
+    /// Call before the cursor moves on, and its intervals are replaced.
     fn set_aside(&mut self) {
         self.awaited_since = None;
         if self.told.cursor == self.cursor {
-            let (intervals, exact) = (std::mem::take(&mut self.intervals), std::mem::take(&mut self.exact));
+            let intervals = std::mem::take(&mut self.intervals);
             self.earlier.drain(..self.earlier.len().saturating_sub(MOST_EARLIER - 1));
             let (time, confirmed, loan) = (self.cursor.time, self.confirmed, self.loan.clone());
-            self.earlier.push_back(Earlier { time, confirmed, intervals, exact, loan });
+            self.earlier.push_back(Earlier { time, confirmed, intervals, loan });
         }
     }
 
@@ -365,19 +336,12 @@ impl Member {
         let (time, is_adopted) = (self.told.cursor.time, self.is_adopted());
         let Some(earlier) = self.earlier.pop_back_if(|it| it.time == time && is_adopted) else { return false };
         (self.cursor, self.confirmed) = (self.told.cursor, earlier.confirmed);
-        (self.intervals, self.exact, self.loan) = (earlier.intervals, earlier.exact, earlier.loan);
-        (self.silent, self.lasts) = (self.told.silent.clone(), self.told.lasts.clone());
+        (self.intervals, self.loan) = (earlier.intervals, earlier.loan);
+        self.silent = self.told.silent.clone();
         self.batches.retain(|batch| batch.0 <= time);
-        self.boot_ends.retain(|end| end.0 <= time);
-        self.lists.go_back(time);
         self.published.take_if(|id| id.through > time);
         (self.backlog, self.behind, self.awaited_since) = (None, false, None);
         true
-    }
-
-    fn note_boot_ends(&mut self, ends: impl IntoIterator<Item = (Time, Mark)>) {
-        self.boot_ends.extend(ends);
-        self.boot_ends.drain(..self.boot_ends.len().saturating_sub(MOST_STARTS));
     }
 
     pub(super) fn published(&self) -> Option<BacklogId> {
@@ -409,9 +373,6 @@ impl Member {
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !are_sane_losses(&report.lost, report.cursor)
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
-            || !self.knows_sensors(report.lasts.iter().flatten().map(|change| &change.0))
-            || !self.knows_sensors(report.exact.iter().map(|last| &last.0))
-            || report.exact.len() > MOST_EXACT
         {
             return Err("its report does not fit its layout");
         }
@@ -438,13 +399,6 @@ impl Member {
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.set_aside();
         self.silent.apply(&report.silent);
-        if std::mem::take(&mut self.is_opening) {
-            self.lasts = Lasts::default();
-        }
-        self.lasts.apply(report.lasts.as_ref());
-        self.exact = report.exact;
-        self.note_boot_ends(report.boot_ends.into_iter().map(|end| (report.cursor.time, end)));
-        self.lists.push(report.cursor, report.times);
         self.loan.confirm(report.loan);
         (self.cursor, self.intervals, self.behind, self.heard) = (report.cursor, intervals, report.behind, clock);
         (self.confirmed, self.reported_at) = (Some(report.confirmed.clamp(Mono::ZERO, clock)), clock);
@@ -523,8 +477,6 @@ impl Member {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
         self.earlier.retain(|it| it.time >= time);
-        self.lists.acknowledge(time);
-        self.boot_ends.retain(|end| end.0 > time);
         self.published.take_if(|id| id.through <= time);
     }
 
@@ -613,8 +565,7 @@ impl Member {
         cursor: Cursor,
         spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)> + 'a,
     ) -> impl Iterator<Item = (Key<Cell>, tiertrack_query::Rule, Span)> {
-        let is_withheld = move |cell| self.withheld.iter().any(|it| it.has(cell, cursor.time));
-        by_cell(&self.config.layout, cursor.covered(), spans).filter(move |(key, _, _)| !is_withheld(key.id))
+        by_cell(&self.config.layout, cursor.covered(), spans)
     }
 
     pub fn leave(&mut self) {
@@ -673,31 +624,17 @@ impl Member {
         !is_as_told || evicted
     }
 
-    /// What the root does not yet know about it. One that `is_parked` may have lost its disk, so its last times go up exactly.
-    pub fn news(
-        &self,
-        depot: DepotId,
-        per_depot: Changes<MeasureNo>,
-        is_parked: bool,
-        clock: Mono,
-    ) -> Option<MemberReport> {
-        let lasts = if self.told.cursor == self.cursor { &self.told.lasts } else { &self.lasts };
-        let lasts = match is_parked {
-            true => self.told.lasts.changes_to(&lasts.with(&self.exact)),
-            false => self.told.lasts.changes_to(lasts),
-        };
+    /// What the root does not yet know about it.
+    pub fn news(&self, depot: DepotId, per_depot: Changes<MeasureNo>, clock: Mono) -> Option<MemberReport> {
         let silent = self.told.silent.changes_to(&self.silent);
         let is_same = self.told.cursor == self.cursor && self.told_confirmed == self.confirmed;
-        if is_same && per_depot.is_empty() && silent.is_empty() && lasts.is_empty() {
+        if is_same && per_depot.is_empty() && silent.is_empty() {
             return None;
         }
         // The greatest age that fits is long stale, so it can stand for any greater.
         let age =
             self.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
         let excursions = self.untold_excursions().copied().collect();
-        let is_untold = |&&(time, end): &&(Time, Mark)| {
-            time > self.told.cursor.time && ![self.told.cursor.mark, self.cursor.losses.start].contains(&Some(end))
-        };
         Some(MemberReport {
             depot,
             cursor: self.cursor,
@@ -706,9 +643,6 @@ impl Member {
             excursions,
             lost: self.untold_losses().collect(),
             silent,
-            lasts: Some(lasts),
-            times: self.lists.between(self.told.cursor, self.cursor),
-            boot_ends: self.boot_ends.iter().filter(is_untold).map(|end| end.1).collect(),
         })
     }
 
@@ -716,7 +650,6 @@ impl Member {
     pub fn take_as_told(&mut self, news: &MemberReport) {
         self.told.per_depot.advance(0, &news.per_depot, |_| false, |_, _, _| {});
         self.told.silent.apply(&news.silent);
-        self.told.lasts.apply(news.lasts.as_ref());
         self.told.cursor = self.cursor;
         self.told_confirmed = self.confirmed;
     }

@@ -4,4 +4,3 @@ pub mod adoption;
 pub mod backlog;
 pub mod member;
 pub mod report;
-pub(super) mod tallies;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Allowance, Cell, DepotId, ExcursionEvent, Key, MeasureNo, Rule, Span, Spans, Time};
+use tiertrack_query::{Allowance, Cell, DepotId, ExcursionEvent, MeasureNo, Span, Spans, Time};
 
 use super::member::Member;
 use crate::Hub;
@@ -30,10 +30,6 @@ pub(crate) struct ReportStream {
     pub(super) staged: Option<(BacklogId, usize)>,
     staged_in: u64,
 }
-
-/// The open windows of depots that were reset while the hub was away, by the time of each one's last cursor. `None` where the
-/// hub knows only later values.
-pub(crate) type Remains = BTreeMap<(DepotId, Time), Option<Vec<(Key<Cell>, Rule, Span)>>>;
 
 /// A report that is not yet acknowledged.
 #[derive(Clone)]
@@ -130,7 +126,7 @@ impl Hub {
             }
             // Nobody could lower a parked depot's ceilings, so it is given none.
             let per_depot = if leavers.contains(&depot) { &nobody } else { &leaders }.changes(member, tuning);
-            members.extend(member.news(depot, per_depot, leavers.contains(&depot), self.clock));
+            members.extend(member.news(depot, per_depot, self.clock));
         }
 
         let beats = if members.is_empty() { 0 } else { beats };
@@ -142,7 +138,6 @@ impl Hub {
         let has_news = !members.is_empty()
             || !changes.is_empty()
             || !parked.is_empty()
-            || !self.remains.is_empty()
             || stream.honoured != allowances.honoured();
         has_news.then(|| HubReport {
             generation: stream.number,
@@ -158,28 +153,7 @@ impl Hub {
             parked,
             grant: allowances.honoured(),
             ack_now: self.members.values().any(|member| member.must_hold() || member.is_behind() || is_back(member)),
-            remains: self.merged_remains(),
         })
-    }
-
-    /// Call before a sync dismisses the members that it says are `left_behind`.
-    pub(crate) fn keep_remains(&mut self, left_behind: &[(DepotId, Time)]) {
-        self.remains.retain(|it, _| left_behind.contains(it));
-        for &(depot, time) in left_behind {
-            self.remains.entry((depot, time)).or_insert_with(|| {
-                let member = self.members.get(&depot).filter(|member| member.cursor().time == time)?;
-                let windows = member.spans(self.tuning, false).filter(|(key, _)| key.window.is_some());
-                Some(member.parts_at(member.cursor(), windows).collect())
-            });
-        }
-    }
-
-    fn merged_remains(&self) -> Option<Spans<Cell>> {
-        let mut merged = Spans::new();
-        for parts in self.remains.values() {
-            parts.as_ref()?.iter().for_each(|&(key, rule, span)| merge_into(&mut merged, key, rule, span));
-        }
-        (!self.remains.is_empty()).then_some(merged)
     }
 
     /// Makes the changes to this hub's copies that the root will make to its own.
@@ -195,9 +169,6 @@ impl Hub {
         for news in &report.members {
             let member = self.members.get_mut(&news.depot).expect("the report was composed from it");
             member.take_as_told(news);
-        }
-        if !self.remains.is_empty() {
-            self.stream = None;
         }
         for &(depot, _) in &report.parked {
             self.stop_hearing(depot);

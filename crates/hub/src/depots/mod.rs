@@ -58,8 +58,6 @@ pub(crate) struct DepotLink {
     serial: u64,
     rank: u8,
     has_waiting: bool,
-    /// It came with no config, as an empty disk does.
-    was_empty: bool,
     /// Until when it is told that this hub has no root, on the root's own word.
     stranded_until: Mono,
     /// The hub that it was last told to go to, since this one is retired.
@@ -81,7 +79,7 @@ pub(crate) struct DepotLink {
     prompted_at: Mono,
     /// It came seeking a hub, in this beat.
     has_just_arrived: bool,
-    /// The cursor that it last said is not in its log, and how often it has said so. If that has not helped, it is waiting
+    /// The cursor at which it last said that it has no values, and how often it has said so. If that has not helped, it is waiting
     /// for other depots, and asks again at `retry_at`.
     lost: Option<(Time, u32)>,
     retry_at: Option<Mono>,
@@ -92,6 +90,8 @@ pub(crate) struct DepotLink {
     hello_at: Mono,
     heard_at: Mono,
     heard_before: Mono,
+    /// When it last said that its session goes on.
+    alive_at: Mono,
     /// When any bytes last came, which may be only part of a message.
     bytes_at: Mono,
     /// When the challenge was sent that it has yet to answer, and the last that it did.
@@ -205,7 +205,6 @@ impl Hub {
             serial: 0,
             rank: 0,
             has_waiting: false,
-            was_empty: false,
             stranded_until: Mono::ZERO,
             sent_to: None,
             retired: None,
@@ -225,6 +224,7 @@ impl Hub {
             hello_at: Mono::NEVER,
             heard_at: self.clock,
             heard_before: Mono::LONG_AGO,
+            alive_at: Mono::LONG_AGO,
             bytes_at: self.clock,
             challenged_at: None,
             echoed_at: None,
@@ -354,7 +354,7 @@ impl Hub {
         match (message, link.stage) {
             (DepotToHub::Hello { process, serial, rank, need, has_waiting }, Stage::New) => {
                 (link.process, link.serial, link.rank, link.stage) = (process, serial, rank, Stage::Idle);
-                (link.hello_at, link.has_waiting, link.was_empty) = (clock, has_waiting, need == Need::Seeking(None));
+                (link.hello_at, link.has_waiting) = (clock, has_waiting);
                 self.replace_older_links(conn)?;
                 self.hear_need(conn, need, false);
             }
@@ -369,7 +369,10 @@ impl Hub {
                 link.echoed_at = link.challenged_at.take_if(|sent| *sent == at).or(link.echoed_at)
             }
             (DepotToHub::LoggedTo(time), _) => link.retired.iter_mut().for_each(|retired| retired.1 = Some(time)),
-            (DepotToHub::Alive, _) => member.into_iter().for_each(|member| member.hear(clock)),
+            (DepotToHub::Alive, _) => {
+                link.alive_at = clock;
+                member.into_iter().for_each(|member| member.hear(clock));
+            }
             (DepotToHub::Opening { session, values, silent }, Stage::Welcomed) if session == link.session => {
                 if let Some(member) = member {
                     member.open(values, silent, self.tuning, horizon)?;
@@ -483,7 +486,6 @@ impl Hub {
         let member = link.depot.and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
-        let is_cut = self.ration.charge(&mut member.lists, (&mut report.times, report.cursor), self.tuning, clock);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
@@ -498,9 +500,6 @@ impl Hub {
         if is_holding {
             link.is_owed_heartbeat = true;
             self.post(conn, &HubToDepot::Taken(time), true);
-        }
-        if is_cut {
-            self.send(conn, &HubToDepot::TallyCut(time));
         }
         Ok(())
     }
@@ -532,20 +531,18 @@ impl Hub {
         (link.stage, link.depot, link.session) = (Stage::Welcomed, depot, link.session + 1);
         link.has_just_arrived |= matches!(link.need, Need::Seeking(_));
         (link.need, link.called_at, link.prompted_at) = (Need::Standby, None, self.clock);
-        let (cursor, frozen, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
+        let (cursor, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), &link.place) {
             (Some(member), _) => {
                 member.resume(self.clock);
                 link.config = Some(member.config().clone());
                 let latest = member.latest();
-                (latest.cursor(), false, latest.spans(self.tuning, true).collect(), member.home().clone())
+                (latest.cursor(), latest.spans(self.tuning, true).collect(), member.home().clone())
             }
-            (None, Some(place)) => (place.cursor, place.frozen, place.per_depot.clone(), place.home.clone()),
+            (None, Some(place)) => (place.cursor, place.per_depot.clone(), place.home.clone()),
             (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
         };
         let member = depot.and_then(|it| self.members.get(&it));
-        let past = member.map(|it| &it.past).or(link.place.as_ref().map(|it| &it.past));
-        let past = past.filter(|_| frozen || cursor.is_at_floor()).cloned().flatten();
-        let past = past.map(|past| if link.was_empty { past.without_long_tallies().into() } else { past });
+        let came_through = link.place.as_ref().and_then(|place| place.came_through.clone());
         let staged_through = member.map(|it| it.staged_through).or(link.place.as_ref().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -556,7 +553,6 @@ impl Hub {
         let welcome = Welcome {
             session,
             cursor,
-            frozen,
             per_depot,
             digest,
             config,
@@ -567,9 +563,8 @@ impl Hub {
             heartbeat,
             received,
             is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
-            past,
+            came_through,
             staged_through,
-            trail: None,
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

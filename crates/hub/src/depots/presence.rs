@@ -16,7 +16,7 @@ use tiertrack_protocol::message::{
     Applicant, HubToDepot, HubToRoot, Need, Place, Presence, ProcessId, Request, Standby, Verdict, tag,
 };
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY, RESET_WAIT};
+use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, LEADERLESS, REDIAL_EVERY};
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -117,7 +117,7 @@ impl Hub {
 
     /// Asks depots whether they can come to this hub.
     pub(crate) fn call(&mut self, names: &[String]) {
-        // One whose word that it has lost its disk is on the way will ask again at once.
+        // One whose word of a hole is on the way will ask again at once.
         let crossing = self.links.values_mut().filter(|link| link.stage == Stage::Welcomed);
         for link in crossing.filter(|link| names.iter().any(|name| name == link.name())) {
             link.lost.iter_mut().for_each(|(_, times)| *times = 1);
@@ -129,7 +129,7 @@ impl Hub {
         for conn in self.conns(is_called) {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             if let Some(retry_at) = &mut link.retry_at {
-                // It has lost its disk, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
+                // It has a hole, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
                 (*retry_at, link.lost) = (self.clock, None);
                 continue;
             }
@@ -183,7 +183,6 @@ impl Hub {
         if verdict == Verdict::Copy {
             tracing::warn!(depot = name, "refusing a second process with this depot's key");
             if let Some(conn) = conn {
-                self.post(conn, &HubToDepot::RefusedUnder(self.restore_id, place.may_be_original), true);
                 self.send(conn, &HubToDepot::Copy);
             }
             self.announcer.refused.retain(|&other| other != process);
@@ -200,9 +199,10 @@ impl Hub {
         let from = (place.cohort, place.cursor.time);
         let is_under_way = |link: &DepotLink| match link.depot.and_then(|depot| self.members.get(&depot)) {
             Some(member) => member.adopting_from() == Some(from) && member.config().digest == place.digest,
-            None => link.place.as_ref().is_some_and(|it| {
-                (it.cohort, it.cursor, it.frozen, it.digest) == (place.cohort, place.cursor, place.frozen, place.digest)
-            }),
+            None => link
+                .place
+                .as_ref()
+                .is_some_and(|it| (it.cohort, it.cursor, it.digest) == (place.cohort, place.cursor, place.digest)),
         };
         if conn.is_some_and(|conn| is_under_way(&self.links[&conn])) {
             return;
@@ -210,7 +210,6 @@ impl Hub {
         match self.members.get_mut(&place.depot) {
             Some(member) if member.is_adopted() => {
                 member.admit(process);
-                member.past = place.past;
                 self.announcer.forget(Some(name));
                 return self.hang_up_on(|_, link| is_named(link) && link.process != process);
             }
@@ -259,7 +258,6 @@ impl DepotLink {
             is_invited: matches!(self.need, Need::Called(_)),
             lost_at: self.lost.map(|lost| lost.0),
             is_first,
-            is_new: self.lost.is_some() && clock - self.hello_at < RESET_WAIT,
         });
         Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
     }

@@ -1,7 +1,7 @@
-//! What a hub can tell the root about copies of depots, which [`tiertrack_root`] cannot learn from reports.
+//! What a hub can tell the root about the processes that it hears, which the root cannot learn from reports.
 //!
-//! A member that is sending a backlog, or whose disk is full, does not confirm in. Its hub still hears it, and says so, or
-//! the root would give its place to a copy. That word goes ahead of any report, so a report without it is proof of silence.
+//! A depot that is fetching its log or sending a backlog, or whose disk is full, does not confirm in. Its hub still hears it, and says
+//! so, or the root would move it, or give its place to a copy. That word goes ahead of any report, so a report without it is proof of silence.
 //!
 //! And a hub that hears two processes under one name says that. It keeps the word until it has credit, so a copy raises the
 //! alarm even if it has been switched off by then.
@@ -15,14 +15,14 @@ use crate::Hub;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubToDepot, HubToRoot, Need, ProcessId};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{ANSWER, HUB_DOUBTED, OWNER_HOLD};
+use tiertrack_protocol::timing::{ANSWER, GIVE_UP, HUB_DOUBTED, OWNER_HOLD};
 
 /// The most pairs that wait to be told. Any more are told once there is room, if they are still running.
 const MOST_PAIRS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Rivals {
-    /// The members that the root has been told are heard, on the active link.
+    /// The depots that the root has been told are heard, on the active link.
     vouched: Vec<DepotId>,
     /// Processes that have been heard running at once, by their depot's name.
     untold: BTreeMap<String, [ProcessId; 2]>,
@@ -83,7 +83,12 @@ impl Hub {
             };
             is_old(confirmed.unwrap_or(link.prompted_at)).then_some(depot)
         };
-        let mut vouched: Vec<_> = self.links.values().filter_map(is_unconfirmed).collect();
+        let is_fetching = |link: &DepotLink| {
+            let is_at_work = link.alive_at > link.prompted_at && self.clock - link.alive_at < GIVE_UP;
+            let depot = link.depot.or(link.place.as_ref().map(|place| place.depot));
+            depot.filter(|_| link.stage == Stage::Welcomed && is_at_work)
+        };
+        let mut vouched = Vec::from_iter(self.links.values().filter_map(|it| is_fetching(it).or(is_unconfirmed(it))));
         vouched.sort_unstable();
         vouched.dedup();
         if vouched != self.rivals.vouched {

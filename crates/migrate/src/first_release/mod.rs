@@ -8,7 +8,7 @@ mod format4;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Cursor, FreshnessLimit, Role, Silence, Silent, Token, Tuning};
-use tiertrack_query::{Floor, Key, Mark, Span, Time};
+use tiertrack_query::{Key, Mark, Span, Time};
 use tiertrack_root::{CohortParts, DepotParts, Parts, State};
 
 use self::format4 as old;
@@ -75,19 +75,8 @@ fn span(old::Span { low, high, count }: old::Span) -> Span {
 }
 
 fn cursor(old::Cursor { time, version, readings, newest, mark, floor, freshness }: old::Cursor) -> Cursor {
-    let (mark, floor) = (mark.map(|(count, boot)| Mark { count, boot }), Floor { logged_at: floor.0, time: floor.1 });
-    let broke_at = (floor != Floor::NONE).then_some(floor.logged_at);
-    Cursor {
-        time,
-        version,
-        readings,
-        newest,
-        mark,
-        floor,
-        broke_at,
-        freshness: FreshnessLimit(freshness),
-        ..Cursor::START
-    }
+    let (mark, broke_at) = (mark.map(|(count, boot)| Mark { count, boot }), (floor.0 >= 0).then_some(floor.0));
+    Cursor { time, version, readings, newest, mark, broke_at, freshness: FreshnessLimit(freshness), ..Cursor::START }
 }
 
 fn role(old: old::Role) -> Role {

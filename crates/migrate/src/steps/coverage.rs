@@ -13,6 +13,9 @@ pub const STEPS: Steps = &[
     ("Depot", Step::Drop(&["chronicle", "next_floor_at"])),
     ("LossHistory", Step::Drop(&["reset_at", "may_recount"])),
     ("Cursor", Step::Rewrite(break_at_floor)),
+    ("Cursor", Step::Drop(&["floor", "losses"])),
+    ("ReportedState", Step::Drop(&["lasts"])),
+    ("message_Request", Step::Drop(&["is_new"])),
     ("Ownership", Step::Rewrite(vacate)),
     ("Applicant", Step::Rename("was_cut_off", "has_waiting")),
 ];

@@ -53,10 +53,6 @@ pub fn is_time(time: Time) -> bool {
     (-END_OF_TIME..END_OF_TIME).contains(&time)
 }
 
-fn has_sane_losses(cursor: Cursor) -> bool {
-    cursor.losses.ranges().chain(cursor.losses.missed).all(|(from, to)| is_time(from) && is_time(to))
-}
-
 /// Whether a depot could have found these to be lost by `cursor`.
 pub fn are_sane_losses(lost: &[LostRange], cursor: Cursor) -> bool {
     lost.iter().all(|&(from, to)| 0 <= from && from <= to && to <= cursor.time)
@@ -117,7 +113,7 @@ impl Horizon {
     }
 
     pub fn admits(self, cursor: Cursor) -> bool {
-        cursor.newest <= self.0 + Self::READINGS_AHEAD && self.admits_log_time(cursor.time) && has_sane_losses(cursor)
+        cursor.newest <= self.0 + Self::READINGS_AHEAD && self.admits_log_time(cursor.time)
     }
 }
 

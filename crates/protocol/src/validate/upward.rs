@@ -6,7 +6,6 @@ use super::{Fault, LONGEST_NAME, is_time, require};
 use crate::Changes;
 use crate::enrolment::MOST_REQUESTS;
 use crate::message::{Adoption, HubReport, HubToRoot, Presence};
-use crate::past::MOST_STARTS;
 use crate::relay::{Parcel, Relayed};
 
 /// Depots named in one message. It is four times as many links as a hub takes.
@@ -78,7 +77,6 @@ fn check_report(report: &HubReport) -> Result<(), Fault> {
     require(is_in_order(&report.changes), "its changes are out of order")?;
     report.members.iter().try_for_each(|member| {
         require(is_in_order(&member.per_depot), "a member's changes are out of order")?;
-        require(member.boot_ends.len() <= MOST_STARTS, "a member has started too often")?;
         require(member.silent.is_sorted_by(|a, b| a.0 < b.0), "a member's sensors are out of order")
     })
 }

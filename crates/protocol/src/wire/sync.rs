@@ -16,7 +16,7 @@ use super::mixer::context;
 use super::slot::Purpose;
 use super::table::{Id, Sort, Table};
 use super::trend::Cursors;
-use super::up::{last_changes, silences};
+use super::up::silences;
 use crate::intervals::{Motion, MovingInterval};
 use crate::message::{Membership, Place, ReportedState, Sync};
 use crate::{Changes, Cursor, Digest, Intervals};
@@ -91,11 +91,6 @@ impl LastSync {
             coder.afford(old.silent.0.len());
             reported.silent = old.silent;
             reported.silent.apply(&changes);
-            let mut changes = (!coder.is_reading()).then(|| old.lasts.changes_to(&reported.lasts));
-            last_changes(coder, reported.cursor.time, &mut changes);
-            coder.afford(old.lasts.0.len());
-            reported.lasts = old.lasts;
-            reported.lasts.apply(changes.as_ref());
             if old.per_depot.is_empty() {
                 strangers.push((*depot, take(&mut reported.per_depot)));
             } else {

@@ -151,7 +151,7 @@ impl Cursors {
     }
 
     fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, fleet, readings, newest, mark, floor, freshness, losses, rejecting, .. } = cursor;
+        let Cursor { time, version, fleet, readings, newest, mark, freshness, rejecting, .. } = cursor;
         let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
         let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
 
@@ -207,13 +207,9 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(13, 0)[..1], &[last.released, *fleet], &mut cursor.released) {
             coder.plain(&mut cursor.released);
         }
-        let mut rare = (*floor, *losses, cursor.looking_back, cursor.ending, cursor.clock_error);
-        coder.usually(
-            context!(Field::Cursor),
-            &(last.floor, last.losses, last.looking_back, last.ending, last.clock_error),
-            &mut rare,
-        );
-        (*floor, *losses, cursor.looking_back, cursor.ending, cursor.clock_error) = rare;
+        let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error);
+        coder.usually(context!(Field::Cursor), &(last.looking_back, last.ending, last.clock_error), &mut rare);
+        (cursor.looking_back, cursor.ending, cursor.clock_error) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiertrack_query::{Cell, DepotId, Extract, Mark, MeasureNo, SensorNo, Time};
+use tiertrack_query::{Cell, DepotId, Extract, MeasureNo, SensorNo, Time};
 
 use super::coder::{Coder, Field};
 use super::extract::Extracts;
@@ -11,12 +11,11 @@ use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, excursions, name};
-use crate::lasts::MOST_EXACT;
 use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
     Staging, Standby, Sync,
 };
-use crate::{ExactLasts, Last, LastChanges, Silence, Silent};
+use crate::{Silence, Silent};
 
 /// Slots take about 200 bytes. A Coldway depot uses 300 and a hub 1,100, with 80 more for each member. Keys beyond
 /// these limits are spelled out every time.
@@ -41,8 +40,6 @@ pub struct FromDepot {
     loan: u32,
     wanted_heartbeat: bool,
     values: Table<MeasureNo>,
-    /// The last report's.
-    exact: ExactLasts,
     /// What reports carry, and what the hub asks for. Those are from different parts of the log, so each has its own model.
     reported: Option<Box<Extracts>>,
     wanted: Option<Box<Extracts>>,
@@ -50,7 +47,7 @@ pub struct FromDepot {
 
 impl Default for FromDepot {
     fn default() -> FromDepot {
-        let (cursors, confirmed, exact) = Default::default();
+        let (cursors, confirmed) = Default::default();
         FromDepot {
             cursors,
             confirmed,
@@ -58,7 +55,6 @@ impl Default for FromDepot {
             loan: 0,
             wanted_heartbeat: false,
             values: Table::new(Sort::Main, 0),
-            exact,
             reported: None,
             wanted: None,
         }
@@ -120,11 +116,6 @@ impl FromDepot {
             loan,
             behind,
             wants_heartbeat,
-            lasts,
-            times,
-            exact,
-            sum,
-            boot_ends: ends,
             lost,
             records,
         } = report;
@@ -142,35 +133,10 @@ impl FromDepot {
         self.values.code(coder, Purpose::Change, changes);
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
-        last_changes(coder, cursor.time, lasts);
-        tallied(coder, *cursor, times);
-        boot_ends(coder, ends);
         coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
-        self.exact(coder, cursor.newest, exact);
-        if coder.is(Field::Flag, &[context!(Field::Cursor, Field::Age)], sum.is_some()) {
-            *sum = Some(coder.raw(32, sum.unwrap_or(0).into()) as u32);
-        }
         if coder.is(Field::Flag, &[context!(Field::Records)], records.is_some()) {
             self.reported.get_or_insert_default().code(coder, Some(cursor.time), records.get_or_insert_default());
         }
-    }
-
-    /// The same sensors tend to be named as in the last report, and each to have moved on as far as the one before it.
-    fn exact(&mut self, coder: &mut Coder, newest: Time, exact: &mut ExactLasts) {
-        let on = |part: u8| context!(Field::Present, Field::Age, part);
-        let (mut next, mut last_time, mut step, mut has_missed) = (0, newest, 0, false);
-        coder.list(on(0), exact, |coder, (sensor, time)| {
-            let place = |sensor| self.exact.partition_point(|old| i128::from(old.0) < sensor);
-            let is_usual = self.exact.get(place(next)).is_some_and(|old| i128::from(old.0) == next);
-            coder.int(Field::NewKey, &[context!(on(1), is_usual)], next, sensor);
-            let old = self.exact.get(place((*sensor).into())).filter(|old| old.0 == *sensor).map(|old| old.1);
-            let kind = context!(on(2), old.is_some(), next == 0);
-            let guess = old.map_or(last_time, |old| old.wrapping_add(step));
-            has_missed = coder.int(Field::Clock, &[kind, context!(kind, has_missed)], guess.into(), time) != 0;
-            (next, last_time) = (i128::from(*sensor) + 1, *time);
-            step = old.map_or(step, |old| time.wrapping_sub(old));
-        });
-        self.exact = exact.iter().copied().take(MOST_EXACT).collect();
     }
 }
 
@@ -296,7 +262,7 @@ impl FromHub {
                     *config = Some(coder.raw(16, config.unwrap_or(0).into()) as u16);
                 }
                 if is(coder, 4, last.request.is_some(), request.is_some()) {
-                    let Request { applicant, is_invited, lost_at, is_new, is_first } = request.get_or_insert_default();
+                    let Request { applicant, is_invited, lost_at, is_first } = request.get_or_insert_default();
                     let (Applicant { process, is_alone, has_waiting }, last) =
                         (applicant, last.request.unwrap_or_default());
                     *process = coder.raw(32, (*process).into()) as u32;
@@ -304,7 +270,6 @@ impl FromHub {
                     *has_waiting = is(coder, 9, last.applicant.has_waiting, *has_waiting);
                     *is_invited = is(coder, 6, last.is_invited, *is_invited);
                     coder.usually(context!(Field::Depot, 7), &None, lost_at);
-                    *is_new = lost_at.is_some() && is(coder, 8, true, *is_new);
                     *is_first = is(coder, 10, true, *is_first);
                 }
             }
@@ -327,7 +292,6 @@ impl FromHub {
             parked,
             grant,
             ack_now,
-            remains,
         } = report;
         let is_new_generation = coder.int(Field::Serial, &[0], self.generation.into(), generation) != 0;
         if is_new_generation {
@@ -355,9 +319,6 @@ impl FromHub {
             coder.int(Field::Depot, &[0], 0, depot);
             Table::new(Sort::Parked, 0).spans(coder, Purpose::Change, spans);
         });
-        if coder.is(Field::Flag, &[context!(Sort::Parked, 11)], remains.is_some()) {
-            Table::new(Sort::Adopted, 0).spans(coder, Purpose::Change, remains.get_or_insert_default());
-        }
 
         self.cells.limit(HUB_SLOTS);
         self.members.retain(|_, member| self.reports - member.seen_in < MEMBER_IDLE);
@@ -375,18 +336,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u8),
         report: &mut MemberReport,
     ) {
-        let MemberReport {
-            depot,
-            cursor,
-            age,
-            per_depot,
-            excursions: events,
-            silent,
-            lasts,
-            times,
-            boot_ends: ends,
-            lost,
-        } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lost } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -403,15 +353,12 @@ impl FromHub {
         member.per_depot.code(coder, Purpose::Change, per_depot);
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
-        last_changes(coder, cursor.time, lasts);
-        tallied(coder, *cursor, times);
-        boot_ends(coder, ends);
         coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }
 
-fn adoption(coder: &mut Coder, Adoption { from, depots, values, withholds }: &mut Adoption) {
+fn adoption(coder: &mut Coder, Adoption { from, depots, values }: &mut Adoption) {
     coder.plain(from);
     let mut previous = (0, 0);
     coder.list(context!(Sort::Adopted, 8), depots, |coder, (depot, time)| {
@@ -422,7 +369,6 @@ fn adoption(coder: &mut Coder, Adoption { from, depots, values, withholds }: &mu
     if coder.is(Field::Flag, &[context!(Sort::Adopted)], values.is_some()) {
         Table::new(Sort::Adopted, 0).spans(coder, Purpose::Opening, values.get_or_insert_default());
     }
-    *withholds = coder.is(Field::Flag, &[context!(Sort::Adopted, 11)], *withholds);
 }
 
 /// Sensors tend to fall silent together, a few seconds before the cursor's `time`.
@@ -439,55 +385,5 @@ pub(super) fn silences(coder: &mut Coder, time: Time, changes: &mut Vec<(SensorN
             (*silence, last_time) = (Some(Silence { since: Some(since) }), since);
         }
         (last_sensor, last_kind) = (*sensor, silence.map_or(1, |silence| 2 + u8::from(silence.since.is_some())));
-    });
-}
-
-fn boot_ends(coder: &mut Coder, ends: &mut Vec<Mark>) {
-    coder.list(context!(Field::Present, Field::Serial), ends, |coder, Mark { count, boot }| {
-        coder.int(Field::Cursor, &[context!(Field::Present, Field::Serial)], 0, count);
-        *boot = coder.raw(64, (*boot).into()) as u64;
-    });
-}
-
-/// Sensors tend to have as many readings in a report as each other.
-fn tallied(coder: &mut Coder, cursor: crate::Cursor, times: &mut crate::Times) {
-    let on = |part: u8| context!(Field::Present, Field::Clock, part);
-    if !coder.is(Field::Flag, &[on(0)], !times.is_empty()) {
-        return;
-    }
-    let (mut guesser, mut last_sensor, mut lengths) = (crate::tally::TimeGuesser::new(cursor), 0, (0_u32, 0));
-    coder.list(on(1), times, |coder, (sensor, time, check)| {
-        let contexts = [context!(on(2), lengths.0 == lengths.1), context!(on(2), last_sensor, lengths.0)];
-        let is_next = coder.int(Field::NewKey, &contexts, last_sensor.into(), sensor) != 0;
-        lengths = if is_next { (1, lengths.0) } else { (lengths.0 + 1, lengths.1) };
-        let contexts = [context!(on(3), lengths.0.min(3)), context!(on(3), lengths.0.min(3), *sensor)];
-        coder.int(Field::Clock, &contexts, guesser.guess(*sensor).into(), time);
-        *check = coder.raw(crate::tally::CHECK_BITS, (*check).into()) as u8;
-        guesser.learn(*sensor, *time);
-        last_sensor = *sensor;
-    });
-}
-
-/// Sensors that are out of step tend to be so together, and by as much.
-pub(super) fn last_changes(coder: &mut Coder, time: Time, changes: &mut Option<LastChanges>) {
-    let on = |part: u8| context!(Field::Present, Field::Cursor, part);
-    if !coder.is(Field::Flag, &[on(0)], changes.is_some()) {
-        return;
-    }
-    let (mut last_sensor, mut last_time, mut previous) = (0, time, None);
-    coder.list(on(1), changes.get_or_insert_default(), |coder, (sensor, last)| {
-        coder.int(Field::NewKey, &[context!(on(2), last_sensor == 0)], last_sensor.into(), sensor);
-        let contexts = [on(3), context!(on(3), previous.is_some())];
-        if !coder.one_of(Field::Present, &contexts, &[previous, None, Some(Last::By(-1))], last) {
-            let (Last::By(mut number) | Last::Within(mut number)) = last.unwrap_or(Last::By(0));
-            if coder.is(Field::Flag, &[on(4)], matches!(last, Some(Last::By(_)))) {
-                coder.int(Field::Clock, &[on(5)], last_time.into(), &mut number);
-                (*last, last_time) = (Some(Last::By(number)), number);
-            } else {
-                coder.int(Field::Clock, &[on(6)], 0, &mut number);
-                *last = Some(Last::Within(number));
-            }
-        }
-        (last_sensor, previous) = (*sensor, *last);
     });
 }

@@ -11,12 +11,11 @@ use serde::de::DeserializeOwned;
 use tiertrack_protocol::message::*;
 use tiertrack_protocol::time::{ClockOffset, Mono};
 use tiertrack_protocol::{
-    Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Last, LastChanges, Lasts, Losses, Role, Silence,
-    Silent, Token,
+    Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Role, Silence, Silent, Token,
 };
 use tiertrack_query::{
-    Batch, Cell, ExcursionEvent, Extract, Extremes, Feed, Floor, Fold, Key, Layout, Mark, Measure, Reading, Recipe,
-    Record, Rule, Scale, Sensor, Span, Spans, Stage, Stretch,
+    Batch, Cell, ExcursionEvent, Extract, Extremes, Feed, Fold, Key, Layout, Mark, Measure, Reading, Recipe, Record,
+    Rule, Scale, Sensor, Span, Spans, Stage, Stretch,
 };
 
 macro_rules! number {
@@ -72,9 +71,8 @@ fn changes<I: Id>(id: BoxedStrategy<I>) -> BoxedStrategy<Changes<I>> {
 
 fn cursor() -> BoxedStrategy<Cursor> {
     let mark = of((number!(u64), number!(u64)).prop_map(|(count, boot)| Mark { count, boot }));
-    let floor = (number!(i64), number!(i64)).prop_map(|(logged_at, time)| Floor { logged_at, time });
-    let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark, floor);
-    let wild = wild.prop_map(|(time, version, readings, newest, mark, floor): (_, u32, u64, _, _, _)| Cursor {
+    let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark);
+    let wild = wild.prop_map(|(time, version, readings, newest, mark): (_, u32, u64, _, _)| Cursor {
         log: tiertrack_protocol::LogId(version / 2),
         fleet: version / 2,
         rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
@@ -86,19 +84,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         readings,
         newest,
         mark,
-        floor,
         freshness: FreshnessLimit(time as u8),
-        losses: Losses {
-            latest: [None, None, None, mark.map(|_| (newest, time))],
-            damaged_files: version as u16,
-            is_settled: time > 0,
-            recounts_after: (time % 5 == 0).then_some(3),
-            missed: (time % 7 == 0).then_some((1, time)),
-            revived_after: (time % 3 == 0).then_some(time),
-            short_at: (time % 5 == 0).then_some(newest),
-            start: mark,
-            oldest: mark.map(|mark| mark.count as i64),
-        },
         archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
         copied_to: [None, Some(time), Some(newest)][(readings % 3) as usize],
         broke_at: (time % 3 == 1).then_some(newest),
@@ -121,19 +107,6 @@ fn silence() -> impl Strategy<Value = Silence> {
 
 fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
     vec((number!(u16), of(silence())), 0..3).boxed()
-}
-
-fn last_like(silence: Silence) -> Last {
-    let number = silence.since.unwrap_or(-1);
-    if number % 2 == 0 { Last::Within(number) } else { Last::By(number) }
-}
-
-fn lasts_like(silent: &[(u16, Option<Silence>)]) -> Option<LastChanges> {
-    (silent.len() != 1).then(|| silent.iter().map(|&(sensor, silence)| (sensor, silence.map(last_like))).collect())
-}
-
-fn times_like(silent: &[(u16, Option<Silence>)]) -> Vec<(u16, i64, u8)> {
-    silent.iter().filter_map(|&(sensor, silence)| Some((sensor, silence?.since?, sensor as u8 % 16))).collect()
 }
 
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
@@ -189,11 +162,6 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 changes,
                 entries,
                 excursions,
-                lasts: lasts_like(&silent),
-                times: times_like(&silent),
-                exact: times_like(&silent).into_iter().map(|(sensor, time, _)| (sensor, time)).collect(),
-                sum: behind.then_some(loan),
-                boot_ends: Vec::from_iter(cursor.mark),
                 lost: Vec::from_iter(cursor.hole),
                 silent,
                 loan,
@@ -216,9 +184,6 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
-            lasts: lasts_like(&silent),
-            times: times_like(&silent),
-            boot_ends: Vec::from_iter(cursor.mark),
             lost: Vec::from_iter(cursor.hole),
             depot,
             cursor,
@@ -250,19 +215,17 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
                 parked,
                 grant,
                 ack_now,
-                remains: None,
             })
         },
     );
     let adoption = (of(number!(u64)), vec((number!(u32), number!(i64)), 0..3), of(spans(cell())))
-        .prop_map(|(from, depots, values)| Adoption { from, depots, values, ..Adoption::default() });
+        .prop_map(|(from, depots, values)| Adoption { from, depots, values });
     let request =
         (any::<(u32, bool, bool)>(), of(number!(i64))).prop_map(|((process, is_alone, is_invited), lost_at)| Request {
             applicant: Applicant { process, is_alone, has_waiting: process % 2 == 1 },
             is_invited,
             lost_at,
             is_first: is_invited != is_alone,
-            is_new: lost_at.is_some() && is_alone,
         });
     let standby = (number!(u8), of(number!(u16)), of(request)).prop_map(|(rank, config, request)| Standby {
         rank,
@@ -395,8 +358,7 @@ pub fn sync() -> impl Strategy<Value = Sync> {
     let member =
         (0..3_u32, cursor(), intervals(|no| no), any::<bool>(), (0..2_u64, btree_map(0..3_u16, silence(), 0..3)));
     let member = member.prop_map(|(depot, cursor, per_depot, evicted, (config, silent))| {
-        let lasts = Lasts(silent.iter().map(|(&no, it): (_, &Silence)| (no, last_like(*it))).collect());
-        let reported = ReportedState { cursor, per_depot, silent: Silent(silent), lasts };
+        let reported = ReportedState { cursor, per_depot, silent: Silent(silent) };
         (depot, Membership { reported, config, evicted })
     });
     let grants = vec((0..3_u32, 0..2_u64).prop_map(|(group, grant)| (Cell { query: 0, group }, grant)), 0..4);
@@ -414,9 +376,6 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
     let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
-            lasts: lasts_like(&silent),
-            times: times_like(&silent),
-            boot_ends: Vec::from_iter(cursor.mark),
             lost: Vec::from_iter(cursor.hole),
             depot,
             cursor,

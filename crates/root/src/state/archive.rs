@@ -41,10 +41,7 @@ impl State {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
         if cursor.archival.is_on && cursor.archival.to < cursor.time {
             let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
-            self.tell(
-                hub,
-                RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors, past: None })),
-            );
+            self.tell(hub, RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors })));
         }
     }
 

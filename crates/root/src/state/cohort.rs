@@ -16,6 +16,7 @@ use super::ownership::Ownership;
 use super::revisions::Revisions;
 use crate::{LinkId, State};
 use tiertrack_protocol::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
+use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Cursor, Intervals, Shared};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub(crate) struct Depot {
     pub uncounted: Option<(Time, Time)>,
     /// The time of a cursor at which it has said that its values cannot be worked out.
     pub breaks_at: Option<Time>,
+    /// When a hub was last asked for its values, and how many have been since it was retired.
+    pub values_asked: Option<(Mono, u32)>,
     /// While it is retired.
     pub last_values: Option<Shared<LastValues>>,
 }
@@ -65,6 +68,7 @@ impl Default for Depot {
             may_claim_sensors: false,
             uncounted: None,
             breaks_at: None,
+            values_asked: None,
             last_values: None,
         }
     }
@@ -164,7 +168,6 @@ impl State {
             revoked: self.revoked().collect(),
             archive: self.registry.archive,
             holders: cohort.members.iter().filter_map(holder).collect(),
-            ..Sync::default()
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
         self.repeat_new_addresses(hub, id);

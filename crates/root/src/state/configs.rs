@@ -127,6 +127,9 @@ impl Draft {
                 let found = places.iter_mut().filter_map(|(_, place)| place.as_mut());
                 found.filter(|it| depots.contains(&it.depot)).for_each(|it| it.config = config(it.depot, it.digest));
             }
+            RootToHub::WantValues(want) => {
+                want.config = config(want.depot, want.config.digest).unwrap_or_default();
+            }
             RootToHub::Revise(revision) => {
                 for member in &mut revision.members {
                     if let LayoutChange::Replaced(whole) = &mut member.layout {

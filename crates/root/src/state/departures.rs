@@ -3,14 +3,17 @@
 //! A depot breaks when nobody in reach holds the log that its values at the cursor depend on. They are then dropped, and in the same
 //! command its cursor moves on to one at which it has none. So no other disk, though it has that log, can subtract them again.
 //!
-//! Only a hub can part a depot's values from its cohort's. If that hub is gone, the depot waits for the rest of the cohort to be adopted.
+//! Only a hub can part a depot's values from its cohort's. If that hub is gone, the depot waits for the rest of the cohort to be adopted. A
+//! retired one seldom has to, since any hub can work out its exact values from a copy of its log. Those also let its last windows settle.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::message::CohortId;
-use tiertrack_protocol::{Intervals, Silence, Silent};
-use tiertrack_query::{Catalog, Cell, DepotId, MeasureNo, Query, Span, Spans, Time, Version};
+use tiertrack_protocol::message::{CohortId, RootToHub, WantValues};
+use tiertrack_protocol::timing::{VALUES_RETRY, VALUES_WAIT};
+use tiertrack_protocol::validate::has_few_windows;
+use tiertrack_protocol::{DepotConfig, Digest, Intervals, Silence, Silent};
+use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
 
 use super::State;
 
@@ -45,6 +48,7 @@ impl State {
     /// Has hubs park the depots that are departing, and lets go each cohort that has no others.
     pub(super) fn release_departing(&mut self) {
         let departing = self.departing();
+        departing.iter().for_each(|&depot| self.ask_for_values(depot));
         for &depot in &departing {
             let Some(id) = self.depots[depot as usize].cohort else {
                 if self.is_departing(depot) {
@@ -53,13 +57,67 @@ impl State {
                 continue;
             };
             let cohort = &self.cohorts[&id];
-            if !self.is_live(cohort) && cohort.members.is_subset(&departing) {
+            let is_ready = |member: &DepotId| departing.contains(member) && !self.awaits_values(*member);
+            if !self.is_live(cohort) && cohort.members.iter().all(is_ready) {
                 cohort.hub.into_iter().for_each(|hub| self.orphan(hub));
                 self.dissolve(id);
             } else if cohort.hub.is_some() && !std::mem::replace(&mut self.depots[depot as usize].evicted, true) {
                 self.fence(id);
             }
         }
+    }
+
+    /// Asks the hubs in turn for a retired depot's exact values, unless its own hub is about to give them or they are known.
+    fn ask_for_values(&mut self, id: DepotId) {
+        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
+        let Some(cohort) = depot.cohort.map(|id| &self.cohorts[&id]).filter(|it| !self.is_live(it)) else { return };
+        let is_inexact = |(key, span): (Key<Cell>, Span)| key.window.is_some() && span.width() > 0;
+        let is_due = depot.values_asked.is_none_or(|(at, _)| self.now - at >= VALUES_RETRY);
+        if entry.retired_at.is_none()
+            || !is_due
+            || (cohort.members.len() == 1 && !cohort.intervals.iter().any(is_inexact))
+        {
+            return;
+        }
+        let hubs = depot.via.into_iter().chain(0..self.hubs.len() as HubId);
+        let (mut well, times) =
+            (hubs.filter(|&hub| self.hubs[hub as usize].is_up()).cycle(), depot.values_asked.map_or(0, |it| it.1));
+        let Some(hub) = well.nth(times as usize % self.hubs.len()) else { return };
+        let config = DepotConfig { digest: self.index.digest(id), ..DepotConfig::default() }.into();
+        let want = WantValues { name: entry.name.clone(), depot: id, cursor: self.cursor(id), config };
+        self.depots[id as usize].values_asked = Some((self.now, times.saturating_add(1)));
+        self.tell(hub, self.with_configs(RootToHub::WantValues(want.into()), [id].into()));
+    }
+
+    /// One that could be let go without them waits only for the first hub's answer.
+    fn awaits_values(&self, id: DepotId) -> bool {
+        self.depots[id as usize].values_asked.is_some_and(|(at, times)| times == 1 && self.now - at < VALUES_WAIT)
+    }
+
+    /// Takes a retired depot out of its cohort, as an adoption would, and lets it go.
+    pub(super) fn hear_values(&mut self, depot: DepotId, at: (Time, Digest), values: Spans<MeasureNo>) {
+        let record = self.depots.get(depot as usize).filter(|it| it.values_asked.is_some());
+        let Some(from) = record.and_then(|it| it.cohort).filter(|id| !self.is_live(&self.cohorts[id])) else { return };
+        let (cursor, is_known) =
+            (self.cursor(depot), |key: &Key<MeasureNo>| self.index.rule_of(depot, key.id).is_some());
+        if at != (cursor.time, self.index.digest(depot))
+            || !values.keys().all(is_known)
+            || !has_few_windows(values.keys().copied())
+        {
+            return;
+        }
+        let mut parts = Spans::from_iter(self.index.by_cell(depot, cursor.covered(), values));
+        if !parts.iter().all(|(&key, &span)| self.cell_is_sane(key, span) && span.width() == 0) {
+            return;
+        }
+        parts.retain(|key, span| *span != Span::ZERO || self.rule(key.id).is_some_and(|rule| rule.fold.is_extreme()));
+        let to = self.new_cohort(None);
+        self.transfer(depot, Some(to));
+        self.move_parts(from, to, parts, true);
+        let remaining = self.drop_residue(from);
+        self.close_accounts(from, &remaining);
+        self.fence(from);
+        self.dissolve(to);
     }
 
     /// The depots that cannot depart, each with the absent depots that it is waiting for.
@@ -101,7 +159,7 @@ impl State {
         self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);
         self.cut_excursions(id, old.time);
         let depot = &mut self.depots[id as usize];
-        depot.breaks_at = None;
+        (depot.breaks_at, depot.values_asked) = (None, None);
         if is_retired {
             (depot.reported.silent, depot.released) = (Silent::default(), true);
             return;
@@ -124,7 +182,7 @@ impl State {
             }
             let depot = &mut self.depots[id as usize];
             if !std::mem::take(&mut depot.released) {
-                depot.evicted = false;
+                (depot.evicted, depot.values_asked) = (false, None);
             } else if let Some(values) = depot.last_values.take() {
                 self.put_back(id, LastValues::clone(&values));
             } else if depot.reported.cursor.covered_to().is_some() {

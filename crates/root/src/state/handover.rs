@@ -47,6 +47,7 @@ impl State {
         let lacking = lacking.map(|it| it.depot).collect();
         let place = |Decision { depot, verdict, .. }| {
             let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
+            let via = self.depots[depot as usize].via.filter(|&via| via != hub);
             let place = Place {
                 verdict: Some(verdict),
                 depot,
@@ -56,6 +57,7 @@ impl State {
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
                 home: self.home(depot),
                 digest: self.index.digest(depot),
+                came_through: via.map(|via| self.catalog.hubs[via as usize].name.clone()),
                 staged_through: self.staged_through(depot),
                 ..Place::default()
             };
@@ -154,7 +156,14 @@ impl State {
 
         let subtracted = adoption.values.is_some();
         let moved: Spans<Cell> = adoption.values.unwrap_or_else(|| self.cohorts[&from].intervals.iter().collect());
-        for (key, span) in moved {
+        self.move_parts(from, to, moved, subtracted);
+        let remaining = self.drop_residue(from);
+        self.hand_over_allowance(from, to, &remaining);
+    }
+
+    /// Adds parts to one cohort's. They need not be `subtracted` from the other's if nobody is left there.
+    pub(super) fn move_parts(&mut self, from: CohortId, to: CohortId, parts: Spans<Cell>, subtracted: bool) {
+        for (key, span) in parts {
             let Some(fold) = self.rule(key.id).map(|rule| rule.fold) else { continue };
             let merged = merge_parts(fold, self.cohorts[&to].intervals.get(key), Some(span));
             self.set_part(to, key, merged.map(clamped));
@@ -163,8 +172,6 @@ impl State {
                 self.set_part(from, key, rest);
             }
         }
-        let remaining = self.drop_residue(from);
-        self.hand_over_allowance(from, to, &remaining);
     }
 
     /// Removes what is left of the intervals that no member has a part in. It is only width, and would keep a window

@@ -269,6 +269,7 @@ impl State {
             HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
             HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(depot, time),
             HubToRoot::Relayed(messages) => self.relay(hub, messages),
+            HubToRoot::Values { depot, time, digest, values } => self.hear_values(depot, (time, digest), values),
             HubToRoot::Enrol(_) => {}
             HubToRoot::Hello { .. } | HubToRoot::Ping { .. } | HubToRoot::Want(_) | HubToRoot::Idle(_) => {}
         }

@@ -240,11 +240,6 @@ fn absurd_values_crash_nothing() {
         let (time, mark) = (now(), cursor.mark.or(Some(Mark::default())));
         let report = DepotReport {
             records: None,
-            lasts: None,
-            times: Vec::new(),
-            exact: Vec::new(),
-            sum: None,
-            boot_ends: Vec::new(),
             lost: Vec::new(),
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
             confirmed: heartbeat.clock,
