@@ -36,6 +36,7 @@ mod read;
 mod readings;
 mod s3;
 mod section;
+mod stays;
 mod store;
 mod totals;
 mod verify;

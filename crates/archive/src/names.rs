@@ -12,6 +12,8 @@ pub(crate) const HOURS: &str = "hours";
 pub(crate) const DAYS: &str = "days";
 pub(crate) const SENSORS: &str = "sensors";
 pub(crate) const MOVES: &str = "moves";
+pub(crate) const LEAVING: &str = "leaving";
+pub(crate) const RELEASED: &str = "released";
 pub(crate) const RETIRED: &str = "retired";
 pub(crate) const RECEIPTS: &str = "receipts";
 pub(crate) const TOTALS: &str = "totals";
@@ -69,7 +71,17 @@ pub(crate) fn retirement(depot: &str, time: i64) -> Path {
     Path::from_iter([RETIRED, depot, &format!("{time:013}")])
 }
 
-/// The object that says that an arrival or a retirement was stored. Nothing else would show that one is missing.
+/// The object that says when a version of the fleet moved sensors away from a depot.
+pub(crate) fn departure(depot: &str, version: u32, time: i64) -> Path {
+    folder(LEAVING, depot).join(version.to_string()).join(format!("{time:013}"))
+}
+
+/// The object that says when a depot logged that it takes no more readings of the sensors that had left it by a version.
+pub(crate) fn release(depot: &str, version: u32, logged_at: i64) -> Path {
+    folder(RELEASED, depot).join(version.to_string()).join(format!("{logged_at:013}"))
+}
+
+/// The object that says that an arrival, a departure or a retirement was stored. Nothing else would show that one is missing.
 pub(crate) fn receipt(of: &Path) -> Path {
     Path::from(RECEIPTS).parts().chain(of.parts()).collect()
 }

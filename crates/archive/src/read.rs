@@ -13,19 +13,15 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use tiertrack_series::Ranges;
 
-use crate::doubts::recorded_stays;
 use crate::names::{
-    DAYS, HOURS, INCOMING, MOVES, Name, RETIRED, SENSORS, arrival, folder, name_of, owner, parse_arrival, segment,
+    DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, parse_arrival, segment,
 };
 use crate::readings::{BLOCKS_AHEAD, OrderSource, Source};
 use crate::section::{Block, Coverage, Part};
+use crate::stays::Stay;
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Result};
-
-/// How far before a period a moved sensor's last reading is looked for, in turn: a minute, an hour and two days.
-const LOOKS_BACK: [i64; 3] = [60_000, 3_600_000, 2 * 86_400_000];
 
 pub enum Wanted {
     /// At whichever depots they have been.
@@ -45,11 +41,10 @@ pub struct Selection {
     pub(crate) homes: BTreeMap<String, String>,
     /// For each sensor's segment, when it was put at which depot's segment, in order.
     pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
-    /// By name, the segments of depots that have archived nothing of the period, and that a sensor had left for certain before it.
-    pub(crate) former_depots: BTreeMap<String, BTreeSet<String>>,
-    /// Stays, as a depot's segment, when a sensor came and when it left. The depot is still in the fleet and is not archived past
-    /// the end, so it may not have heard of that, and may yet bring later readings.
-    pub(crate) unaware: BTreeSet<(String, i64, i64)>,
+    /// The stays that those began.
+    pub(crate) recorded_stays: BTreeMap<String, Vec<Stay>>,
+    /// By depot's segment, a log time that it is archived to, at least.
+    archived_to: BTreeMap<String, i64>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     /// By sensor, the sections that tell of rejected readings.
     pub(crate) rejected: BTreeMap<String, Vec<Arc<OrderSource>>>,
@@ -90,18 +85,6 @@ impl Archive {
         period: Range<i64>,
         homes: BTreeMap<String, String>,
     ) -> Result<Selection> {
-        let mut selection = self.select_period(wanted, period, homes).await?;
-        selection.find_unaware_depots().await?;
-        selection.find_former_depots().await;
-        Ok(selection)
-    }
-
-    async fn select_period(
-        &self,
-        wanted: Wanted,
-        period: Range<i64>,
-        homes: BTreeMap<String, String>,
-    ) -> Result<Selection> {
         self.check_folder()?;
         let (depots, arrivals, sources, own_times, coverage, reached, later, later_coverage) = Default::default();
         let archive = self.clone();
@@ -112,8 +95,8 @@ impl Archive {
             depots,
             homes,
             arrivals,
-            former_depots: BTreeMap::new(),
-            unaware: BTreeSet::new(),
+            recorded_stays: BTreeMap::new(),
+            archived_to: BTreeMap::new(),
             sources,
             rejected: BTreeMap::new(),
             own_times,
@@ -171,18 +154,9 @@ impl Archive {
         let moved = Vec::from_iter(selection.sources.keys().filter(has_moved).cloned());
         let searches = stream::iter(&moved).map(|sensor| selection.find_own_times(sensor));
         let found: Vec<_> = searches.buffered(BLOCKS_AHEAD).try_collect().await?;
+        selection.recorded_stays = self.stays(&selection.arrivals, &selection.archived_to).await?;
         selection.own_times = moved.into_iter().zip(found).collect();
         Ok(selection)
-    }
-
-    /// What is certain to be accounted for of what a depot logged at this time.
-    async fn coverage_at(&self, depot: String, time: i64) -> Coverage {
-        let found = self.select_period(Wanted::Depot(depot), time..time + 1, BTreeMap::new()).await;
-        let Some(Coverage { kept, lost }) = found.ok().and_then(|it| it.coverage.into_values().next()) else {
-            return Coverage::default();
-        };
-        let moment = Ranges::of(time - 1, time);
-        Coverage { kept: kept.within(&moment), lost: lost.within(&moment) }
     }
 
     /// The sensors that have ever been at a depot, leaving out those that are new in the last hour.
@@ -264,83 +238,6 @@ impl Selection {
         self
     }
 
-    async fn find_unaware_depots(&mut self) -> Result<()> {
-        let stays = self.arrivals.values().flat_map(|arrivals| recorded_stays(arrivals));
-        let ended = stays.filter_map(|(came, at, left)| Some((at, came, left.filter(|&it| it < self.period.end)?)));
-        let (depots, mut behind) =
-            (BTreeMap::from_iter(self.coverage().map(|it| (segment(it.0), it))), BTreeMap::new());
-        for (at, came, left) in ended {
-            let depot = depots.get(at).filter(|(_, coverage)| coverage.known_to() <= left);
-            behind.extend(depot.map(|(depot, _)| ((at.to_owned(), came, left), (*depot).to_owned())));
-        }
-        if behind.is_empty() {
-            return Ok(());
-        }
-        let retired = self.archive.list(RETIRED).await?;
-        let time = |meta: &ObjectMeta| meta.location.filename()?.parse::<i64>().ok();
-        for ((at, came, left), depot) in behind {
-            let is_retired = retired.iter().any(|it| owner(&it.location) == at && time(it) >= Some(came));
-            // Only the objects that touch the period have been opened.
-            if !is_retired && self.archive.coverage_at(depot, left + 1).await.all().is_empty() {
-                self.unaware.insert((at, came, left));
-            }
-        }
-        Ok(())
-    }
-
-    /// A depot that has been retired accounts for no later period. It may not have heard that a sensor left it, so it is in doubt
-    /// until it is archived past the move and the sensor has read at its next depot. This looks for both before the period. If it
-    /// fails, the doubt stays.
-    async fn find_former_depots(&mut self) {
-        let Wanted::Sensors(sensors) = &self.wanted else { return };
-        let (mut open, mut is_past, start) = (BTreeMap::new(), BTreeMap::new(), self.period.start);
-        for sensor in sensors {
-            let Some((last, depots)) = self.depots_left(sensor) else { continue };
-            let mut former = BTreeSet::new();
-            for (depot, left) in depots {
-                let key = (segment(&depot), left);
-                if !is_past.contains_key(&key) {
-                    is_past.insert(key.clone(), !self.archive.coverage_at(depot, left + 1).await.kept.is_empty());
-                }
-                former.extend(is_past[&key].then_some(key.0));
-            }
-            open.extend((!former.is_empty()).then(|| (sensor.clone(), (last, former))));
-        }
-        for back in LOOKS_BACK {
-            if open.is_empty() {
-                break;
-            }
-            let (wanted, period) = (Wanted::Sensors(open.keys().cloned().collect()), start - back..start);
-            let Ok(earlier) = self.archive.select_period(wanted, period, BTreeMap::new()).await else { break };
-            let has_read = |sensor: &String, ((came, at), _): &mut ((i64, String), _)| {
-                earlier.spans(sensor).iter().any(|span| segment(span.0) == *at && (*came..start).contains(&span.1))
-            };
-            self.former_depots.extend(open.extract_if(.., has_read).map(|(sensor, (_, former))| (sensor, former)));
-            open.retain(|_, ((came, _), _)| *came < start - back);
-        }
-        // If it is where its last move put it, no restore has taken it back to any of those.
-        for (sensor, former) in &self.former_depots {
-            let (home, sensor) = (self.homes.get(sensor).map(|home| segment(home)), segment(sensor));
-            if self.arrivals[&sensor].last().map(|last| &last.1) == home.as_ref() {
-                self.depots.entry(sensor).or_default().retain(|depot| !former.contains(depot));
-            }
-        }
-    }
-
-    /// If a sensor was not moved in the period, its last arrival before that, and its earlier depots that have nothing of the period.
-    /// Each is named, with the time at which the sensor last left it.
-    fn depots_left(&self, sensor: &str) -> Option<((i64, String), BTreeMap<String, i64>)> {
-        let (arrivals, Range { start, end }) = (self.arrivals.get(&segment(sensor))?, self.period.clone());
-        let last = arrivals.iter().rfind(|it| it.0 < end).filter(|it| it.0 < start)?;
-        let (stays, with_readings) = (Vec::from_iter(recorded_stays(arrivals)), self.depots_of(sensor));
-        let left_at = |depot: &str| {
-            let own = stays.iter().filter(|stay| stay.1 == segment(depot) && stay.0 < end);
-            own.map(|stay| stay.2.unwrap_or(i64::MAX)).max().filter(|&left| left < start)
-        };
-        let idle = self.coverage_of(sensor).filter(|it| it.1.known_to() < start && !with_readings.contains(it.0));
-        Some((last.clone(), idle.filter_map(|it| Some((it.0.to_owned(), left_at(it.0)?))).collect()))
-    }
-
     /// The sensors that may have readings in the period, rejected ones included.
     pub fn sensors(&self) -> impl Iterator<Item = &str> {
         BTreeSet::from_iter(self.sources.keys().chain(self.rejected.keys())).into_iter().map(String::as_str)
@@ -367,27 +264,13 @@ impl Selection {
     }
 
     /// By depot, the first and last time in the blocks that hold a sensor. They are its own if it has been at several.
-    pub(crate) fn stays(&self, sensor: &str) -> BTreeMap<&str, (i64, i64)> {
+    pub(crate) fn times_by_depot(&self, sensor: &str) -> BTreeMap<&str, (i64, i64)> {
         let mut stays = BTreeMap::new();
         for (depot, first, last) in self.spans(sensor) {
             let stay = stays.entry(depot).or_insert((first, last));
             *stay = (stay.0.min(first), stay.1.max(last));
         }
         stays
-    }
-
-    /// The time of the sensor's last reading at another depot than this.
-    pub(crate) fn elsewhere_until(&self, sensor: &str, depot: &str) -> Option<i64> {
-        self.spans(sensor).into_iter().filter(|span| span.0 != depot).map(|span| span.2).max()
-    }
-
-    /// The earliest time from `time` on at which it can have one.
-    pub(crate) fn elsewhere_from(&self, sensor: &str, depot: &str, time: i64) -> Option<i64> {
-        self.spans(sensor)
-            .into_iter()
-            .filter(|span| span.0 != depot && span.2 >= time)
-            .map(|span| span.1.max(time))
-            .min()
     }
 
     /// A block's times are those of all its sensors, and after a merge they span an hour or a day. That would hide the time between
@@ -438,6 +321,9 @@ impl Selection {
     async fn search(&mut self, folders: Vec<Path>, may_vanish: bool, in_period: bool) -> Result<()> {
         let lists = stream::iter(folders).map(|folder| self.archive.objects(folder));
         let objects: Vec<(ObjectMeta, Name)> = lists.buffer_unordered(REQUESTS).try_concat().await?;
+        for (meta, name) in objects.iter().filter(|it| !it.0.location.prefix_matches(&INCOMING.into())) {
+            self.note_archived(owner(&meta.location).into(), *name.logged.end());
+        }
         let touches = |times: &std::ops::RangeInclusive<i64>| self.touches(*times.start(), *times.end());
         let (objects, others): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(_, name)| (touches(&name.read) || touches(&name.logged)) == in_period);
@@ -460,6 +346,7 @@ impl Selection {
             covered.into_iter().for_each(|(depot, covered)| coverage.entry(depot).or_default().add(&covered));
         }
         drop(opened);
+        coverage.iter().for_each(|(depot, covered)| self.note_archived(segment(depot), covered.known_to()));
         coverage.into_iter().for_each(|(depot, covered)| self.coverage.entry(depot).or_default().add(&covered));
         all_reached.into_iter().for_each(|(sensor, it)| self.reached.entry(sensor).or_default().push(it));
         all_rejected.into_iter().for_each(|(sensor, it)| self.rejected.entry(sensor).or_default().push(it));
@@ -473,6 +360,10 @@ impl Selection {
             }
         }
         Ok(())
+    }
+
+    fn note_archived(&mut self, depot: String, to: i64) {
+        self.archived_to.entry(depot).and_modify(|known| *known = to.max(*known)).or_insert(to);
     }
 
     async fn open(&self, meta: &ObjectMeta, fetch_now: bool) -> Result<Opened> {

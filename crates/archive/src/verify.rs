@@ -10,7 +10,9 @@ use futures_util::{StreamExt, stream};
 use object_store::path::Path;
 use tiertrack_series::Ranges;
 
-use crate::names::{ASIDE, DAYS, HOURS, INCOMING, MOVES, RECEIPTS, RETIRED, SENSORS, folder, marker, owner, segment};
+use crate::names::{
+    ASIDE, DAYS, HOURS, INCOMING, LEAVING, MOVES, RECEIPTS, RETIRED, SENSORS, folder, marker, owner, segment,
+};
 use crate::object::{Object, damaged};
 use crate::section::Coverage;
 use crate::store::unless_gone;
@@ -79,7 +81,8 @@ impl Archive {
         // A receipt is written after its object, so it is looked for first.
         let mut receipts = self.list(RECEIPTS).await?;
         receipts.retain(|meta| crate::names::is_dated(&meta.location));
-        let moves = self.list(MOVES).await?.into_iter().chain(self.list(RETIRED).await?);
+        let moves =
+            self.list(MOVES).await?.into_iter().chain(self.list(LEAVING).await?).chain(self.list(RETIRED).await?);
         let moves = BTreeSet::from_iter(moves.map(|meta| meta.location));
         let gone =
             receipts.iter().map(|it| Path::from_iter(it.location.parts().skip(1))).filter(|it| !moves.contains(it));

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use tiertrack_query::{Reading, Record, SensorNo, Time};
 use tiertrack_series::{MOST_STRETCHES, Moves, OrderWriter, Outline, Point, Ranges, Upload, readings_in};
 
 use crate::builder::{Blocks, Builder};
 use crate::merge::widen;
 use crate::names::{
-    INCOMING, MOVES, RECEIPTS, RETIRED, arrival, folder, owner, parse_arrival, receipt, retirement, segment,
+    INCOMING, LEAVING, MOVES, RECEIPTS, RETIRED, arrival, departure, folder, owner, parse_arrival, receipt, release,
+    retirement, segment,
 };
 use crate::readings::dates_of_rejected;
 use crate::section::{Coverage, Order, Rejected};
@@ -37,10 +39,11 @@ impl Archive {
         self.check_folder()?;
         let uploads = uploads.into();
         let (folder, count) = (folder(INCOMING, hub), uploads.len());
-        let ((path, bytes), refused) = compute(move || {
-            let mut builder = Builder::default();
-            let refused: Vec<_> = (0..count).filter(|&place| add(&mut builder, &uploads[place]).is_none()).collect();
-            (builder.finish(folder), refused)
+        let ((path, bytes), refused, releases) = compute(move || {
+            let (mut builder, mut releases) = (Builder::default(), Vec::new());
+            let refused: Vec<_> =
+                (0..count).filter(|&place| add(&mut builder, &mut releases, &uploads[place]).is_none()).collect();
+            (builder.finish(folder), refused, releases)
         })
         .await;
         if refused.len() == count {
@@ -48,16 +51,21 @@ impl Archive {
         }
         let stored = Stored { bytes: bytes.len() as u64, refused };
         self.put(&path, bytes).await?;
+        for path in releases {
+            self.put(&path, Bytes::new()).await?;
+        }
         Ok(stored)
     }
 
     /// Likewise. Returns whether it had any moves before.
-    pub async fn store_moves(&self, Moves { arrivals, homes, retirements, start }: &Moves) -> Result<bool> {
+    pub async fn store_moves(&self, Moves { arrivals, homes, departures, retirements, start }: &Moves) -> Result<bool> {
         self.check_folder()?;
-        let listed = self.list(MOVES).await?.into_iter().chain(self.list(RETIRED).await?);
+        let listed =
+            self.list(MOVES).await?.into_iter().chain(self.list(LEAVING).await?).chain(self.list(RETIRED).await?);
         let stored = BTreeSet::from_iter(listed.map(|meta| meta.location));
         let mut paths = stored.clone();
         paths.extend(arrivals.iter().map(|it| arrival(&segment(&it.sensor), &segment(&it.depot), it.time)));
+        paths.extend(departures.iter().map(|(depot, version, time)| departure(depot, *version, *time)));
         paths.extend(retirements.iter().map(|(depot, time)| retirement(&segment(depot), *time)));
         let mut known = BTreeMap::<String, BTreeSet<(i64, String)>>::new();
         for (path, arrival) in paths.iter().filter_map(|path| Some((path, parse_arrival(path)?))) {
@@ -100,7 +108,7 @@ impl Archive {
 }
 
 /// Checks the whole piece before it adds any, so that nothing is stored that could not be read back.
-fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Option<()> {
+fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors, piece }: &Upload) -> Option<()> {
     let (whole, batches) = (Ranges::of(piece.after, piece.to), piece.records.batches().ok()?);
     let is_placed = piece.after >= -1 && piece.to < END_OF_TIME && !whole.is_empty();
     let is_within = |time: &Time| piece.after < *time && *time <= piece.to;
@@ -142,6 +150,13 @@ fn add(builder: &mut Builder, Upload { depot, sensors, piece }: &Upload) -> Opti
         series.collect::<Option<_>>().filter(|_| order.marks.last() == piece.marks.map(|it| it.1).as_ref())?;
     series.sort_unstable_by_key(|&(name, number, _)| (name, number));
 
+    // The last speaks for any before it.
+    let mut records =
+        batches.iter().flat_map(|batch| batch.others.iter().map(|record| (batch.logged_at, record))).rev();
+    releases.extend(records.find_map(|(logged_at, record)| match record {
+        Record::Release(version) => Some(release(depot, *version, logged_at)),
+        _ => None,
+    }));
     let mut blocks = Blocks::default();
     series.into_iter().for_each(|(name, number, points)| blocks.push(name, number, points));
     let coverage = Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() };

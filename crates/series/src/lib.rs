@@ -53,7 +53,9 @@ pub struct Moves {
     pub arrivals: Vec<Arrival>,
     /// A time, a depot, and sensors that were there from then on. Each is an arrival if the archive has that sensor elsewhere.
     pub homes: Vec<(i64, String, Vec<String>)>,
-    /// Depots that have left the fleet, and when.
+    /// Depots that sensors have been moved away from, each with the version of the fleet that did so, and its time.
+    pub departures: Vec<(String, u32, i64)>,
+    /// Depots that were out of the fleet at these times.
     pub retirements: Vec<(String, i64)>,
     /// When the roots were restored or founded, and the depots that are in their fleet. It comes with the homes of all sensors.
     pub start: Option<(i64, Vec<String>)>,

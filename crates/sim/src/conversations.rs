@@ -124,6 +124,7 @@ fn unsimulated() -> [Sent; 4] {
     let replies = [Reply::Issued(issued.into()), Reply::Refused("no".into()), Reply::Unavailable("later".into())];
     let requests = vec![(7, Request::Renew(vec![8, 9])), (10, Request::Join(join))];
     let moves = Moves {
+        departures: vec![("d2".into(), 24, 25)],
         arrivals: vec![Arrival { sensor: "s1".into(), depot: "d1".into(), time: 25 }],
         homes: vec![(28, "d1".into(), vec!["s2".into()])],
         retirements: vec![("d2".into(), 29)],

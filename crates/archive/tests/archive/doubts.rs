@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::SystemTime;
 
-use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Moves, Ranges, Wanted};
+use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Moves, Ranges, Records, Upload, Wanted};
+use tiertrack_query::Record;
 
 use crate::{HOUR, START, in_folder, readings, upload};
 
@@ -88,11 +89,32 @@ async fn a_merge_does_not_hide_what_a_depot_had_not_archived_when_its_sensor_lef
     assert_eq!(doubts(&archive, 0..6).await.missing, missing);
 }
 
-/// The fleet put the sensor at each depot at that hour.
-async fn store_moves(archive: &Archive, stays: &[(&str, i64)]) {
+/// The fleet put the sensor at each depot at that hour. Earlier releases stored no more than this.
+async fn store_arrivals(archive: &Archive, stays: &[(&str, i64)]) {
     let arrival =
         |&(depot, hour): &(&str, i64)| Arrival { sensor: "a".into(), depot: depot.into(), time: START + hour * HOUR };
     archive.store_moves(&Moves { arrivals: stays.iter().map(arrival).collect(), ..Moves::default() }).await.unwrap();
+}
+
+/// The hour of each move is also the version of its fleet.
+async fn store_moves(archive: &Archive, stays: &[(&str, i64)]) {
+    store_arrivals(archive, stays).await;
+    for pair in stays.windows(2).filter(|pair| pair[0].0 != pair[1].0) {
+        store_departure(archive, pair[0].0, pair[1].1).await;
+    }
+}
+
+async fn store_departure(archive: &Archive, depot: &str, hour: i64) {
+    let departures = vec![(depot.into(), hour as u32, START + hour * HOUR)];
+    archive.store_moves(&Moves { departures, ..Moves::default() }).await.unwrap();
+}
+
+/// The same upload, whose first batch releases the stays that had ended by that hour.
+fn releasing(hour: u32, mut upload: Upload) -> Upload {
+    let Records::Plain(batches) = &mut upload.piece.records else { panic!("it is packed") };
+    batches[0].others.push(Record::Release(hour));
+    upload.piece.marks.iter_mut().for_each(|marks| marks.1.count += 1);
+    upload
 }
 
 /// Roots that were restored or founded at that hour have the sensor at `home`, and know of these depots.
@@ -115,11 +137,12 @@ async fn store_retirement(archive: &Archive, depot: &str, hour: i64) {
 async fn so_it_does_with_no_fleet_once_the_move_is_stored() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
-    let uploads = vec![upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..6), upload("d2", &["c"], 0..3)];
+    let uploads =
+        vec![upload("d1", &["a"], 0..2), releasing(2, upload("d1", &["b"], 2..6)), upload("d2", &["c"], 0..3)];
     archive.store("h1", uploads).await.unwrap();
     store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
     assert_eq!(doubts(&archive, 0..6).await.reach, START + 3 * HOUR);
-    assert_eq!(doubts(&archive, 0..1).await.reach, START + 6 * HOUR);
+    assert_eq!(doubts(&archive, 0..1).await, none_to(2));
 }
 
 #[tokio::test]
@@ -136,9 +159,9 @@ async fn a_stay_between_two_at_another_depot_is_a_doubt_until_it_is_archived() {
     assert_eq!(doubts(&archive, 0..8).await.missing, hours(3, 8));
     assert!(doubts(&archive, 0..2).await.missing.is_empty());
 
-    let mut rest = upload("d2", &["c"], 3..6);
+    let mut rest = upload("d2", &["c"], 3..4);
     rest.piece.lost = Ranges::of(START + 3 * HOUR, START + 3 * HOUR + 1000);
-    archive.store("h1", vec![rest.clone()]).await.unwrap();
+    archive.store("h1", vec![rest.clone(), releasing(4, upload("d2", &["c"], 4..6))]).await.unwrap();
     let Doubts { lost, missing, .. } = doubts(&archive, 0..8).await;
     assert_eq!((lost, missing), (rest.piece.lost, Ranges::default()));
 }
@@ -152,7 +175,8 @@ async fn late_uploads_in_a_stay_between_two_others_are_not_taken_for_another_dep
         let mut resent = upload("d2", &["a"], 3..7);
         resent.piece.lost = hours(4, 6);
         let between = upload("d1", if beside_others { &["a"] } else { &["b"] }, 4..5);
-        let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4), between, upload("d1", &["b"], 5..9)];
+        let at_d1 =
+            [upload("d1", &["a"], 0..1), releasing(2, upload("d1", &["b"], 1..4)), between, upload("d1", &["b"], 5..9)];
         let at_d2 = [upload("d2", &["c"], 0..3), resent, upload("d2", &["c"], 7..10)];
         for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..9), upload(last, &["a"], 9..10)]) {
             archive.store("h1", vec![upload]).await.unwrap();
@@ -173,14 +197,17 @@ async fn a_loss_at_one_depot_does_not_excuse_one_that_it_encloses_at_another() {
     let archive = in_folder(folder.path());
     let (mut outer, mut inner) = (upload("d1", &[], 1..8), upload("d2", &[], 4..5));
     (outer.piece.lost, inner.piece.lost) = (hours(1, 8), hours(4, 5));
-    let at_d1 = [upload("d1", &["a"], 0..1), outer, upload("d1", &["b"], 8..9), upload("d1", &["a"], 9..10)];
+    let at_d1 =
+        [upload("d1", &["a"], 0..1), outer, releasing(2, upload("d1", &["b"], 8..9)), upload("d1", &["a"], 9..10)];
     let at_d2 = [upload("d2", &["c"], 0..3), upload("d2", &["a"], 3..4), inner, upload("d2", &["a"], 5..7)];
-    for upload in at_d1.into_iter().chain(at_d2).chain([upload("d2", &["c"], 7..10)]) {
+    for upload in
+        at_d1.into_iter().chain(at_d2).chain([upload("d2", &["c"], 7..8), releasing(8, upload("d2", &["c"], 8..10))])
+    {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2), ("d1", 8)]).await;
     let found = doubts(&archive, 0..10).await;
-    assert_eq!((found.lost, found.beside_others.within(&hours(4, 7))), (hours(1, 8), hours(4, 5)));
+    assert_eq!((found.lost, found.beside_others.within(&hours(4, 7))), (hours(1, 8), hours(4, 7)));
 }
 
 /// The sensor was moved to `d2` after two hours, which is archived for three. `d1` has its readings up to `heard`, and from the
@@ -217,11 +244,11 @@ fn none_to(hour: i64) -> Doubts {
 }
 
 #[tokio::test]
-async fn if_the_restore_has_taken_that_depot_out_of_the_fleet_the_doubt_ends_with_the_next_reading() {
+async fn if_the_restore_has_taken_that_depot_out_of_the_fleet_the_doubt_ends_there() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_a_move(folder.path(), 2).await;
     store_start(&archive, 5, "d1", &["d1"]).await;
-    assert_eq!(doubts(&archive, 0..8).await.missing, Ranges::of(START + 3 * HOUR, readings("a", 5)[0].time));
+    assert_eq!(doubts(&archive, 0..8).await.missing, hours(3, 5));
 }
 
 /// The restored roots were given the same fleet before they had a hub, so the sensor never left `d2`.
@@ -229,7 +256,7 @@ async fn if_the_restore_has_taken_that_depot_out_of_the_fleet_the_doubt_ends_wit
 async fn a_move_that_is_applied_again_after_a_restore_casts_no_doubt() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
-    let at_d1 = [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)];
+    let at_d1 = [upload("d1", &["a"], 0..2), releasing(2, upload("d1", &["b"], 2..3))];
     for upload in at_d1.into_iter().chain([upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..8)]) {
         archive.store("h1", vec![upload]).await.unwrap();
     }
@@ -242,7 +269,7 @@ async fn a_move_that_is_applied_again_after_a_restore_casts_no_doubt() {
 /// The sensor was moved to `d2` after two hours. New roots had it back at `d1` after three, which is archived for four.
 async fn archive_after_a_return(folder: &std::path::Path) -> Archive {
     let archive = in_folder(folder);
-    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..4)];
+    let at_d1 = [upload("d1", &["a"], 0..1), upload("d1", &["b"], 1..2), releasing(2, upload("d1", &["b"], 2..4))];
     let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..3), upload("d2", &["c"], 3..8)];
     for upload in at_d1.into_iter().chain(at_d2) {
         archive.store("h1", vec![upload]).await.unwrap();
@@ -269,8 +296,9 @@ async fn a_stay_after_a_restore_is_a_doubt_until_it_is_archived_however_it_ended
             store_restore(&archive, 5, "d2").await;
         }
         store_moves(&archive, &[(last, 6)]).await;
+        store_departure(&archive, "d1", if ends[0] == "restore" { 5 } else { 6 }).await;
         assert_eq!(doubts(&archive, 0..8).await.missing, hours(4, 8), "{ends:?}");
-        archive.store("h1", vec![upload("d1", &["b"], 4..7)]).await.unwrap();
+        archive.store("h1", vec![upload("d1", &["b"], 4..6), releasing(6, upload("d1", &["b"], 6..7))]).await.unwrap();
         assert_eq!(doubts(&archive, 0..8).await, none_to(8), "{ends:?}");
     }
 }
@@ -279,7 +307,7 @@ async fn a_stay_after_a_restore_is_a_doubt_until_it_is_archived_however_it_ended
 async fn a_restore_that_has_undone_no_move_casts_no_doubt() {
     let folder = tempfile::tempdir().unwrap();
     let archive = in_folder(folder.path());
-    let at_d1 = [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)];
+    let at_d1 = [upload("d1", &["a"], 0..2), releasing(2, upload("d1", &["b"], 2..3))];
     let at_d2 = [upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..5), upload("d2", &["c"], 5..8)];
     for upload in at_d1.into_iter().chain(at_d2).chain([upload("d3", &["d"], 0..5), upload("d3", &["a"], 5..8)]) {
         archive.store("h1", vec![upload]).await.unwrap();
@@ -293,7 +321,7 @@ async fn a_restore_that_has_undone_no_move_casts_no_doubt() {
 async fn archive_after_a_retirement(folder: &std::path::Path, read: &[i64]) -> Archive {
     let archive = in_folder(folder);
     let at_d2 = (0..8).map(|hour| upload("d2", if read.contains(&hour) { &["a"] } else { &["c"] }, hour..hour + 1));
-    for upload in [upload("d1", &["a"], 0..2), upload("d1", &["b"], 2..3)].into_iter().chain(at_d2) {
+    for upload in [upload("d1", &["a"], 0..2), releasing(2, upload("d1", &["b"], 2..3))].into_iter().chain(at_d2) {
         archive.store("h1", vec![upload]).await.unwrap();
     }
     store_moves(&archive, &[("d1", 0), ("d2", 2)]).await;
@@ -301,26 +329,20 @@ async fn archive_after_a_retirement(folder: &std::path::Path, read: &[i64]) -> A
 }
 
 #[tokio::test]
-async fn a_depot_that_is_gone_casts_no_doubt_once_its_sensor_has_read_at_the_next() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = archive_after_a_retirement(folder.path(), &[2, 6]).await;
-    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::default());
+async fn a_depot_that_is_gone_casts_no_doubt_after_its_release_whether_or_not_the_sensor_has_read_since() {
+    for read in [&[2, 6][..], &[6]] {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = archive_after_a_retirement(folder.path(), read).await;
+        assert_eq!(doubts(&archive, 5..8).await, none_to(8));
 
-    // With no readings in the period, it takes a fleet to tell that no restore has put it back.
-    for (home, reach) in [(Some("d2"), true), (Some("d1"), false), (None, false)] {
-        let homes = home.map(|home| ("a".into(), home.into())).into_iter().collect();
-        let (wanted, period) = (Wanted::Sensors(["a".into()].into()), START + 4 * HOUR + 1..START + 5 * HOUR);
-        let selection = archive.select_with_homes(wanted, period, homes).await.unwrap();
-        assert_eq!(selection.doubts("a").reach >= START + 5 * HOUR, reach, "{home:?}");
+        // A fleet may show that it has gone back, though that has not been stored.
+        for (home, reach) in [(Some("d2"), true), (Some("d1"), false), (None, true)] {
+            let homes = home.map(|home| ("a".into(), home.into())).into_iter().collect();
+            let (wanted, period) = (Wanted::Sensors(["a".into()].into()), START + 4 * HOUR + 1..START + 5 * HOUR);
+            let selection = archive.select_with_homes(wanted, period, homes).await.unwrap();
+            assert_eq!(selection.doubts("a").reach >= START + 5 * HOUR, reach, "{home:?}");
+        }
     }
-}
-
-/// It may not have heard of the move.
-#[tokio::test]
-async fn until_then_it_does() {
-    let folder = tempfile::tempdir().unwrap();
-    let archive = archive_after_a_retirement(folder.path(), &[6]).await;
-    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
 }
 
 /// The same, but `d1` was cut off an hour before the move, so a gateway may have fallen back to it at any time.
@@ -344,22 +366,37 @@ async fn a_depot_that_never_heard_of_a_move_is_doubted_though_the_sensor_has_rea
 }
 
 #[tokio::test]
-async fn once_it_is_retired_it_is_doubted_only_until_the_sensors_next_reading() {
+async fn once_it_is_retired_it_is_doubted_only_up_to_that() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_an_unheard_move(folder.path()).await;
     store_retirement(&archive, "d1", 4).await;
-    assert_eq!(doubts(&archive, 5..8).await.missing, Ranges::of(START + 5 * HOUR, readings("a", 6)[0].time));
+    assert_eq!(doubts(&archive, 0..8).await.missing, hours(1, 4));
+    assert_eq!(doubts(&archive, 5..8).await, none_to(8));
 }
 
-/// It may be back with a backlog, or be retired, or have lost its disk.
 #[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_depot_that_heard_of_a_move_late_is_not_doubted_once_it_is_archived_past_that() {
+async fn a_depot_that_heard_of_a_move_late_is_doubted_until_it_is_archived_to_its_release() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_an_unheard_move(folder.path()).await;
     archive.store("h1", vec![upload("d1", &["b"], 1..3)]).await.unwrap();
-    let Doubts { missing, reach, .. } = doubts(&archive, 2..8).await;
-    assert!(!missing.within(&hours(3, 6)).is_empty() || reach <= START + 3 * HOUR, "the stay is left out");
+    assert_eq!(doubts(&archive, 2..8).await.missing, hours(3, 8));
+    archive.store("h1", vec![releasing(2, upload("d1", &["b"], 6..7))]).await.unwrap();
+    assert_eq!(doubts(&archive, 2..8).await.missing, hours(3, 6));
+}
+
+#[tokio::test]
+async fn a_stay_that_an_earlier_release_ended_is_doubted_until_its_depot_is_archived_past_the_move() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = in_folder(folder.path());
+    archive
+        .store("h1", vec![upload("d1", &["a"], 0..1), upload("d2", &["c"], 0..2), upload("d2", &["a"], 2..8)])
+        .await
+        .unwrap();
+    store_arrivals(&archive, &[("d1", 0), ("d2", 2)]).await;
+    assert_eq!(doubts(&archive, 5..8).await.missing, hours(5, 8));
+    archive.store("h1", vec![upload("d1", &["b"], 1..3)]).await.unwrap();
+    Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await.unwrap();
+    assert_eq!(doubts(&archive, 5..8).await, none_to(8));
 }
 
 #[tokio::test]
@@ -372,10 +409,8 @@ async fn a_move_that_is_missing_is_found_by_verifying() {
     assert_eq!(crate::problems(&archive, &[]).await, [format!("Unmarked(\"moves/a/d2/{}\")", START + 2 * HOUR)]);
 }
 
-/// The archive does not learn that a depot is back in the fleet with the sensors that it had.
 #[tokio::test]
-#[should_panic(expected = "the stay is left out")]
-async fn known_issue_a_depot_that_was_retired_and_brought_back_is_not_doubted_for_a_move_that_it_never_heard_of() {
+async fn a_depot_that_was_retired_and_brought_back_is_doubted_for_a_move_that_it_never_heard_of() {
     let folder = tempfile::tempdir().unwrap();
     let archive = archive_after_an_unheard_move(folder.path()).await;
     store_retirement(&archive, "d1", 0).await;

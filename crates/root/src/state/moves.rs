@@ -121,10 +121,18 @@ impl State {
         }
         // One that these roots have as retired may have been brought back under earlier ones.
         let in_fleet = depots.iter().filter(|it| it.retired_at.is_none());
+        let left =
+            depots.iter().flat_map(|it| it.stays.values().filter_map(|stay| Some((&it.name, stay.left.as_ref()?))));
+        let departures = left.clone().filter(|it| it.1.version > stored);
+        let departures = departures.map(|(name, it)| (name.clone(), it.version, self.timeline.time_of(it.version)));
+        let closed = left
+            .filter_map(|(name, it)| Some((name.clone(), self.timeline.time_of(it.closed.filter(|&it| it > stored)?))));
+        let retired = depots.iter().filter_map(|it| Some((it.name.clone(), it.retired_at?)));
         message::Moves {
             arrivals,
             homes: homes.into_iter().map(|((time, depot), sensors)| (time, name(depot), sensors)).collect(),
-            retirements: depots.iter().filter_map(|it| Some((it.name.clone(), it.retired_at?))).collect(),
+            departures: BTreeSet::from_iter(departures).into_iter().collect(),
+            retirements: BTreeSet::from_iter(retired.chain(closed)).into_iter().collect(),
             start: start.map(|(time, _)| (time, in_fleet.map(|it| it.name.clone()).collect())),
         }
     }
