@@ -1,39 +1,45 @@
 //! What a prefix of the log amounts to.
 //!
-//! Every field only ever rises as batches are applied. That is what lets a binary search over the segments'
-//! checkpoints stand in for an index.
+//! Its mark and its times only ever rise along a line, so a binary search over the segments' checkpoints finds a place in it.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Logged, Reading, Replayed, SensorNo, Time, Tip};
+use tiertrack_query::{Base, Batch, KeptBatch, Replayed, Time, Tip};
 
-use crate::{Batch, Fault};
+use crate::Fault;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The log time of the last batch or seal. `None`, which sorts first, if there is none.
     pub last_time: Option<Time>,
-    /// The latest time of any reading.
+    /// No reading is later than this.
     pub newest: Option<Time>,
     pub tip: Tip,
 }
 
+impl From<&Base> for Checkpoint {
+    fn from(Base { time, tip, .. }: &Base) -> Checkpoint {
+        Checkpoint { last_time: (*time >= 0).then_some(*time), newest: tip.newest(), tip: tip.clone() }
+    }
+}
+
 impl Checkpoint {
-    /// Takes in a batch, showing each reading to `each`. After an error the checkpoint is of no use.
+    /// Takes in a batch, showing each reading in order to `each`. After an error the checkpoint is of no use.
     pub fn apply(&mut self, batch: &Batch, each: impl FnMut(Replayed)) -> Result<(), Fault> {
-        if Some(batch.logged_at) < self.last_time {
+        self.take(batch, |tip| tip.apply(batch, each).then_some(()))
+    }
+
+    /// The same, and returns what it takes to undo that.
+    pub fn keep(&mut self, batch: &Batch) -> Result<KeptBatch, Fault> {
+        self.take(batch, |tip| KeptBatch::apply(batch, tip))
+    }
+
+    fn take<T>(&mut self, batch: &Batch, apply: impl FnOnce(&mut Tip) -> Option<T>) -> Result<T, Fault> {
+        if self.last_time.replace(batch.logged_at) > Some(batch.logged_at) {
             return Err(Fault::Order);
         }
-        self.last_time = Some(batch.logged_at);
-        self.newest = self.newest.max(batch.readings.iter().map(|reading| reading.time).max());
-        self.tip.apply(batch, each).then_some(()).ok_or(Fault::Order)
-    }
-
-    pub fn last_of(&self, sensor: SensorNo) -> Option<Logged> {
-        *self.tip.last.get(usize::from(sensor))?
-    }
-
-    /// Whether this reading, if it is in the log at all, comes after this checkpoint.
-    pub fn precedes(&self, reading: Reading) -> bool {
-        self.last_of(reading.sensor).is_none_or(|last| last.time < reading.time)
+        let applied = apply(&mut self.tip).ok_or(Fault::Order);
+        let times = batch.readings.iter().map(|reading| reading.time);
+        self.newest = times.chain(self.tip.facts.broke.map(|it| it.newest)).chain(self.newest).max();
+        applied
     }
 }

@@ -1,12 +1,13 @@
 //! A second copy of each packed segment.
 //!
 //! A packed segment is one stream of code, so nothing after a damaged byte can be decoded, and nothing before it can be checked.
-//! A [mirror](crate::mirror) lasts only until the totals have passed it. So each packed segment is written twice.
+//! Hubs have none of an outage, and without an archive they keep only a week. So each packed segment is written twice.
 //!
 //! Copies use only room that nothing else wants. A disk that runs short gives them up, oldest first.
 
 use std::io;
 
+use crate::names::{Listing, SegmentId};
 use crate::segment::MAX_FILE;
 use crate::{Disk, folder};
 
@@ -14,22 +15,22 @@ use crate::{Disk, folder};
 const AT_ONCE: usize = 16;
 
 /// It is empty if there is none.
-pub fn read(disk: &dyn Disk, number: u64) -> Vec<u8> {
-    folder::read(disk, &folder::copy_name(number), MAX_FILE).unwrap_or_default()
+pub fn read(disk: &dyn Disk, id: SegmentId) -> Vec<u8> {
+    folder::read(disk, &id.copy(), MAX_FILE).unwrap_or_default()
 }
 
 /// Makes the copy match a sound `packed` segment. A failure is put right at the next check.
-pub fn keep(disk: &dyn Disk, number: u64, packed: &[u8]) {
-    let name = folder::copy_name(number);
-    if read(disk, number) != packed && folder::replace(disk, &name, packed).is_err() {
+pub fn keep(disk: &dyn Disk, id: SegmentId, packed: &[u8]) {
+    let name = id.copy();
+    if read(disk, id) != packed && folder::replace(disk, &name, packed).is_err() {
         drop(disk.remove(&name));
     }
 }
 
 /// Removes some of the oldest, and returns whether there were any.
-pub fn give_up_some(disk: &dyn Disk, but: Option<u64>) -> io::Result<bool> {
-    let oldest = Vec::from_iter(folder::copies(disk)?.into_iter().filter(|&it| Some(it) != but).take(AT_ONCE));
-    oldest.iter().try_for_each(|&it| disk.remove(&folder::copy_name(it)))?;
+pub fn give_up_some(disk: &dyn Disk, but: Option<SegmentId>) -> io::Result<bool> {
+    let oldest = Vec::from_iter(Listing::read(disk)?.copies().filter(|&it| Some(it) != but).take(AT_ONCE));
+    oldest.iter().try_for_each(|&it| disk.remove(&it.copy()))?;
     // Some file systems hand out freed blocks only after a sync.
     Ok(!oldest.is_empty() && disk.sync().is_ok())
 }

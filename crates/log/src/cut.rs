@@ -1,61 +1,61 @@
-//! Stretches of log time in which acknowledged batches may have been cut off the end of the log.
+//! Each [`Cut`] is an empty file, `lost.AFTER.TO` or `lost.AFTER.TO.open`, until the depot has logged what it cost.
 //!
-//! Nothing says how far such damage ran, so a stretch lasts until whatever is logged next. It is not a gap in a segment, since
-//! it may be no more than a torn write: tips pass over it, and a mark shows whether anything that was covered is gone.
-//!
-//! Each is an empty file. It is `cut` before the bytes are cut off, `cut.AFTER` once the log is open, and at last `cut.AFTER.TO`.
+//! Recovery must leave a sign before it cuts anything off, but only the opened log can say where it then ends. So the file is first
+//! `cut` or `cut.AFTER` for one that is open, and `cut-to.TO` for one that is not.
 
 use std::io;
 
-use tiertrack_query::{Gap, Time};
+use tiertrack_query::{Cut, Time};
 
-use crate::{Disk, folder};
+use crate::{Disk, folder, length};
 
-const NAME: &str = "cut";
+pub const OPEN: &str = "cut";
+const CLOSED: &str = "cut-to";
 
-#[derive(Default)]
-pub struct Cuts {
-    pub ended: Vec<Gap>,
-    /// Where the one begins that has no end yet.
-    pub open: Option<Time>,
+/// Begins one that is open. It is `after` the end of the log, or else of a branch.
+pub fn begin(disk: &dyn Disk, after: Option<Time>) -> io::Result<()> {
+    let Some(after) = after else {
+        // If a later segment has been given up already, its cut takes this one in.
+        let has_end = disk.list()?.iter().any(|name| name.starts_with(CLOSED));
+        return if has_end { Ok(()) } else { folder::mark(disk, OPEN) };
+    };
+    folder::mark(disk, &format!("{OPEN}.{after}"))?;
+    folder::if_there(disk.remove(OPEN))
 }
 
-pub fn begin(disk: &dyn Disk) -> io::Result<()> {
-    folder::replace(disk, NAME, &[])
+/// Begins one from the end of the log.
+pub fn begin_to(disk: &dyn Disk, to: Time) -> io::Result<()> {
+    folder::mark(disk, &format!("{CLOSED}.{to}"))
 }
 
-impl Cuts {
-    pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Cuts> {
-        if disk.list()?.iter().any(|name| name == NAME) {
-            disk.rename(NAME, &format!("{NAME}.{last_time}")).and_then(|()| disk.sync())?;
-        }
-        let mut cuts = Cuts::default();
-        for name in disk.list()? {
-            let Some(times) = name.strip_prefix(NAME).and_then(|rest| rest.strip_prefix('.')) else { continue };
-            match Vec::from_iter(times.split('.').map(str::parse))[..] {
-                [Ok(after)] => cuts.open = cuts.open.max(Some(after)),
-                [Ok(after), Ok(to)] if after < to => {
-                    cuts.ended.push(Gap { after, to, newest: -1, end: Default::default() })
-                }
-                _ => {}
-            }
-        }
-        Ok(cuts)
-    }
+fn name(Cut { after, to, is_open }: Cut) -> String {
+    format!("lost.{after}.{to}{}", if is_open { ".open" } else { "" })
+}
 
-    pub fn add(&mut self, disk: &dyn Disk, to: Time) -> io::Result<()> {
-        folder::replace(disk, &format!("{NAME}.{}.{to}", to - 1), &[])?;
-        self.ended.push(Gap { after: to - 1, to, newest: -1, end: Default::default() });
-        Ok(())
-    }
-
-    /// Call once something has been logged just after `to`. If the new name does not last, the next start works it out again.
-    pub fn end(&mut self, disk: &dyn Disk, to: Time) {
-        let Some(after) = self.open.take() else { return };
-        let renamed = disk.rename(&format!("{NAME}.{after}"), &format!("{NAME}.{after}.{to}"));
-        if let Err(error) = renamed.and_then(|()| disk.sync()) {
-            tracing::warn!(%error, "cannot record where the damage at the log's end stops");
+/// Completes those that have begun, and returns all of them in order.
+pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Vec<Cut>> {
+    let open = |after| Cut { after, to: length::former_end(disk).map_or(after, |end| end.max(after)), is_open: true };
+    let mut cuts = Vec::new();
+    for file in disk.list()? {
+        let mut words = file.split('.');
+        let cut = match (words.next(), &Vec::from_iter(words.map(str::parse::<Time>))[..]) {
+            (Some(OPEN), []) => open(last_time),
+            (Some(OPEN), &[Ok(after)]) if after >= last_time => open(after),
+            (Some(CLOSED), &[Ok(to)]) => Cut { after: last_time.min(to), to, is_open: false },
+            (Some("lost"), &[Ok(after), Ok(to), ref rest @ ..]) => Cut { after, to, is_open: !rest.is_empty() },
+            _ => continue,
+        };
+        if file != name(cut) {
+            disk.rename(&file, &name(cut)).and_then(|()| disk.sync())?;
         }
-        self.ended.extend((after < to).then_some(Gap { after, to, newest: -1, end: Default::default() }));
+        cuts.push(cut);
     }
+    length::forget_former(disk);
+    cuts.sort_unstable();
+    cuts.dedup();
+    Ok(cuts)
+}
+
+pub fn forget(disk: &dyn Disk, cuts: &[Cut]) -> io::Result<()> {
+    cuts.iter().try_for_each(|&cut| folder::if_there(disk.remove(&name(cut))).and_then(|()| disk.sync()))
 }

@@ -31,6 +31,8 @@ pub enum Fault {
     Order,
     #[error("it does not join up with the segment next to it")]
     Discontinuous,
+    #[error("it overlaps the segment next to it")]
+    Overlap,
 }
 
 impl Fault {

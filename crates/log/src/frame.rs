@@ -17,8 +17,8 @@ const FIRST_READ: u8 = 2;
 /// The magic and the version.
 pub const PREAMBLE: usize = 5;
 pub const HEADER: usize = 12;
-/// Holds the largest batch: 250,000 readings of at most 23 bytes each.
-pub const MAX_PAYLOAD: usize = 6 << 20;
+/// Holds the largest batch: 250,000 late readings, of at most 71 bytes each with their neighbours.
+pub const MAX_PAYLOAD: usize = 17 << 20;
 
 /// Frames `payload`, to be written at `offset`.
 pub fn encode(salt: u64, offset: usize, payload: &[u8]) -> Vec<u8> {

@@ -11,11 +11,12 @@ use std::io;
 
 use tiertrack_query::{Millis, Time};
 
+use crate::names::SegmentId;
 use crate::segment::{Head, MAX_FILE, Segment};
-use crate::{Disk, DiskFile, Fault, cut, folder, frame, mirror};
+use crate::{Disk, DiskFile, Fault, copies, cut, folder, frame, mirror};
 
 const NAME: &str = "length";
-/// Its name from the start of a recovery, which may shorten the segment, for as long as a cut is open.
+/// Its name from the start of a recovery, which may shorten the segment, until any cut is complete.
 const FORMER: &str = "length.former";
 /// No reading is logged longer than this after the time that a power cut would leave in the note. A reboot takes longer, so
 /// allowing for that does not put the log ahead of a true clock.
@@ -77,7 +78,7 @@ pub fn forget_former(disk: &dyn Disk) {
 /// Fails unless the segment has good frames as far as was noted.
 pub fn verify(disk: &dyn Disk) -> io::Result<()> {
     let Some((number, bytes)) = read(disk) else { return Ok(()) };
-    let mut segment = Segment::read(disk, number)?;
+    let mut segment = Segment::read(disk, SegmentId::numbered(number))?;
     let is_whole = segment.head.packed || segment.recover()?.1 as u64 >= bytes;
     if is_whole { Ok(()) } else { Err(segment.damage(Fault::Short)) }
 }
@@ -88,14 +89,16 @@ pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)
     let Some((number, bytes)) = read(disk) else {
         return if words(disk, NAME).is_some() { put_aside(disk).map(|()| None) } else { Ok(None) };
     };
-    let name = folder::segment_name(number);
+    let id = SegmentId::numbered(number);
+    let name = id.name();
     let file = disk.read(&name, MAX_FILE).unwrap_or_default();
     let reaches = |file: &[u8]| file.len() as u64 >= bytes;
-    let is_plain_last = last.is_some_and(|last| last <= number) && !Head::read(disk, number).is_ok_and(|it| it.packed);
-    let merged = || mirror::merged_last(disk, number, &file, Some(bytes));
-    if is_plain_last && !reaches(&file) && !merged().is_some_and(|it| reaches(&it)) {
+    let is_plain_last = last.is_some_and(|last| last <= number) && !Head::read(disk, id).is_ok_and(|it| it.packed);
+    let merged = || mirror::merged_last(disk, id, &file, Some(bytes));
+    if is_plain_last && copies::read(disk, id).is_empty() && !reaches(&file) && !merged().is_some_and(|it| reaches(&it))
+    {
         tracing::error!(file = name, bytes, "the end of the log is missing");
-        cut::begin(disk)?;
+        cut::begin(disk, None)?;
         folder::mark_damaged(disk, &name)?;
     }
     // Recovery may shorten the segment, and lists what that costs.

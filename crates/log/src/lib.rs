@@ -1,12 +1,14 @@
 //! A depot's durable log of readings and other records.
 //!
-//! The log is a folder of numbered segments. Only the last is appended to, with one checksummed frame and one sync
+//! The log is a folder of segments. Only the last is appended to, with one checksummed frame and one sync
 //! for each batch. Every segment opens with a checkpoint of all that came before it, so nothing ever needs more than
 //! the segments it asks about, and a full segment is compressed in place. `docs/formats/log.md` draws the bytes.
 //!
 //! [`DiskLog`] writes, a [`Reader`] reads beside it from any thread, and both reach files only through [`Disk`], so
 //! that tests can cut the power between any two operations.
 
+mod active;
+mod branches;
 mod checkpoint;
 mod copies;
 mod cut;
@@ -18,22 +20,30 @@ mod frame;
 mod length;
 mod lookup;
 mod mirror;
+mod names;
 mod reader;
+mod rebase;
 mod recent;
 mod recovery;
-mod remnants;
 mod repair;
 mod reserve;
+mod scan;
 mod scrub;
 mod sealed;
+mod search;
 mod segment;
+mod summary;
+mod switch;
+mod unsynced;
+mod upkeep;
 mod writer;
 
 pub use disk::{Directory, Disk, DiskFile};
 pub use error::{Damage, Fault};
 pub use frame::VERSION;
 pub use lookup::Lookup;
-pub use reader::{Reader, Scan};
+pub use reader::Reader;
+pub use scan::Scan;
 pub use scrub::Scrub;
 pub use tiertrack_query::{Batch, MAX_BATCH};
 pub use writer::{DiskLog, SEGMENT_BYTES};

@@ -1,19 +1,16 @@
-//! A second copy of the newest segments, from which damage of any width is made good.
+//! A second copy of the last segment, from which damage of any width is made good.
 //!
-//! Answers rest on the saved totals and on every reading logged since. Were one of those readings destroyed, the depot could
-//! not work out what it had reported, and would have to start afresh. So each plain segment has a mirror, with the same bytes
-//! at the same offsets, until the totals have passed it.
+//! Hubs keep what has been reported. But in an outage this disk is the only one with the newest readings, and they have been
+//! acknowledged. So a plain segment has a mirror, with the same bytes at the same offsets, until it is packed and [copied](crate::copies).
 //!
-//! A frame is mirrored only once it is synced in its segment, so a mirror holds nothing that was not logged. The mirror itself
-//! is synced only before a report, and failing to write it fails nothing. After a power cut it may lack some readings that were not covered.
+//! A frame is mirrored only once it is synced in its segment, so a mirror holds nothing that was not logged. The mirror itself is synced
+//! only before a report that overtakes its records, and failing to write it fails nothing. After a power cut it may be short.
 
 use std::io;
 
+use crate::names::{Listing, SegmentId};
 use crate::segment::{Head, MAX_FILE};
 use crate::{Disk, DiskFile, copies, folder, frame, recovery};
-
-/// In a long outage the totals stand still. The oldest mirrors are then kept, since they hold what has been reported.
-const MOST_KEPT: usize = 15;
 
 /// Ends the name of an empty file, which vouches that a mirror has had every frame during one run of the machine.
 const WHOLE: &str = ".whole";
@@ -26,19 +23,15 @@ pub struct Mirror {
 
 impl Mirror {
     /// Begins with all that the segment holds.
-    pub fn start(disk: &dyn Disk, number: u64, contents: &[u8]) -> io::Result<Mirror> {
-        let name = folder::mirror_name(number);
+    pub fn start(disk: &dyn Disk, id: SegmentId, contents: &[u8]) -> io::Result<Mirror> {
+        let name = id.mirror();
         vouch_for_none(disk)?;
         // A later one is left from a log that is gone.
-        let (earlier, later): (Vec<_>, Vec<_>) = folder::mirrors(disk)?.into_iter().partition(|&it| it < number);
-        // The segment before may have been ended just so that it can be repaired.
-        let surplus = earlier.iter().skip(MOST_KEPT).filter(|&&it| it + 1 < number);
-        let mut unwanted = surplus.chain(later.iter().filter(|&&it| it > number));
-        unwanted.try_for_each(|&it| disk.remove(&folder::mirror_name(it)))?;
+        Listing::read(disk)?.mirrors().filter(|&it| it > id).try_for_each(|it| disk.remove(&it.mirror()))?;
         // One that is left from before may go on where the segment no longer does.
         folder::replace(disk, &name, contents).inspect_err(|_| drop(disk.remove(&name)))?;
         let mirror = Mirror { file: disk.open(&name)?, is_synced: true };
-        voucher(disk, number).into_iter().for_each(|name| drop(disk.open(&name)));
+        voucher(disk, id).into_iter().for_each(|name| drop(disk.open(&name)));
         Ok(mirror)
     }
 
@@ -53,8 +46,8 @@ impl Mirror {
     }
 }
 
-fn voucher(disk: &dyn Disk, number: u64) -> Option<String> {
-    Some(format!("{number:010}.{}{WHOLE}", disk.machine_boot()?))
+fn voucher(disk: &dyn Disk, id: SegmentId) -> Option<String> {
+    Some(format!("{:010}.{}{WHOLE}", id.number, disk.machine_boot()?))
 }
 
 pub fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
@@ -62,37 +55,37 @@ pub fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// A length of its segment past which the mirror proves that no batch was ever acknowledged.
-pub fn whole_length(disk: &dyn Disk, number: u64) -> Option<usize> {
-    voucher(disk, number).filter(|name| disk.list().is_ok_and(|names| names.contains(name)))?;
-    folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok().map(|mirror| mirror.len())
+pub fn whole_length(disk: &dyn Disk, id: SegmentId) -> Option<usize> {
+    voucher(disk, id).filter(|name| disk.list().is_ok_and(|names| names.contains(name)))?;
+    folder::read(disk, &id.mirror(), MAX_FILE).ok().map(|mirror| mirror.len())
 }
 
-/// Removes the mirrors of the segments before this one, and returns how many there were.
-pub fn forget_before(disk: &dyn Disk, number: u64) -> io::Result<usize> {
-    let mut older = folder::mirrors(disk)?.into_iter().filter(|&it| it < number);
-    older.try_fold(0, |count, it| disk.remove(&folder::mirror_name(it)).map(|()| count + 1))
+/// Removes the mirrors of the segments before this one, and returns whether there were any.
+pub fn forget_before(disk: &dyn Disk, first: u64) -> io::Result<bool> {
+    let listing = Listing::read(disk)?;
+    listing.mirrors().filter(|id| id.number < first).try_fold(false, |_, id| disk.remove(&id.mirror()).map(|()| true))
 }
 
 /// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.
 /// `None` if there is no mirror, or if the two are not of one history. A packed file has no frame in common with its mirror.
-pub fn merged(disk: &dyn Disk, number: u64, file: &[u8]) -> Option<Vec<u8>> {
-    merge(disk, number, file, None).map(|(merged, _)| merged)
+pub fn merged(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> Option<Vec<u8>> {
+    merge(disk, id, file, None).map(|(merged, _)| merged)
 }
 
 /// The same for the last segment, whose end no checkpoint shows. If the mirror goes on with more than a torn write, its bytes
 /// follow, so that the damage is found. They are only junk if they begin at the `noted` length and have no sign of a frame.
-pub fn merged_last(disk: &dyn Disk, number: u64, file: &[u8], noted: Option<u64>) -> Option<Vec<u8>> {
-    merge(disk, number, file, noted).map(|(merged, rest)| [merged, rest].concat())
+pub fn merged_last(disk: &dyn Disk, id: SegmentId, file: &[u8], noted: Option<u64>) -> Option<Vec<u8>> {
+    merge(disk, id, file, noted).map(|(merged, rest)| [merged, rest].concat())
 }
 
 /// The merged segment, and what may be damaged frames after it in the mirror.
-fn merge(disk: &dyn Disk, number: u64, file: &[u8], noted: Option<u64>) -> Option<(Vec<u8>, Vec<u8>)> {
-    let mirror = folder::read(disk, &folder::mirror_name(number), MAX_FILE).ok()?;
-    let repaired = recovery::repaired(number, mirror.clone());
-    let own_head = Head::decode(number, file).ok();
+fn merge(disk: &dyn Disk, id: SegmentId, file: &[u8], noted: Option<u64>) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mirror = folder::read(disk, &id.mirror(), MAX_FILE).ok()?;
+    let repaired = recovery::repaired(mirror.clone());
+    let own_head = Head::decode(&id.name(), file).ok();
     let file = if own_head.as_ref().is_some_and(|(head, _)| head.packed) { &[] } else { file };
     let heads =
-        [file, &repaired].map(|bytes| Head::decode(number, bytes).ok().map(|(head, end)| (head, &bytes[..end])));
+        [file, &repaired].map(|bytes| Head::decode(&id.name(), bytes).ok().map(|(head, end)| (head, &bytes[..end])));
     let salt = heads.iter().flatten().next()?.0.salt;
     let mut merged = agreed(heads.map(|head| Some(head?.1)))??.to_vec();
     let spliced = copies::spliced(file, &mirror);

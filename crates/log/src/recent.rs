@@ -6,33 +6,41 @@ use std::collections::VecDeque;
 
 use tiertrack_query::{KeptBatch, Time, Tip};
 
-/// 50 s of a 40-sensor depot in 115 KB. Anything older is read from the last segment.
-const MAX_READINGS: usize = 2048;
+/// At least 50 s of a 40-sensor depot, in 115 KB. At most three minutes of 20,000 sensors that read once a minute, in 3.7 MB.
+/// Anything older is read from the last segment.
+const RECORDS: (usize, usize) = (2048, 65_536);
+const RECORDS_PER_SENSOR: usize = 16;
 
 pub struct Recent {
     /// Every batch logged after this time is here. `None` if every batch is.
     after: Option<Time>,
     batches: VecDeque<KeptBatch>,
-    readings: usize,
+    weight: usize,
+}
+
+/// In readings. One with other records keeps its own copy of the facts.
+fn weight(batch: &KeptBatch) -> usize {
+    let facts = if batch.others.is_empty() { 0 } else { batch.before.1.late.len() / 4 };
+    batch.readings.len() + batch.others.len() + facts
 }
 
 impl Recent {
     pub fn starting_after(after: Option<Time>) -> Recent {
-        Recent { after, batches: VecDeque::new(), readings: 0 }
+        Recent { after, batches: VecDeque::new(), weight: 0 }
     }
 
-    /// Whether a batch of this size is worth offering to [`Recent::push`].
-    pub fn fits(readings: usize) -> bool {
-        readings <= MAX_READINGS
+    /// How many records to keep for so many sensors.
+    pub fn room(sensors: usize) -> usize {
+        (RECORDS_PER_SENSOR * sensors).clamp(RECORDS.0, RECORDS.1)
     }
 
-    pub fn push(&mut self, batch: KeptBatch) {
-        self.readings += batch.readings.len() + batch.others.len();
+    pub fn push(&mut self, batch: KeptBatch, room: usize) {
+        self.weight += weight(&batch);
         self.batches.push_back(batch);
-        while self.readings > MAX_READINGS
+        while self.weight > room
             && let Some(oldest) = self.batches.pop_front()
         {
-            self.readings -= oldest.readings.len() + oldest.others.len();
+            self.weight -= weight(&oldest);
             self.after = Some(oldest.logged_at);
         }
     }
@@ -47,9 +55,7 @@ impl Recent {
     pub fn first_with(&self, present: &Tip, reading_time: Time) -> Option<Time> {
         let reaches = |batch: &&KeptBatch| batch.readings.iter().any(|it| it.reading.time >= reading_time);
         let first = self.batches.iter().find(reaches)?.logged_at;
-        // Each sensor's times rise, so the tip speaks for all that came before.
-        let earlier = self.tip_at(present, first - 1)?;
-        earlier.last.iter().flatten().all(|last| last.time < reading_time).then_some(first)
+        (self.tip_at(present, first - 1)?.newest() < Some(reading_time)).then_some(first)
     }
 
     /// Rewinds the present tip to `time`, if that is recent.

@@ -1,187 +1,215 @@
 //! What is done with a damaged file: it is set aside, and replaced by what can be saved of it.
 //!
-//! Small damage is [repaired](crate::repair), and so is any in a segment that has a [mirror] or a [copy](copies). Otherwise the replacement has a [`Gap`] in its head, and keeps the batches
-//! before the damage. The next segment's checkpoint says how the log goes on. The last segment is given a next one, if the
-//! checkpoint that was saved with the totals is past the damage. Failing that, it keeps the batches after the damage too,
-//! and goes on as if those between had never been logged.
+//! Small damage is [repaired](crate::repair), and so is any in a segment that has a [mirror] or a [copy](copies). Otherwise the
+//! batches before the damage stay as a piece, and the line has a gap up to the next checkpoint. For the last segment that may be the
+//! one which was saved with the totals. Failing that, nothing says what marks the later batches had. So the line is [cut] at the
+//! damage, and they become a branch.
 //!
 //! Each step leaves a folder from which the same steps can start again, so a power cut may come at any point.
 
 use std::io;
-use std::ops::Range;
-
-use tiertrack_query::{Gap, Time};
 
 use crate::checkpoint::Checkpoint;
 use crate::disk::is_out_of_room;
+use crate::names::{Listing, SegmentId};
+use crate::rebase::packed;
 use crate::reserve::with_room;
 use crate::segment::{self, Head, Segment};
-use crate::{Batch, Damage, Disk, Fault, copies, cut, folder, frame, length, mirror, repair};
+use crate::{
+    Batch, Damage, Disk, Fault, branches, copies, cut, folder, frame, length, mirror, repair, switch, unsynced,
+};
 
 /// Deals with the damage that would keep a log from being opened. Files of another format are left as they are.
 pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
-    let segments = folder::span(disk)?;
-    if let Some(last) = segments.clone().next_back() {
-        refuse_other_formats(&folder::segment_name(last), &bytes_of(disk, last)?)?;
+    if let Some(last) = Listing::read(disk)?.line().pop() {
+        refuse_other_formats(&last.name(), &bytes_of(disk, last)?)?;
     }
     recover_note(disk)?;
-    // Last segments that are missing leave no other trace than their mirrors.
-    let mut end = folder::mirrors(disk)?.into_iter().fold(segments.end, |end, it| end + u64::from(it == end));
-    let noted = length::check(disk, end.checked_sub(1))?;
-    while end > segments.start && !recover_last(disk, segments.start..end, noted)? {
-        end -= 1;
+    switch::finish(disk)?;
+    let listing = Listing::read(disk)?;
+    listing.strays().try_for_each(|id| branches::leave(disk, &id.name()))?;
+    let mut line = listing.line();
+    let noted = length::check(disk, line.last().map(|last| last.number))?;
+    while let Some(last) = line.pop() {
+        if recover_last(disk, last, noted)? {
+            let line = [line, vec![last]].concat();
+            let mut absent = line.windows(2).rev().filter(|pair| !listing.has(&pair[0].name()));
+            absent.try_for_each(|pair| recover_sealed(disk, pair[0], pair[1]).map(drop))?;
+            break;
+        }
     }
-    let absent = folder::absent(disk, segments.start..end)?;
-    absent.into_iter().try_for_each(|number| recover_sealed(disk, segments.start..end, number).map(drop))
+    // A marker that a segment must follow has lost that segment, so it gets one that goes on from whatever is left.
+    let listing = Listing::read(disk)?;
+    let (present, absent): (Vec<_>, Vec<_>) = listing.line().into_iter().partition(|id| listing.has(&id.name()));
+    if let Some((last, others)) = absent.split_last() {
+        others.iter().try_for_each(|id| folder::mark(disk, &id.gap_marker()))?;
+        let end = present.last().map(|&id| Segment::read(disk, id)?.recover()).transpose()?.unwrap_or_default().0;
+        let head = Head::new(last.number, end.tip.mark.boot, end).encode();
+        with_room(disk, *last, || folder::replace(disk, &last.name(), &head))?;
+    }
+    unsynced::end(disk)
 }
 
 /// Whether a segment's checksums all match, which is far quicker than decoding it. Returns its head if so.
-pub fn check(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
-    let file = bytes_of(disk, number)?;
-    let Ok((head, mut offset)) = Head::decode(number, &file) else { return Ok(None) };
-    if head.packed && offset == file.len() {
-        return Ok(None);
-    }
-    while offset < file.len() {
-        let Ok((_, end)) = frame::decode(head.salt, &file, offset) else { return Ok(None) };
-        offset = end;
-    }
-    Ok(Some(head))
+pub fn check(disk: &dyn Disk, id: SegmentId) -> io::Result<Option<Head>> {
+    let file = bytes_of(disk, id)?;
+    let Ok((head, start)) = Head::decode(&id.name(), &file) else { return Ok(None) };
+    let end = end_of_good_frames(&head, &file, start);
+    Ok((end == file.len() && !(head.packed && end == start)).then_some(head))
 }
 
-/// Repairs a segment other than the last, if that can be done with no loss. Returns whether it did.
-pub fn repair_sealed(disk: &dyn Disk, number: u64) -> io::Result<bool> {
-    let (file, next) = (bytes_of(disk, number)?, head_or_copy(disk, number + 1)?);
-    let joins_up = |file: &[u8]| {
-        let (Some((head, end)), next) = (read_through(number, file), next.as_ref()) else { return false };
-        head.gap.is_some() || next.is_none_or(|next| next.checkpoint.tip == end.tip)
-    };
-    let fixed = Some(repaired(number, file.clone())).filter(|fixed| *fixed != file && joins_up(fixed));
-    // Only the next checkpoint can show that a mirror is whole. That too may be left only in a mirror.
-    let mirrored_next = || Some(Head::decode(number + 1, &mirror::merged(disk, number + 1, &[])?).ok()?.0);
-    let is_whole = |merged: &Vec<u8>| {
-        let ends = read_through(number, merged).zip(next.clone().or_else(mirrored_next));
-        ends.is_some_and(|((_, end), next)| next.checkpoint.tip == end.tip)
-    };
-    let whole = |own: &[u8]| mirror::merged(disk, number, own).filter(is_whole);
+fn end_of_good_frames(head: &Head, file: &[u8], start: usize) -> usize {
+    std::iter::successors(Some(start), |&at| Some(frame::decode(head.salt, file, at).ok()?.1)).last().unwrap_or(start)
+}
+
+/// Repairs a segment that is no longer appended to, if that can be done with no loss. Returns whether it did.
+pub fn repair_sealed(disk: &dyn Disk, id: SegmentId, next: Option<SegmentId>) -> io::Result<bool> {
+    let (file, next) = (bytes_of(disk, id)?, joined_checkpoint(disk, id, next)?);
+    let is_whole = |file: &[u8]| adds_up(id, file, next.as_ref());
+    let is_sound = |file: &[u8]| is_whole(file) != Some(false);
+    let fixed = Some(repaired(file.clone())).filter(|fixed| *fixed != file && is_sound(fixed));
+    // A mirror may be short, so something must show that it is not.
+    let merged = |own: &[u8]| mirror::merged(disk, id, own).filter(|merged| is_whole(merged) == Some(true));
     // A packed file that has lost its head would pass for another history.
-    let mirrored = || whole(&file).or_else(|| whole(&[])).filter(|_| !joins_up(&file));
+    let mirrored = || merged(&file).or_else(|| merged(&[])).filter(|_| !is_sound(&file));
     let copied = || {
-        let copy = Some(copies::read(disk, number)).filter(|copy| !copy.is_empty() && !joins_up(&file))?;
+        let copy = Some(copies::read(disk, id)).filter(|copy| !copy.is_empty() && !is_sound(&file))?;
         let spliced = copies::spliced(&file, &copy);
-        [repaired(number, copy)].into_iter().chain(spliced).find(|it| joins_up(it))
+        [repaired(copy)].into_iter().chain(spliced).find(|it| is_sound(it))
     };
     match fixed.or_else(mirrored).or_else(copied) {
-        Some(fixed) => replace(disk, number, &file, &fixed, None).map(|()| true),
+        Some(fixed) => replace(disk, id, &file, &fixed).map(|()| true),
         None => Ok(false),
     }
 }
 
-/// Repairs a segment other than the last, or gives it a gap. Returns whether it had damage of its own.
-pub fn recover_sealed(disk: &dyn Disk, segments: Range<u64>, number: u64) -> io::Result<bool> {
-    if repair_sealed(disk, number)? {
-        return Ok(true);
+/// Repairs a segment other than the last, or else takes it off the line. Returns what stands in its place, unless it had no damage of
+/// its own.
+pub fn recover_sealed(disk: &dyn Disk, id: SegmentId, next: SegmentId) -> io::Result<Option<Vec<SegmentId>>> {
+    if repair_sealed(disk, id, Some(next))? {
+        return Ok(Some(vec![id]));
     }
-    let (file, next) = (bytes_of(disk, number)?, head_of(disk, number + 1)?);
-    let adds_up = |file: &[u8]| match (read_through(number, file), &next) {
-        // Fewer readings mean that the file was cut short. Any other mismatch may be the next segment's fault.
-        (Some((head, end)), Some(next)) if head.gap.is_none() => end.tip.mark.count >= next.checkpoint.tip.mark.count,
-        (read, _) => read.is_some(),
-    };
-    if check(disk, number)?.is_some() && adds_up(&file) {
-        return Ok(false);
+    let (file, joined) = (bytes_of(disk, id)?, joined_checkpoint(disk, id, Some(next))?);
+    // Fewer records mean that the file was cut short. Any other mismatch may be the next segment's fault.
+    let is_long_enough = |end: Checkpoint| joined.as_ref().is_none_or(|it| end.tip.mark.count >= it.tip.mark.count);
+    if check(disk, id)?.is_some() && read_through(id, &file).is_some_and(|(_, end)| is_long_enough(end)) {
+        return Ok(None);
     }
-
-    let mut later = (number + 1..segments.end).filter_map(|later| head_or_copy(disk, later).transpose());
-    let after = later.next().ok_or_else(|| Fault::Missing.at(&folder::segment_name(segments.end - 1), 0))??.checkpoint;
-    let (head, mut batches) = (head_of(disk, number)?, good_start(number, &file));
-    let head = head.map_or_else(|| new_head(disk, segments.start, number), Ok)?;
+    let (mut batches, mut saved) = (good_start(id, &file), Vec::new());
+    batches.retain(|batch| joined.as_ref().is_none_or(|next| Some(batch.logged_at) <= next.last_time));
     drop_last_time(&mut batches);
-    let gap = Gap {
-        after: last_time(&head, &batches),
-        to: after.last_time.unwrap_or(-1),
-        newest: after.newest.unwrap_or(-1),
-        end: Default::default(),
-    };
-    rewrite(disk, &file, head, &batches, gap).map(|()| true)
+    // They could not make it good, and a full disk needs their room.
+    forget_guards(disk, id)?;
+    if let Some(Head { checkpoint, .. }) = head_in(id, file.clone()).filter(|_| batches.iter().any(|it| !it.is_empty()))
+    {
+        let from = checkpoint.tip.mark.count;
+        let piece = SegmentId::piece(id.number, from, from + batches.iter().map(|it| it.len() as u64).sum::<u64>());
+        let contents = packed(id.number, checkpoint, &batches)?;
+        with_room(disk, id, || folder::replace(disk, &piece.name(), &contents))?;
+        saved.push(piece);
+    }
+    folder::mark_damaged(disk, &id.name())?;
+    if !id.is_piece() {
+        folder::mark(disk, &id.gap_marker())?;
+    }
+    tracing::error!(file = id.name(), "set aside a damaged segment; what it held must be fetched, or is lost");
+    folder::remove_to_aside(disk, &id.name()).map(|()| Some(saved))
 }
 
-/// Returns whether the last segment is still there. If nothing in it is readable, the log ends before it, like an old copy.
-fn recover_last(disk: &dyn Disk, segments: Range<u64>, noted: Option<(u64, u64)>) -> io::Result<bool> {
-    let number = segments.end - 1;
-    let noted = noted.filter(|it| it.0 == number).map(|it| it.1);
-    let mut file = bytes_of(disk, number)?;
-    // Only a copy of a live folder ends in a packed segment, and that segment is whole.
-    let is_packed = read_through(number, &file).is_some_and(|(head, _)| head.packed);
-    if let Some(merged) = mirror::merged_last(disk, number, &file, noted).filter(|merged| *merged != file && !is_packed)
-    {
+/// Returns whether the line still reaches this far. If nothing in it is readable, the log ends before it, like an old copy.
+fn recover_last(disk: &dyn Disk, id: SegmentId, noted: Option<(u64, u64)>) -> io::Result<bool> {
+    // Only a copy of a live folder, or one that has lost its last segment, ends in a packed one.
+    if !copies::read(disk, id).is_empty() {
+        repair_sealed(disk, id, None)?;
+    }
+    let (name, noted) = (id.name(), noted.filter(|it| it.0 == id.number).map(|it| it.1));
+    let mut file = bytes_of(disk, id)?;
+    let is_packed = read_through(id, &file).is_some_and(|(head, _)| head.packed);
+    if let Some(merged) = mirror::merged_last(disk, id, &file, noted).filter(|merged| *merged != file && !is_packed) {
         match merged.starts_with(&file) {
             // A copy of a live folder may have taken the mirror a moment after the segment.
-            true => mend(disk, number, &file, &merged)?,
-            false => replace(disk, number, &file, &merged, None)?,
+            true => mend(disk, id, &file, &merged)?,
+            false => replace(disk, id, &file, &merged)?,
         }
         file = merged;
     }
-    let opens = |file: &[u8]| Segment::decode(number, file.to_vec()).and_then(|mut it| it.recover()).is_ok();
-    // This comes first, since a flipped bit in the last frame would pass for a torn write.
-    let fixed = repaired(number, file.clone());
-    if fixed != file && opens(&fixed) {
-        return replace(disk, number, &file, &fixed, None).map(|()| true);
-    }
-    if let Ok((head, (_, end))) =
-        Segment::decode(number, file.clone()).and_then(|mut it| Ok((it.head.clone(), it.recover()?)))
+    if let Some(length) = unsynced::from(disk, id.number)?
+        && let Ok((head, start)) = Head::decode(&name, &file)
+        && let end = end_of_good_frames(&head, &file, start)
+        && end >= length
     {
-        if head.packed || is_only_torn(disk, &head, &file, end) {
-            return Ok(true);
-        }
-        return cut::begin(disk).and_then(|()| replace(disk, number, &file, &file[..end], None)).map(|()| true);
+        return mend(disk, id, &file[..length], &file[..end]).map(|()| true);
     }
+    let opened = |file: &[u8]| Segment::decode(&name, file.to_vec()).and_then(|mut it| Ok((it.recover()?.1, it.head)));
+    // This comes first, since a flipped bit in the last frame would pass for a torn write.
+    let fixed = repaired(file.clone());
+    if fixed != file && opened(&fixed).is_ok() {
+        replace(disk, id, &file, &fixed)?;
+        file = fixed;
+    }
+    match opened(&file) {
+        Ok((end, head)) if head.packed || is_only_torn(disk, id, &head, &file, end) => Ok(true),
+        Ok((end, _)) => cut::begin(disk, None).and_then(|()| replace(disk, id, &file, &file[..end])).map(|()| true),
+        Err(_) => cut_at_damage(disk, id, &file),
+    }
+}
 
-    let (own_head, mut batches) = (head_of(disk, number)?, good_start(number, &file));
-    let head = own_head.clone().map_or_else(|| new_head(disk, segments.start, number), Ok)?;
-    if frame::survivors(&file).last().is_none_or(|(_, payload)| payload.as_ptr_range().end != file.as_ptr_range().end) {
-        cut::begin(disk)?;
-    }
-    let mut later = good_end(&file, batches.len());
+fn cut_at_damage(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> io::Result<bool> {
+    let mut batches = good_start(id, file);
+    let later = good_end(file, batches.len());
+    let is_last = |(_, payload): &(bool, &[u8])| payload.as_ptr_range().end == file.as_ptr_range().end;
+    let is_end_lost = later.is_empty() || !frame::survivors(file).last().is_some_and(is_last);
+    let after = |time| Vec::from_iter(later.iter().filter(|batch| Some(batch.logged_at) > time).cloned());
+
     // A next segment must begin past the damage, and past all that stays in this one, or both would hold the same readings.
     let edge = batches.last().into_iter().chain(later.first()).max_by_key(|batch| batch.logged_at);
     let saved =
         edge.zip(folder::read_totals(disk)).filter(|(edge, (saved, _))| saved.last_time >= Some(edge.logged_at));
-    if let Some((&Batch { boot, .. }, (checkpoint, _))) = saved {
-        let rest = Vec::from_iter(later.iter().filter(|batch| Some(batch.logged_at) > checkpoint.last_time).cloned());
-        let next =
-            encode(&Head { number: number + 1, salt: boot ^ head.salt, packed: false, checkpoint, gap: None }, &rest);
-        if read_through(number + 1, &next).is_some() {
-            with_room(disk, number, || folder::replace(disk, &folder::segment_name(number + 1), &next))?;
-            return recover_sealed(disk, segments.start..number + 2, number).map(|_| true);
+    if let Some((edge, (checkpoint, _))) = saved {
+        let (next, rest) =
+            (SegmentId::numbered(Listing::read(disk)?.next_number(Some(id))), after(checkpoint.last_time));
+        let contents = segment::encode(&Head::new(next.number, edge.boot, checkpoint), &rest)?;
+        if read_through(next, &contents).is_some() {
+            if is_end_lost {
+                cut::begin(disk, None)?;
+            }
+            with_room(disk, id, || folder::replace(disk, &next.name(), &contents))?;
+            return recover_sealed(disk, id, next).map(|_| true);
         }
     }
-    let Some(&Batch { logged_at: to, boot, .. }) = later.first() else {
-        if own_head.is_none() && (number > segments.start || number == 0) {
-            tracing::error!(file = folder::segment_name(number), "set aside the last segment, which is unreadable");
-            return folder::remove_to_aside(disk, number).map(|()| false);
+
+    if let Some(first) = later.first() {
+        let left = after(Some(first.logged_at));
+        if left.iter().any(|batch| !batch.is_empty()) {
+            let (branch, contents) =
+                (branches::name(branches::next_id(disk)?), packed(0, Checkpoint::default(), &left)?);
+            with_room(disk, id, || folder::replace(disk, &branch, &contents))?;
         }
-        // Nothing says how far the damage runs, so it can only be cut off.
-        return replace(disk, number, &file, &encode(&head, &batches), head.gap).map(|()| true);
+        cut::begin_to(disk, first.logged_at)?;
+    }
+    if is_end_lost || disk.list()?.iter().any(|name| name == cut::OPEN) {
+        cut::begin(disk, later.last().map(|last| last.logged_at))?;
+    }
+    forget_guards(disk, id)?;
+    let Some(head) = head_in(id, file.to_vec()).filter(|_| !id.is_piece()) else {
+        tracing::error!(file = id.name(), "set aside the last segment, which is unreadable");
+        folder::mark_damaged(disk, &id.name())?;
+        return folder::remove_to_aside(disk, &id.name()).map(|()| false);
     };
-    drop_last_time(&mut batches);
-    let after = last_time(&head, &batches);
-    let to = to.max(after);
-    later.retain(|batch| batch.logged_at > to);
-    batches.extend([Batch::of_readings(to, boot, Vec::new())].into_iter().chain(later));
-    // A depot takes no reading that is more than a minute ahead of it.
-    let newest = head.checkpoint.newest.unwrap_or(-1).max(to.saturating_add(60_000));
-    rewrite(disk, &file, head, &batches, Gap { after, to, newest, end: Default::default() }).map(|()| true)
+    if !later.is_empty() {
+        drop_last_time(&mut batches);
+    }
+    replace(disk, id, file, &segment::encode(&head, &batches)?).map(|()| true)
 }
 
 /// Whether what follows the last good frame cannot have been acknowledged. It is then too short for a batch, or stops short of
 /// the length in its own header, or is missing from a mirror that has every frame.
-fn is_only_torn(disk: &dyn Disk, head: &Head, file: &[u8], end: usize) -> bool {
+fn is_only_torn(disk: &dyn Disk, id: SegmentId, head: &Head, file: &[u8], end: usize) -> bool {
     /// A header, six bytes of log time, a boot, a count, and one byte for each part of a reading.
     const SHORTEST_BATCH: usize = frame::HEADER + 11;
     file.len() - end < SHORTEST_BATCH
         || frame::header(head.salt, file, end).is_ok_and(|(wanted, _)| wanted > file.len())
-        || mirror::whole_length(disk, head.number) == Some(end)
+        || mirror::whole_length(disk, id) == Some(end)
 }
 
 /// Repairs the note, or else puts its copy in its place. With neither, the depot asks the root for a new one.
@@ -215,18 +243,18 @@ fn refuse_other_formats(name: &str, file: &[u8]) -> io::Result<()> {
     }
 }
 
-fn bytes_of(disk: &dyn Disk, number: u64) -> io::Result<Vec<u8>> {
-    or_empty(segment::read_file(disk, number, segment::MAX_FILE))
+fn bytes_of(disk: &dyn Disk, id: SegmentId) -> io::Result<Vec<u8>> {
+    or_empty(folder::read_needed(disk, &id.name(), segment::MAX_FILE))
 }
 
 /// A file that is missing, or that the disk cannot read, has no bytes.
-fn or_empty(file: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+pub fn or_empty(file: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
     file.or_else(|error| if Damage::of(&error).is_some() { Ok(Vec::new()) } else { Err(error) })
 }
 
-pub fn repaired(number: u64, mut file: Vec<u8>) -> Vec<u8> {
+pub fn repaired(mut file: Vec<u8>) -> Vec<u8> {
     let mut offset = repair::first(&mut file);
-    if let Ok((head, _)) = Head::decode(number, &file) {
+    if let Ok((head, _)) = Head::decode("", &file) {
         while let Some(start) = offset.filter(|&start| start < file.len()) {
             offset = repair::frame(head.salt, &mut file, start, head.packed);
         }
@@ -235,19 +263,28 @@ pub fn repaired(number: u64, mut file: Vec<u8>) -> Vec<u8> {
 }
 
 /// A segment's head, even if that needs repair.
-fn head_of(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
-    let mut file = bytes_of(disk, number)?;
+fn head_in(id: SegmentId, mut file: Vec<u8>) -> Option<Head> {
     repair::first(&mut file);
-    Ok(Head::decode(number, &file).ok().map(|(head, _)| head))
+    Head::decode(&id.name(), &file).ok().map(|(head, _)| head)
 }
 
-fn head_or_copy(disk: &dyn Disk, number: u64) -> io::Result<Option<Head>> {
-    Ok(head_of(disk, number)?.or_else(|| Some(Head::decode(number, &copies::read(disk, number)).ok()?.0)))
+/// The checkpoint that a segment must add up to, from whichever of the next one's files has it.
+fn joined_checkpoint(disk: &dyn Disk, id: SegmentId, next: Option<SegmentId>) -> io::Result<Option<Checkpoint>> {
+    let Some(next) = next.filter(|&next| id.joins(next)) else { return Ok(None) };
+    let head = head_in(next, bytes_of(disk, next)?).or_else(|| head_in(next, copies::read(disk, next)));
+    Ok(head.or_else(|| head_in(next, mirror::merged(disk, next, &[])?)).map(|head| head.checkpoint))
+}
+
+/// Whether a segment can be read, and ends where it should. `None` if it can, and nothing says where that is.
+fn adds_up(id: SegmentId, file: &[u8], next: Option<&Checkpoint>) -> Option<bool> {
+    let Some((head, Checkpoint { tip, .. })) = read_through(id, file) else { return Some(false) };
+    let by_next = next.filter(|_| !head.was_damaged()).map(|it| it.tip.mark == tip.mark && it.tip.last == tip.last);
+    by_next.or(head.summary.map(|summary| summary.end == tip.mark))
 }
 
 /// A segment's head and the checkpoint at its end, if all of it can be read.
-fn read_through(number: u64, file: &[u8]) -> Option<(Head, Checkpoint)> {
-    let mut segment = Segment::decode(number, file.to_vec()).ok()?;
+fn read_through(id: SegmentId, file: &[u8]) -> Option<(Head, Checkpoint)> {
+    let mut segment = Segment::decode(&id.name(), file.to_vec()).ok()?;
     let mut end = segment.head.checkpoint.clone();
     while let Some(batch) = segment.next().ok()? {
         end.apply(&batch, |_| ()).ok()?;
@@ -255,24 +292,9 @@ fn read_through(number: u64, file: &[u8]) -> Option<(Head, Checkpoint)> {
     Some((segment.head, end))
 }
 
-/// A head for a segment that has lost its own, from as much as can be read before it.
-fn new_head(disk: &dyn Disk, first: u64, number: u64) -> io::Result<Head> {
-    let mut checkpoint = Checkpoint::default();
-    if let Some(earlier) = (first..number).rev().find_map(|earlier| head_of(disk, earlier).transpose()).transpose()? {
-        let file = bytes_of(disk, earlier.number)?;
-        let fixed =
-            Some(repaired(earlier.number, file.clone())).filter(|it| read_through(earlier.number, it).is_some());
-        checkpoint = earlier.checkpoint;
-        for batch in good_start(earlier.number, &fixed.unwrap_or(file)) {
-            checkpoint.apply(&batch, |_| ()).expect("these batches were applied once already");
-        }
-    }
-    Ok(Head { number, salt: checkpoint.tip.mark.boot.wrapping_add(number), packed: false, checkpoint, gap: None })
-}
-
 /// The batches before the first damage.
-fn good_start(number: u64, file: &[u8]) -> Vec<Batch> {
-    let Ok(mut segment) = Segment::decode(number, file.to_vec()) else { return Vec::new() };
+fn good_start(id: SegmentId, file: &[u8]) -> Vec<Batch> {
+    let Ok(mut segment) = Segment::decode(&id.name(), file.to_vec()) else { return Vec::new() };
     let mut end = segment.head.checkpoint.clone();
     std::iter::from_fn(|| segment.next().ok()?.filter(|batch| end.apply(batch, |_| ()).is_ok())).collect()
 }
@@ -296,64 +318,22 @@ fn drop_last_time(batches: &mut Vec<Batch>) {
     batches.retain(|batch| Some(batch.logged_at) < last);
 }
 
-fn last_time(head: &Head, batches: &[Batch]) -> Time {
-    batches.last().map(|batch| batch.logged_at).or(head.checkpoint.last_time).unwrap_or(-1)
+fn forget_guards(disk: &dyn Disk, id: SegmentId) -> io::Result<()> {
+    [id.mirror(), id.copy()].iter().try_for_each(|name| folder::if_there(disk.remove(name)))?;
+    disk.sync()
 }
 
-/// A head has room for one gap, so a second one is joined to the first.
-fn rewrite(disk: &dyn Disk, old: &[u8], head: Head, batches: &[Batch], new: Gap) -> io::Result<()> {
-    let join = |old: Gap| Gap {
-        after: old.after.min(new.after),
-        to: old.to.max(new.to),
-        newest: old.newest.max(new.newest),
-        ..new
-    };
-    let gap = head.gap.map_or(new, join);
-    let kept = batches.iter().filter(|batch| !gap.holds(batch.logged_at) || batch.is_empty());
-    let file = encode(&Head { gap: Some(gap), ..head.clone() }, &Vec::from_iter(kept.cloned()));
-    replace(disk, head.number, old, &file, Some(gap))
-}
-
-fn encode(head: &Head, batches: &[Batch]) -> Vec<u8> {
-    let mut file = Head { packed: false, ..head.clone() }.encode();
-    for batch in batches {
-        file.extend(frame::encode(head.salt, file.len(), &segment::to_plain(batch)));
-    }
-    file
-}
-
-fn replace(disk: &dyn Disk, number: u64, old: &[u8], new: &[u8], gap: Option<Gap>) -> io::Result<()> {
-    let file = folder::segment_name(number);
-    folder::set_aside(disk, &file, old)?;
-    match gap {
-        Some(Gap { after, to, .. }) => {
-            folder::mark_gap(disk, number)?;
-            tracing::error!(
-                file,
-                from = after + 1,
-                to,
-                "set aside a damaged segment; the readings logged in this range are gone"
-            );
-        }
-        None => tracing::error!(file, "set aside a damaged segment, and repaired it"),
-    }
-    if gap.is_none() {
-        return mend(disk, number, old, new);
-    }
-    let write = || with_room(disk, number, || folder::replace(disk, &file, new));
-    // Its mirror could not make it good.
-    write().or_else(|error| {
-        let has_made_room = is_out_of_room(&error) && disk.remove(&folder::mirror_name(number)).is_ok();
-        if has_made_room { disk.sync().and_then(|()| write()) } else { Err(error) }
-    })
+fn replace(disk: &dyn Disk, id: SegmentId, old: &[u8], new: &[u8]) -> io::Result<()> {
+    folder::set_aside(disk, &id.name(), old)?;
+    tracing::error!(file = id.name(), "set aside a damaged segment, and put what could be saved in its place");
+    mend(disk, id, old, new)
 }
 
 /// Gives a segment back the bytes that it should have. Whatever those were worked out from is still there if this stops
 /// half way, so on a full disk it can be done in place.
-fn mend(disk: &dyn Disk, number: u64, old: &[u8], new: &[u8]) -> io::Result<()> {
-    let file = folder::segment_name(number);
-    match folder::replace(disk, &file, new) {
-        Err(error) if is_out_of_room(&error) => with_room(disk, number, || folder::write_over(disk, &file, old, new)),
+fn mend(disk: &dyn Disk, id: SegmentId, old: &[u8], new: &[u8]) -> io::Result<()> {
+    match folder::replace(disk, &id.name(), new) {
+        Err(error) if is_out_of_room(&error) => with_room(disk, id, || folder::write_over(disk, &id.name(), old, new)),
         outcome => outcome,
     }
 }
@@ -373,19 +353,20 @@ mod tests {
         let (batches, mut saved) = (Vec::from_iter((1..=9).map(batch)), Checkpoint::default());
         batches[..3].iter().for_each(|batch| saved.apply(batch, |_| ()).unwrap());
         // The gap ended before it began, unless it was joined to an earlier one.
-        for (after, lost) in [(8, None), (2, Some(3))] {
+        for (after, lost) in [(8i64, None), (2, Some(3))] {
             let path = tempfile::tempdir().unwrap();
             let disk = Arc::new(Directory::lock(path.path()).unwrap());
-            let head = |number, checkpoint| Head { number, salt: 1, packed: false, checkpoint, gap: None };
-            rewrite(
-                &*disk,
-                &[],
-                head(0, Checkpoint::default()),
-                &batches[..8],
-                Gap { after, to: 3, newest: 3, end: Default::default() },
-            )
-            .unwrap();
-            folder::replace(&*disk, &folder::segment_name(1), &encode(&head(1, saved.clone()), &batches[3..])).unwrap();
+            let [first, second] = [0, 1].map(SegmentId::numbered);
+            let head = Head::new(0, 1, Checkpoint::default());
+            let mut old = frame::begin_file(&segment::with_trailer(&head, Some([after, 3, 3])));
+            for batch in batches[..8].iter().filter(|batch| Some(batch.logged_at) != lost) {
+                old.extend(frame::encode(head.salt, old.len(), &segment::to_plain(batch)));
+            }
+            folder::replace(&*disk, &first.name(), &old)
+                .and_then(|()| folder::mark(&*disk, &first.gap_marker()))
+                .unwrap();
+            let next = segment::encode(&Head::new(1, 0, saved.clone()), &batches[3..]).unwrap();
+            folder::replace(&*disk, &second.name(), &next).unwrap();
             let log = DiskLog::recovering(disk, 600).unwrap().reader();
             for (after, to) in (0..=9).flat_map(|after| (after..=9).map(move |to| (after, to))) {
                 let read = Vec::from_iter(log.scan(after, to).unwrap().map(|batch| batch.unwrap().logged_at));

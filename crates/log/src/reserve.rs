@@ -3,6 +3,7 @@
 use std::io;
 
 use crate::disk::is_out_of_room;
+use crate::names::SegmentId;
 use crate::{Disk, copies};
 
 const NAME: &str = "reserve";
@@ -50,13 +51,13 @@ impl Reserve {
     }
 }
 
-/// Tries a write that recovers segment `number`, giving up the copies of others for it and then the reserve.
-pub fn with_room<T>(disk: &dyn Disk, number: u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+/// Tries a write that recovers a segment, giving up the copies of others for it and then the reserve.
+pub fn with_room<T>(disk: &dyn Disk, id: SegmentId, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     loop {
         match write() {
             Err(error)
                 if is_out_of_room(&error)
-                    && (copies::give_up_some(disk, Some(number))? || Reserve::find(disk).release(disk)) => {}
+                    && (copies::give_up_some(disk, Some(id))? || Reserve::find(disk).release(disk)) => {}
             outcome => return outcome,
         }
     }

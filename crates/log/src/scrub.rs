@@ -4,6 +4,7 @@ use std::io;
 
 use tiertrack_query::{Log, Millis, Time};
 
+use crate::names::SegmentId;
 use crate::segment::{self, Head};
 use crate::{Damage, DiskLog, copies, folder, recovery};
 
@@ -17,17 +18,17 @@ const SMALL_FILES: Millis = 10_000;
 #[derive(Default)]
 pub struct Scrub {
     /// The segments before this one have yet to be checked in this round. The newest go first.
-    end: u64,
+    end: Option<SegmentId>,
     round_at: Option<Millis>,
     small_files_at: Option<Millis>,
     /// Damaged segments, each with its last log time.
-    waiting: Vec<(u64, Time)>,
+    waiting: Vec<(SegmentId, Time)>,
 }
 
 impl Scrub {
     /// How long the next step can wait. Between rounds there is little to do, and waking a process has its cost.
     pub fn rest(&self, log: &DiskLog, now: Millis) -> Millis {
-        let is_busy = !self.waiting.is_empty() || self.round_at.is_none() || self.end > log.reader().segments.start;
+        let is_busy = !self.waiting.is_empty() || self.round_at.is_none() || self.next(log).is_some();
         self.small_files_at.filter(|_| !is_busy).map_or(0, |at| at + SMALL_FILES - now).max(STEP)
     }
 
@@ -42,59 +43,56 @@ impl Scrub {
                 true
             }
         };
+        log.finish_switch()?;
         if is_due(&mut self.small_files_at, SMALL_FILES) {
+            log.rest_if_idle();
             log.survey()?;
             log.renew_guards()?;
             check_note(log)?;
         }
-        let reader = log.reader();
-        let (disk, segments) = (&*reader.disk, reader.segments.clone());
         if let Some(ready) = self.waiting.iter().position(|&(_, end)| Some(end) <= unneeded_to) {
-            let (number, _) = self.waiting.swap_remove(ready);
-            return if segments.contains(&number) { log.recover_segment(number).map(drop) } else { Ok(()) };
+            let (id, _) = self.waiting.swap_remove(ready);
+            return if log.synced.place_of(id).is_ok() { log.recover_segment(id).map(drop) } else { Ok(()) };
         }
-        if self.end <= segments.start {
-            if !is_due(&mut self.round_at, ROUND) || segments.is_empty() {
-                return Ok(());
-            }
-            self.end = segments.end;
+        if self.next(log).is_none() && is_due(&mut self.round_at, ROUND) {
+            self.end = Some(SegmentId::numbered(log.next_number));
         }
-        self.end -= 1;
-        let number = self.end;
-        match recovery::check(disk, number)? {
-            Some(Head { gap: Some(gap), .. }) if gap.after < gap.to && !log.gaps().contains(&gap) => {
-                folder::mark_gap(disk, number).and_then(|()| log.survey())
-            }
+        self.end = self.next(log);
+        let (Some(id), disk) = (self.end, log.synced.disk.clone()) else { return Ok(()) };
+        match recovery::check(&*disk, id)? {
             Some(Head { packed: true, .. }) if log.is_guarded() && disk.has_room_to_spare() => {
-                segment::read_file(disk, number, segment::MAX_FILE).map(|file| copies::keep(disk, number, &file))
+                folder::read_needed(&*disk, &id.name(), segment::MAX_FILE).map(|file| copies::keep(&*disk, id, &file))
             }
             Some(_) => Ok(()),
             None => {
-                tracing::error!(file = folder::segment_name(number), "found a damaged segment");
-                if number + 1 == segments.end {
-                    log.seal_last_segment()?;
-                }
-                if recovery::repair_sealed(disk, number)? {
+                tracing::error!(file = id.name(), "found a damaged segment");
+                let next = log.seal(id)?;
+                if recovery::repair_sealed(&*disk, id, Some(next))? {
                     return log.survey();
                 }
-                let end = Head::read(disk, number + 1).ok().and_then(|next| next.checkpoint.last_time);
-                self.waiting.retain(|waiting| waiting.0 != number);
-                self.waiting.push((number, end.or(log.last_time()).unwrap_or(-1)));
+                let end = Head::read(&*disk, next).ok().and_then(|next| next.checkpoint.last_time);
+                self.waiting.retain(|waiting| waiting.0 != id);
+                self.waiting.push((id, end.or(log.last_time()).unwrap_or(-1)));
                 Ok(())
             }
         }
+    }
+
+    fn next(&self, log: &DiskLog) -> Option<SegmentId> {
+        let (Ok(end) | Err(end)) = log.synced.place_of(self.end?);
+        Some(log.synced.id(end.checked_sub(1)?))
     }
 }
 
 /// Makes the note on disk, and its copy, match the one in memory.
 fn check_note(log: &DiskLog) -> io::Result<()> {
-    let (Some(note), disk) = (log.note(), log.reader().disk) else { return Ok(()) };
-    recovery::recover_note(&*disk)?;
+    let (Some(note), disk) = (log.note(), &*log.synced.disk) else { return Ok(()) };
+    recovery::recover_note(disk)?;
     for name in [folder::NOTE, folder::NOTE_COPY] {
-        match folder::read_note(&*disk, name) {
+        match folder::read_note(disk, name) {
             Ok(Some(found)) if found == note => {}
             Err(error) if Damage::of(&error).is_none() => return Err(error),
-            _ => folder::write_note(&*disk, name, note)?,
+            _ => folder::write_note(disk, name, note)?,
         }
     }
     Ok(())

@@ -25,6 +25,10 @@ pub fn make(disk: &dyn Disk, old: Option<Time>, time: Time) -> io::Result<()> {
     disk.sync()
 }
 
+pub fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(all(disk)?.into_iter().map(|time| format!("{PREFIX}{time}")).collect())
+}
+
 pub fn remove(disk: &dyn Disk) -> io::Result<()> {
-    all(disk)?.into_iter().try_for_each(|time| disk.remove(&format!("{PREFIX}{time}")))
+    names(disk)?.iter().try_for_each(|name| disk.remove(name))
 }

@@ -4,10 +4,12 @@ use std::io;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Batch, Gap, Reading, SensorNo, Time};
+use tiertrack_query::{Batch, MAX_BATCH, Reading, SensorNo, Time};
 use tiertrack_records::{Packer, Unpacker};
 
 use crate::checkpoint::Checkpoint;
+use crate::names::SegmentId;
+use crate::summary::{Summariser, Summary};
 use crate::{Disk, Fault, folder, frame};
 
 /// No segment is longer: a head, what fills a segment, and the batch that overfills it.
@@ -45,8 +47,8 @@ pub(crate) fn trailer<T: DeserializeOwned>(rest: &[u8]) -> Result<(Option<T>, &[
     postcard::take_from_bytes(rest).map(|(trailer, rest)| (Some(trailer), rest)).map_err(|_| Fault::Malformed)
 }
 
-/// Stands in a head that has facts, and no gap to put before them.
-const NO_GAP: Gap = Gap { after: 0, to: -1, newest: -1, end: tiertrack_query::Mark { count: 0, boot: 0 } };
+/// Release 0.3.0 noted in a head the log times that damage had taken from its segment. This stands for none.
+const UNDAMAGED: [Time; 3] = [0, -1, -1];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
@@ -55,74 +57,112 @@ pub struct Head {
     pub packed: bool,
     /// Everything before this segment.
     pub checkpoint: Checkpoint,
-    /// What it lost to damage. This follows the other fields only if there is one.
     #[serde(skip)]
-    pub gap: Option<Gap>,
+    damaged: Option<[Time; 3]>,
+    /// A segment has one if this release packed it.
+    #[serde(skip)]
+    pub summary: Option<Summary>,
 }
 
 impl Head {
+    /// Boot ids are random, so a sender of readings cannot know the salt.
+    pub fn new(number: u64, boot: u64, checkpoint: Checkpoint) -> Head {
+        Head { number, salt: boot.wrapping_add(number), packed: false, checkpoint, damaged: None, summary: None }
+    }
+
+    /// Whether it is what an earlier release could save of a damaged segment.
+    pub fn was_damaged(&self) -> bool {
+        self.damaged.is_some()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        frame::begin_file(&match &self.checkpoint.tip.facts {
-            facts if facts.count == 0 => with_trailer(self, self.gap),
-            facts => with_trailer(self, Some((self.gap.unwrap_or(NO_GAP), facts))),
-        })
+        let later = (self.damaged.unwrap_or(UNDAMAGED), &self.checkpoint.tip.facts, &self.summary);
+        frame::begin_file(&with_trailer(self, Some(later)))
     }
 
     /// Reads no more of the segment than its head, or one page.
-    pub fn read(disk: &dyn Disk, number: u64) -> io::Result<Head> {
-        let mut start = read_file(disk, number, 4096)?;
+    pub fn read(disk: &dyn Disk, id: SegmentId) -> io::Result<Head> {
+        let mut start = folder::read_needed(disk, &id.name(), 4096)?;
         if let Some(end) = frame::first_end(&start).filter(|&end| end > start.len()) {
-            start = read_file(disk, number, end)?;
+            start = folder::read_needed(disk, &id.name(), end)?;
         }
-        Ok(Head::decode(number, &start)?.0)
+        Ok(Head::decode(&id.name(), &start)?.0)
     }
 
-    pub fn decode(number: u64, file: &[u8]) -> io::Result<(Head, usize)> {
-        let name = folder::segment_name(number);
-        let (payload, end) = frame::first(&name, file)?;
-        let malformed = |_| Fault::Malformed.at(&name, 0);
-        let (mut head, rest): (Head, _) = postcard::take_from_bytes(payload).map_err(malformed)?;
-        let (gap, rest) = trailer(rest).map_err(|fault| fault.at(&name, 0))?;
-        head.gap = gap.filter(|&gap| gap != NO_GAP);
-        head.checkpoint.tip.facts = trailer(rest).map_err(|fault| fault.at(&name, 0))?.0.unwrap_or_default();
-        if head.number == number { Ok((head, end)) } else { Err(Fault::Discontinuous.at(&name, 0)) }
+    /// With the offset after it. If `name` is a segment's, the head must have that number.
+    pub fn decode(name: &str, file: &[u8]) -> io::Result<(Head, usize)> {
+        let (payload, end) = frame::first(name, file)?;
+        let decode = || {
+            let (mut head, rest): (Head, _) = postcard::take_from_bytes(payload).map_err(|_| Fault::Malformed)?;
+            let (damaged, rest) = trailer(rest)?;
+            let (facts, rest) = trailer(rest)?;
+            head.damaged = damaged.filter(|&it| it != UNDAMAGED);
+            (head.checkpoint.tip.facts, head.summary) = (facts.unwrap_or_default(), trailer(rest)?.0.flatten());
+            SegmentId::of(name).is_none_or(|id| id.number == head.number).then_some(head).ok_or(Fault::Discontinuous)
+        };
+        decode().map(|head| (head, end)).map_err(|fault| fault.at(name, 0))
     }
 }
 
-pub fn read_file(disk: &dyn Disk, number: u64, limit: usize) -> io::Result<Vec<u8>> {
-    let name = folder::segment_name(number);
-    folder::read(disk, &name, limit)
-        .map_err(|e| if e.kind() == io::ErrorKind::NotFound { Fault::Missing.at(&name, 0) } else { e })
+/// A frame's payload, unless the batch is too large for one.
+pub fn payload(batch: &Batch) -> io::Result<Vec<u8>> {
+    let payload = Some(to_plain(batch)).filter(|it| batch.len() <= MAX_BATCH && it.len() <= frame::MAX_PAYLOAD);
+    payload.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, "the batch is too large"))
+}
+
+/// A whole plain segment.
+pub fn encode(head: &Head, batches: &[Batch]) -> io::Result<Vec<u8>> {
+    let mut file = Head { packed: false, summary: None, ..head.clone() }.encode();
+    for batch in batches {
+        file.extend(frame::encode(head.salt, file.len(), &payload(batch)?));
+    }
+    Ok(file)
 }
 
 /// A segment's bytes, decoded a batch at a time.
 pub struct Segment {
     pub head: Head,
+    name: String,
     file: Vec<u8>,
+    /// Where the frames start.
+    pub start: usize,
     /// Where the frame starts that was last decoded, or failed to be.
     offset: usize,
     /// Where the next plain frame starts.
     next: usize,
+    /// It has no batch that was logged after this.
+    end: Time,
     unpacker: Option<Unpacker>,
 }
 
 impl Segment {
-    pub fn read(disk: &dyn Disk, number: u64) -> io::Result<Segment> {
-        Segment::decode(number, read_file(disk, number, MAX_FILE)?)
+    pub fn read(disk: &dyn Disk, id: SegmentId) -> io::Result<Segment> {
+        Segment::decode(&id.name(), folder::read_needed(disk, &id.name(), MAX_FILE)?)
     }
 
-    pub fn decode(number: u64, file: Vec<u8>) -> io::Result<Segment> {
-        let (head, offset) = Head::decode(number, &file)?;
-        let mut segment = Segment { head, file, offset, next: offset, unpacker: None };
+    pub fn decode(name: &str, file: Vec<u8>) -> io::Result<Segment> {
+        let (head, start) = Head::decode(name, &file)?;
+        let name = name.to_owned();
+        let mut segment =
+            Segment { head, name, file, start, offset: start, next: start, end: Time::MAX, unpacker: None };
         if segment.head.packed {
-            let (body, _) = frame::decode(segment.head.salt, &segment.file, offset).map_err(|f| segment.damage(f))?;
+            let (body, _) = frame::decode(segment.head.salt, &segment.file, start).map_err(|f| segment.damage(f))?;
             segment.unpacker = Some(Unpacker::new(body.to_vec()));
         }
         Ok(segment)
     }
 
+    /// Leaves out what was logged after `time`.
+    pub fn end_at(&mut self, time: Time) {
+        self.end = time;
+    }
+
     /// The next batch or seal. Packed segments have no seals.
     pub fn next(&mut self) -> io::Result<Option<Batch>> {
+        Ok(self.decode_next()?.filter(|batch| batch.logged_at <= self.end))
+    }
+
+    fn decode_next(&mut self) -> io::Result<Option<Batch>> {
         if let Some(unpacker) = &mut self.unpacker {
             return unpacker.next_batch().map_err(|_| self.damage(Fault::Malformed));
         }
@@ -146,6 +186,9 @@ impl Segment {
                 Err(error) => return Err(error),
             }
         }
+        // Packing drops the seals.
+        checkpoint.last_time =
+            checkpoint.last_time.max(self.head.summary.as_ref().map(|it| it.to).filter(|&to| to >= 0));
         Ok((checkpoint, self.offset))
     }
 
@@ -160,16 +203,19 @@ impl Segment {
 
     /// The same batches as a packed file. It is about to replace their only copy, so it is read back first.
     pub fn pack(mut self) -> io::Result<Vec<u8>> {
-        let start = self.next;
-        let mut packer = Packer::default();
-        while let Some(batch) = self.next_records()? {
+        if self.head.packed {
+            return Ok(self.file);
+        }
+        let (mut packer, mut summariser) = (Packer::default(), Summariser::after(&self.head.checkpoint));
+        while let Some(batch) = self.next()? {
+            summariser.push(&batch);
             packer.push(&batch).map_err(|_| self.damage(Fault::Malformed))?;
         }
-        let mut file = Head { packed: true, ..self.head.clone() }.encode();
+        let mut file = Head { packed: true, summary: Some(summariser.finish()), ..self.head.clone() }.encode();
         file.extend(frame::encode(self.head.salt, file.len(), &packer.finish()));
 
-        let mut packed = Segment::decode(self.head.number, file)?;
-        self.next = start;
+        let mut packed = Segment::decode(&self.name, file)?;
+        self.next = self.start;
         loop {
             let batch = self.next_records()?;
             if packed.next()? != batch {
@@ -181,7 +227,12 @@ impl Segment {
         }
     }
 
-    fn next_records(&mut self) -> io::Result<Option<Batch>> {
+    /// All the rest, without seals.
+    pub fn records(&mut self) -> io::Result<Vec<Batch>> {
+        std::iter::from_fn(|| self.next_records().transpose()).collect()
+    }
+
+    pub fn next_records(&mut self) -> io::Result<Option<Batch>> {
         loop {
             match self.next()? {
                 Some(seal) if seal.is_empty() => {}
@@ -192,6 +243,6 @@ impl Segment {
 
     /// Places a fault at the frame last decoded.
     pub fn damage(&self, fault: Fault) -> io::Error {
-        fault.at(&folder::segment_name(self.head.number), self.offset)
+        fault.at(&self.name, self.offset)
     }
 }

@@ -2,9 +2,12 @@
 //!
 //! Each reading is kept with its sensor's reading before it, so an earlier tip is found by undoing batches from the end.
 
+mod own_time_index;
+
 use std::collections::BTreeMap;
 use std::io;
 
+pub use self::own_time_index::OwnTimeIndex;
 use crate::{
     Base, Batch, BatchVisitor, Cut, Filling, Found, Gap, KeptBatch, Log, Logged, Mark, Reading, Rebased, RecordVisitor,
     Remnant, SensorNo, Sought, Time, Tip, gone,
@@ -18,8 +21,7 @@ const BATCHES_IN_A_BRANCH: usize = 16;
 pub struct MemoryLog {
     /// The line. The first starts from the empty log, though it may have no batches.
     runs: Vec<Run>,
-    /// By sensor, the readings of those in order of time.
-    by_own_time: Vec<Vec<Logged>>,
+    by_own_time: OwnTimeIndex,
     /// Each with whether it has been offered.
     branches: BTreeMap<u64, (Vec<Batch>, bool)>,
     cuts: Vec<Cut>,
@@ -89,7 +91,7 @@ impl Default for MemoryLog {
     fn default() -> MemoryLog {
         MemoryLog {
             runs: vec![Run::new(Base::default(), &[])],
-            by_own_time: Vec::new(),
+            by_own_time: OwnTimeIndex::default(),
             branches: BTreeMap::new(),
             cuts: Vec::new(),
             damaged_files: 0,
@@ -140,7 +142,7 @@ impl MemoryLog {
         let (mut place, last) = (0.., self.runs.len() - 1);
         self.runs
             .retain(|run| place.next().is_some_and(|place| place == 0 || place == last) || !run.batches.is_empty());
-        self.by_own_time.iter_mut().for_each(|readings| readings.retain(|it| !gap.holds(it.logged_at)));
+        self.by_own_time.remove(after, to);
         Some(gap)
     }
 
@@ -159,29 +161,12 @@ impl MemoryLog {
         let batches = self.runs.iter().flat_map(move |run| run.after(after)).map(|batch| &batch.kept);
         batches.take_while(move |batch| batch.logged_at <= to)
     }
-
-    fn index(&mut self, batches: &[Batch]) {
-        let mut unsorted = BTreeMap::new();
-        for batch in batches {
-            for Reading { sensor, time, value } in batch.counted() {
-                let sensor = usize::from(sensor);
-                self.by_own_time.resize(self.by_own_time.len().max(sensor + 1), Vec::new());
-                let readings = &mut self.by_own_time[sensor];
-                if readings.last().is_some_and(|last| last.time > time) {
-                    let from = unsorted.entry(sensor).or_insert(readings.len());
-                    *from = readings[..*from].partition_point(|it| it.time <= time);
-                }
-                readings.push(Logged { logged_at: batch.logged_at, time, value });
-            }
-        }
-        unsorted.into_iter().for_each(|(sensor, from)| self.by_own_time[sensor][from..].sort_by_key(|it| it.time));
-    }
 }
 
 impl Log for MemoryLog {
     fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
         self.runs.last_mut().expect("there is always a run").push(&batch);
-        self.index(&[batch]);
+        self.by_own_time.add(&[batch]);
         Ok(())
     }
 
@@ -228,7 +213,7 @@ impl Log for MemoryLog {
     }
 
     fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {
-        Ok(self.by_own_time.get(usize::from(sought.sensor)).and_then(|readings| sought.among(readings)))
+        Ok(sought.among(self.by_own_time.of(sought.sensor)))
     }
 
     fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
@@ -248,9 +233,9 @@ impl Log for MemoryLog {
         let ids = self.branches.last_key_value().map_or(0, |(id, _)| id + 1)..;
         self.branches.extend(ids.zip(left.chunks(BATCHES_IN_A_BRANCH).map(|batches| (batches.to_vec(), false))));
         self.split_off(kept.time);
-        self.by_own_time.iter_mut().for_each(|readings| readings.retain(|it| it.logged_at <= kept.time));
+        self.by_own_time.remove(kept.time, Time::MAX);
         self.runs.push(Run::new(start, batches));
-        self.index(batches);
+        self.by_own_time.add(batches);
         self.totals = base.and_then(|base| base.totals.clone()).or(self.totals.take());
         Ok(())
     }
@@ -261,7 +246,7 @@ impl Log for MemoryLog {
         for Filling { gap, start, batches } in fillings {
             let place = self.runs.partition_point(|run| run.behind.end.count < gap.end.count);
             self.runs.insert(place, Run::new(start, batches));
-            self.index(batches);
+            self.by_own_time.add(batches);
         }
         Ok(is_any)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tiertrack_log::{DiskLog, SEGMENT_BYTES, Scrub};
-use tiertrack_query::{Log, Logged, Remnant};
+use tiertrack_query::{Cut, Log};
 
 use crate::faulty_disk::FaultyDisk;
 use crate::guarded::{append, named, open, read, sample};
@@ -96,7 +96,7 @@ fn a_log_that_is_shortened_with_its_mirror_lists_the_loss() {
         append(&mut open(&disk).unwrap(), 50, 8).unwrap();
         append(&mut open(&disk).unwrap(), 60, 9).unwrap();
         let log = open(&disk).unwrap();
-        assert_eq!(Vec::from_iter(log.cut_ends().iter().map(|cut| (cut.after, cut.to))), [(9, 49)]);
+        assert_eq!(log.cuts(), [Cut { after: 9, to: 10, is_open: true }]);
         assert_eq!(log.damaged_files(), 1);
     }
 }
@@ -125,9 +125,9 @@ fn an_open_cut_reaches_past_all_that_was_lost_though_starts_are_interrupted() {
         disk.state().failing = 0..0;
         drop(open(&disk).unwrap());
         let mut log = open(&disk).unwrap();
-        assert_eq!(log.open_cut_reaches(), Some(60_000), "{step}");
-        append(&mut log, 60_001, 8).unwrap();
-        assert_eq!((log.open_cut_reaches(), open(&disk).unwrap().open_cut_reaches()), (None, None));
+        assert_eq!(log.cuts(), [Cut { after: 9, to: 60_000, is_open: true }], "{step}");
+        log.forget_cuts().unwrap();
+        assert_eq!((log.cuts(), open(&disk).unwrap().cuts()), (vec![], vec![]));
     }
 }
 
@@ -135,7 +135,7 @@ fn an_open_cut_reaches_past_all_that_was_lost_though_starts_are_interrupted() {
 fn an_open_cut_reaches_past_all_that_was_lost_after_a_power_cut() {
     let disk = FaultyDisk::holding(lose_the_last_minute(FaultyDisk::with_only_what_is_synced));
     disk.state().machine_boot = Some("the next".into());
-    assert!((60_000..=65_000).contains(&open(&disk).unwrap().open_cut_reaches().unwrap()));
+    assert!((60_000..=65_000).contains(&open(&disk).unwrap().cuts()[0].to));
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn a_short_last_segment_whose_mirror_is_damaged_too_is_repaired_or_lists_the_los
             }
             let mut log = open(&FaultyDisk::holding(files)).unwrap();
             append(&mut log, 50, 8).unwrap();
-            let is_listed = !(log.gaps().is_empty() && log.cut_ends().is_empty()) && log.damaged_files() > 0;
+            let is_listed = !(log.gaps().is_empty() && log.cuts().is_empty()) && log.damaged_files() > 0;
             assert!(read(&mut log).len() == 10 || is_wide && is_listed, "{kept} {from_end} {is_wide}");
         }
     }
@@ -172,7 +172,7 @@ fn junk_after_the_end_of_a_mirror_is_no_loss() {
         drop(open(&disk).unwrap());
         let mut log = open(&disk).unwrap();
         append(&mut log, 50, 8).unwrap();
-        assert!(log.gaps().is_empty() && log.cut_ends().is_empty(), "{} bytes", junk.len());
+        assert!(log.gaps().is_empty() && log.cuts().is_empty(), "{} bytes", junk.len());
         assert_eq!((read(&mut log).len(), log.damaged_files()), (10, 0));
     }
 }
@@ -194,7 +194,7 @@ fn known_issue_junk_after_the_end_of_a_mirror_is_listed_as_lost_if_its_length_is
 
     let mut log = open(&FaultyDisk::holding(whole)).unwrap();
     append(&mut log, 50, 8).unwrap();
-    assert!(log.cut_ends().is_empty(), "a whole log lists a loss");
+    assert!(log.cuts().is_empty(), "a whole log lists a loss");
 }
 
 #[test]
@@ -207,19 +207,5 @@ fn a_backup_that_took_the_length_last_is_only_an_older_log() {
     }
     let mut log = DiskLog::open(backup.path()).unwrap();
     append(&mut log, 50, 8).unwrap();
-    assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0));
-}
-
-#[test]
-fn a_remnant_outlasts_damage_to_either_of_its_files() {
-    let disk = FaultyDisk::default();
-    let readings = (1..50).rev().map(|n| Logged { logged_at: 1000 * n + n % 7, time: 990 * n, value: n * n % 13 - 6 });
-    let remnant = Remnant { readings: readings.collect(), is_whole: true };
-    sample(&disk, 1).save_remnant(2, &remnant).unwrap();
-    for name in ["remnant.2", "remnant.2.copy"] {
-        let mut files = disk.files();
-        spoil(&mut files, name, 10, 20);
-        let log = open(&FaultyDisk::holding(files)).unwrap();
-        assert_eq!((log.remnant(2).unwrap().as_ref(), log.remnant(1).unwrap()), (Some(&remnant), None));
-    }
+    assert_eq!((log.cuts(), log.damaged_files()), (vec![], 0));
 }

@@ -62,7 +62,7 @@ fn kills_power_cuts_and_full_disks_lose_no_batch_and_no_seal_and_list_nothing() 
         assert!(logged.iter().all(|time| found.contains(time)), "seed {seed}: a batch is gone");
         assert_eq!(log.gaps(), [], "seed {seed}");
         assert!(
-            was_torn || (log.cut_ends(), log.damaged_files()) == (vec![], 0),
+            was_torn || (log.cuts(), log.damaged_files()) == (vec![], 0),
             "seed {seed}: a false loss {:?}",
             disk.files().keys()
         );

@@ -7,7 +7,7 @@ use tiertrack_log::Disk;
 use tiertrack_query::{Log, Reading};
 
 use crate::faulty_disk::FaultyDisk;
-use crate::workload::{Model, Op, open, ops, replayed};
+use crate::workload::{Model, Op, contains, open, ops, replayed};
 
 /// Runs `test` once for each operation on the disk that each of some workloads makes.
 fn at_every_operation(mut test: impl FnMut(&[Op], usize, &mut Rng)) {
@@ -197,7 +197,9 @@ fn after_a_lookup_duplicates_are_told_without_reading_a_file() {
         lookup.step().unwrap();
     }
     log.prime(lookup);
+    // The last segment is read once, and kept.
+    assert!(contains(&log, reading(1)));
     disk.state().reads = 0;
-    (1..400).for_each(|time| assert_eq!(log.contains(reading(time)).unwrap(), time < 300 && time % 3 != 0));
+    (1..400).for_each(|time| assert_eq!(contains(&log, reading(time)), time < 300 && time % 3 != 0));
     assert_eq!(disk.state().reads, 0);
 }

@@ -206,14 +206,18 @@ impl DiskFile for File {
         let length = state.inodes[self.inode].cached.len();
         let own = if state.copies_on_write { 0 } else { length.next_multiple_of(state.block.max(1)) - offset };
         let room = room.saturating_add(own);
-        let may_write_over = self.is_length || state.capacity.is_some();
+        let is_unsynced = offset >= state.inodes[self.inode].durable.len();
+        let may_write_over = self.is_length || state.capacity.is_some() || is_unsynced;
         let (len, outcome) = match state.step() {
             Err(error) => (bytes.len() / 2, Err(error)),
             Ok(()) if room < bytes.len() => (room, Err(ErrorKind::StorageFull.into())),
             Ok(()) => (bytes.len(), Ok(())),
         };
         let inode = &mut state.inodes[self.inode];
-        assert!(offset == length || (offset < length && may_write_over), "with room, the log only ever appends");
+        assert!(
+            offset == length || (offset < length && may_write_over),
+            "with room, the log never writes over what is synced"
+        );
         inode.cached.splice(offset..length.min(offset + len), bytes[..len].iter().copied());
         // Writing what the disk has already puts it at no more risk than an append puts the rest of its block.
         let durable = inode.durable.iter().take(length).skip(offset);

@@ -7,7 +7,7 @@ use tiertrack_query::Log;
 
 use crate::copies::{COPY, MIRROR, SEGMENT, old_files, spoil};
 use crate::faulty_disk::FaultyDisk;
-use crate::guarded::{append, named, open, read, sample};
+use crate::guarded::{append, named, offer_as_they_were, open, read, sample};
 
 fn fill(disk: &FaultyDisk) {
     let used = disk.state().used();
@@ -58,7 +58,11 @@ fn a_segment_that_cannot_be_made_good_gets_its_gap_on_a_full_disk() {
         let disk = FaultyDisk::holding(files);
         fill(&disk);
         let mut log = open(&disk).unwrap();
-        assert_eq!((read(&mut log).last().unwrap().0, log.gaps().len(), log.damaged_files()), (last, 1, 1));
+        read(&mut log);
+        disk.state().capacity = None;
+        offer_as_they_were(&mut log);
+        let (end, losses) = (read(&mut log).last().unwrap().0, log.gaps().len() + log.cuts().len());
+        assert_eq!((end, losses, log.damaged_files()), (last, 1, 1));
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tiertrack_log::{Disk, DiskLog};
-use tiertrack_query::{Log, Reading, Time};
+use tiertrack_query::{Batch, Cut, Log, Reading, Time};
 
 use crate::faulty_disk::FaultyDisk;
 
@@ -40,6 +40,17 @@ pub fn read(log: &mut DiskLog) -> Vec<(Time, Vec<Reading>)> {
     }
 }
 
+/// Logs each branch again at its own log times, as a depot would after a cut.
+pub fn offer_as_they_were(log: &mut DiskLog) {
+    for id in log.branches() {
+        let end = log.last_time();
+        for batch in log.branch(id).unwrap().into_iter().filter(|batch| Some(batch.logged_at) > end) {
+            log.append_batch(Batch { boot: 99, ..batch }).unwrap();
+        }
+        log.mark_offered(id).unwrap();
+    }
+}
+
 /// Overwrites a stretch of any length, which runs to the end of the file as often as not.
 fn ruin(bytes: &mut [u8], rng: &mut Rng) {
     let start = rng.usize(5..bytes.len() - 8);
@@ -49,7 +60,7 @@ fn ruin(bytes: &mut [u8], rng: &mut Rng) {
 }
 
 #[test]
-fn damage_of_any_width_in_a_segment_that_the_totals_have_not_passed_loses_nothing() {
+fn damage_of_any_width_in_any_segment_loses_nothing() {
     let (disk, rng) = (FaultyDisk::default(), &mut Rng::with_seed(1));
     let mut log = sample(&disk, 100);
     let (files, truth) = (disk.files(), read(&mut log));
@@ -119,11 +130,10 @@ fn a_mirror_brings_back_no_batch_whose_write_failed_and_a_power_cut_loses_none_t
 }
 
 #[test]
-fn mirrors_go_once_the_totals_have_passed_them_and_are_few_if_those_stand_still() {
+fn a_mirror_goes_once_its_segment_has_a_copy() {
     let disk = FaultyDisk::default();
-    let mut log = sample(&disk, 1000);
-    assert_eq!(named(&disk.files(), ".mirror").len(), 17);
-    log.save_totals(1000, b"totals").unwrap();
+    sample(&disk, 1000);
+    assert_eq!(named(&disk.files(), ".copy").len() + 1, named(&disk.files(), ".log").len());
     assert_eq!(named(&disk.files(), ".mirror").len(), 1);
 }
 
@@ -144,16 +154,6 @@ fn a_full_disk_has_room_for_notes_again_and_again_but_not_for_readings() {
 }
 
 #[test]
-fn a_full_disk_gives_up_its_older_mirrors_for_readings() {
-    let disk = FaultyDisk::default();
-    let mut log = sample(&disk, 100);
-    let used = disk.state().used();
-    disk.state().capacity = Some(used);
-    append(&mut log, 101, 7).unwrap();
-    assert_eq!(named(&disk.files(), ".mirror").len(), 1);
-}
-
-#[test]
 fn the_last_segment_of_a_long_outage_is_made_good_too() {
     let disk = FaultyDisk::default();
     let mut log = sample(&disk, 1000);
@@ -164,7 +164,7 @@ fn the_last_segment_of_a_long_outage_is_made_good_too() {
 }
 
 #[test]
-fn any_number_of_last_segments_are_brought_back_from_their_mirrors() {
+fn any_number_of_last_segments_are_brought_back_from_their_mirrors_and_copies() {
     for batches in [5, 100] {
         let disk = FaultyDisk::default();
         let truth = read(&mut sample(&disk, batches));
@@ -201,7 +201,7 @@ fn a_short_mirror_does_not_pass_for_the_whole_of_a_segment_that_has_a_gap() {
 }
 
 #[test]
-fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_until_the_next_batch() {
+fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_that_reaches_all_that_was_lost() {
     let disk = FaultyDisk::default();
     let mut log = sample(&disk, 5);
     let before = disk.files();
@@ -215,7 +215,7 @@ fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_until_the_next_batch() {
         drop(open(&disk).unwrap());
         append(&mut open(&disk).unwrap(), 50, 8).unwrap();
         let log = open(&disk).unwrap();
-        assert_eq!(Vec::from_iter(log.cut_ends().iter().map(|cut| (cut.after, cut.to))), [(5, 49)]);
+        assert_eq!(log.cuts(), [Cut { after: 5, to: 10, is_open: true }]);
         assert_eq!((log.damaged_files(), log.gaps()), (1, vec![]));
     }
 
@@ -223,5 +223,5 @@ fn damage_that_runs_to_the_end_past_the_mirror_is_a_cut_until_the_next_batch() {
     files.insert("length".into(), before["length"].clone());
     let mut log = open(&FaultyDisk::holding(files)).unwrap();
     append(&mut log, 50, 8).unwrap();
-    assert_eq!((log.cut_ends(), log.damaged_files()), (vec![], 0), "a write that stops short is only torn");
+    assert_eq!((log.cuts(), log.damaged_files()), (vec![], 0), "a write that stops short is only torn");
 }

@@ -8,6 +8,8 @@ mod faults;
 mod faulty_disk;
 mod full_disk;
 mod guarded;
+mod lines;
 mod real_disk;
+mod rebases;
 mod recovery;
 mod workload;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tiertrack_log::{DiskLog, Scrub};
-use tiertrack_query::{Log, Reading, Replayed, Time};
+use tiertrack_query::{Found, Log, Reading, Replayed, Time};
 
 use crate::faulty_disk::FaultyDisk;
-use crate::workload::replayed;
+use crate::guarded::offer_as_they_were;
+use crate::workload::{contains, replayed, written};
 
 type Files = BTreeMap<String, Vec<u8>>;
 type Batches = Vec<(Time, Vec<Replayed>)>;
@@ -84,22 +85,31 @@ fn two_hundred_flipped_bits_in_each_kind_of_file_lose_nothing() {
     }
 }
 
-/// Checks that exactly the batches in the log's gaps are gone, and that it carries on. Returns their log times.
+fn is_listed(log: &DiskLog, time: Time) -> bool {
+    let is_cut = log.cuts().iter().any(|cut| cut.after < time && (time <= cut.to || cut.is_open));
+    is_cut || log.gaps().iter().any(|gap| gap.holds(time))
+}
+
+/// Checks that exactly the batches in the log's gaps and cuts are gone, and that it carries on. Returns their log times.
 fn check_losses(disk: &FaultyDisk, truth: &Batches) -> Vec<Time> {
     let mut log = open(disk).unwrap();
     let readings = |(time, batch): &(Time, Vec<Replayed>)| (*time, Vec::from_iter(batch.iter().map(|it| it.reading)));
+    read(&mut log);
+    for (mark, batch) in written(&log, -1, Time::MAX) {
+        assert_eq!(mark.after(&batch).count as Time, batch.logged_at / 10 * 3, "a mark has a second meaning");
+    }
+    offer_as_they_were(&mut log);
     let (kept, gaps) = (read(&mut log), log.gaps());
-    let (lost, due): (Vec<_>, Vec<_>) =
-        truth.iter().map(readings).partition(|it| gaps.iter().any(|gap| gap.holds(it.0)));
+    let (lost, due): (Vec<_>, Vec<_>) = truth.iter().map(readings).partition(|it| is_listed(&log, it.0));
     assert_eq!(Vec::from_iter(kept.iter().map(readings)), due, "{gaps:?}");
     assert!(log.damaged_files() > 0);
     for (time, readings) in &lost {
-        assert!(gaps.iter().any(|gap| gap.holds(*time) && gap.newest >= readings[0].time));
-        assert!(!log.contains(readings[0]).unwrap());
+        let is_absent = log.find(0, readings[0].time).unwrap() == Found::Absent;
+        assert_eq!(is_absent, !gaps.iter().any(|gap| gap.holds(*time)));
     }
     for (time, readings) in &due {
         assert_eq!(log.tip_at(*time).unwrap().last[0].map(|last| last.value), Some(readings[0].value));
-        assert!(log.contains(readings[0]).unwrap());
+        assert!(contains(&log, readings[0]));
     }
     for time in (LAST_TIME + 1..).take(60) {
         log.append(time, 8, &[Reading { sensor: 0, time, value: 0 }]).unwrap();
@@ -181,11 +191,11 @@ fn damage_at_the_end_of_the_last_segment_leaves_each_reading_in_one_place() {
             drop(open(&disk));
             let mut log = open(&disk.after_power_cut(rng)).unwrap();
             log.append(LAST_TIME + 10, 8, &[]).unwrap();
-            let (kept, gaps) = (read(&mut log), [log.gaps(), log.cut_ends()].concat());
-            let due = Vec::from_iter(truth.iter().filter(|it| !gaps.iter().any(|gap| gap.holds(it.0))).cloned());
+            let (kept, gaps) = (read(&mut log), (log.gaps(), log.cuts()));
+            let due = Vec::from_iter(truth.iter().filter(|it| !is_listed(&log, it.0)).cloned());
             assert_eq!(kept, due, "saved at {saved_at}, {gaps:?}");
             assert!(kept.len() + 3 >= truth.len(), "saved at {saved_at}, {gaps:?}");
-            assert!(log.reader().damaged_gaps().unwrap().iter().all(|(_, gap)| gap.after <= gap.to));
+            assert!(log.gaps().iter().all(|gap| gap.after < gap.to));
             if (saved_at, bytes) == (LAST_TIME, PAST_A_HEADER) {
                 assert_eq!(log.tip().last[0].unwrap().time, LAST_TIME, "the totals know how the log ended");
             }

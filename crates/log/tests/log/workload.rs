@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tiertrack_log::DiskLog;
-use tiertrack_query::{Batch, Heard, Log, MAX_VALUE, Mark, MemoryLog, Reading, Record, Replayed, Time};
+use tiertrack_query::{Batch, Found, Heard, Log, MAX_VALUE, Mark, MemoryLog, Reading, Record, Replayed, Time};
 
 use crate::faulty_disk::FaultyDisk;
 
@@ -79,7 +79,11 @@ pub fn replayed(log: &dyn Log, after: Time, to: Time) -> io::Result<Vec<(Time, V
     Ok(batches)
 }
 
-fn written(log: &dyn Log, after: Time, to: Time) -> Vec<(Mark, Batch)> {
+pub fn contains(log: &dyn Log, reading: Reading) -> bool {
+    matches!(log.find(reading.sensor, reading.time).unwrap(), Found::There(it) if it.value == reading.value)
+}
+
+pub fn written(log: &dyn Log, after: Time, to: Time) -> Vec<(Mark, Batch)> {
     let mut batches = Vec::new();
     let visit = &mut |mark, batch: &Batch| {
         batches.push((mark, batch.clone()));
@@ -126,10 +130,10 @@ impl Model {
             assert_eq!(written(log, time, to), written(&self.log, time, to));
 
             let reading = readings[rng.usize(..readings.len())].reading;
-            assert!(log.contains(reading).unwrap());
-            assert!(!log.contains(Reading { value: reading.value + 1, ..reading }).unwrap());
+            assert!(contains(log, reading));
+            assert!(!contains(log, Reading { value: reading.value + 1, ..reading }));
             let earlier = Reading { time: reading.time - 1, ..reading };
-            assert!(!log.contains(earlier).unwrap() || self.log.contains(earlier).unwrap());
+            assert!(!contains(log, earlier) || contains(&self.log, earlier));
 
             let first = rest.iter().find(|(_, batch)| batch.iter().any(|r| r.reading.time >= reading.time));
             assert_eq!(log.before(reading.time), first.unwrap().0 - 1);

@@ -101,17 +101,8 @@ pub struct Rebased {
 impl Rebased {
     /// It is an `InvalidInput` if the base is behind what stays, or if the batches cannot follow it.
     pub fn plan(log: &dyn Log, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<Rebased> {
-        let (gaps, mut time) = (log.gaps(), shared.min(log.last_time().unwrap_or(-1)));
-        time = time.min(base.map_or(time, |base| base.time));
-        let kept = loop {
-            match log.base_at(time) {
-                _ if time < 0 => break Base::default(),
-                Err(error) if is_gone(&error) => {
-                    time = gaps.iter().rfind(|it| it.after < time).map_or(-1, |it| it.after)
-                }
-                kept => break kept?,
-            }
-        };
+        let (gaps, time) = (log.gaps(), shared.min(log.last_time().unwrap_or(-1)));
+        let kept = last_base_by(log, time.min(base.map_or(time, |base| base.time)))?;
         let start = match base {
             None => kept.clone(),
             Some(base) if base.tip.mark == kept.tip.mark => Base { time: base.time, ..kept.clone() },
@@ -124,7 +115,11 @@ impl Rebased {
         let mut end = start.clone();
         match base {
             Some(_) => end.advance(batches)?,
-            None => batches.iter().try_for_each(|batch| end.take(batch))?,
+            None => {
+                let is_in_gap = gaps.iter().any(|gap| kept.time < gap.to && gap.after < shared);
+                ensure(batches.is_empty() || !is_in_gap, "batches follow a place in a gap")?;
+                batches.iter().try_for_each(|batch| end.take(batch))?;
+            }
         }
         Ok(Rebased { leaves_gap: gaps.iter().any(|gap| gap.to > kept.time), kept, start, end })
     }
@@ -172,6 +167,19 @@ impl<'a> Filling<'a> {
     }
 }
 
+/// The base at `time`, or else at the start of the gap that hides that.
+fn last_base_by(log: &(impl Log + ?Sized), mut time: Time) -> io::Result<Base> {
+    while time >= 0 {
+        match log.base_at(time) {
+            Err(error) if is_gone(&error) => {
+                time = log.gaps().iter().rfind(|it| it.after < time).map_or(-1, |it| it.after)
+            }
+            base => return base,
+        }
+    }
+    Ok(Base::default())
+}
+
 pub(super) fn holds(log: &(impl Log + ?Sized), mark: Mark, logged_at: Time) -> io::Result<bool> {
     let end = log.tip().mark;
     // A boot appends to one line only, so a later mark of it vouches for an earlier.
@@ -189,22 +197,19 @@ pub(super) fn holds(log: &(impl Log + ?Sized), mark: Mark, logged_at: Time) -> i
 pub(super) fn shared_with(log: &(impl Log + ?Sized), marks: &[Mark]) -> io::Result<Time> {
     let Some(own) = log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))? else { return Ok(-1) };
     let count = marks.iter().filter(|mark| mark.boot == own.boot).fold(0, |most, it| it.count.max(most)).min(own.count);
-    let (gaps, mut shared) = (log.gaps(), -1);
+    let (goes_on, mut shared) = (marks.iter().any(|mark| mark.count > count), -1);
     let mut unknown = 0..log.last_time().map_or(0, |time| time + 1);
     // Most lines part near their ends, so the search goes back from there in steps that double.
     let mut step = 1;
     while !unknown.is_empty() {
         let time = unknown.start.midpoint(unknown.end - 1).max(unknown.end - step);
-        let tip = match log.tip_at(time) {
-            Err(error) if is_gone(&error) => match gaps.iter().rfind(|gap| gap.after < time) {
-                Some(gap) if gap.after >= 0 => log.tip_at(gap.after)?,
-                _ => Tip::default(),
-            },
-            tip => tip?,
-        };
+        let tip = last_base_by(log, time)?.tip;
         let last_logged_at = tip.last_logged_at().unwrap_or(-1);
-        if tip.mark.count <= count {
-            (shared, unknown.start) = (last_logged_at, if tip.mark.count == count { unknown.end } else { time + 1 });
+        if tip.mark.count == count {
+            // The other line may have more at that log time.
+            return Ok(last_base_by(log, last_logged_at - Time::from(goes_on))?.time);
+        } else if tip.mark.count < count {
+            (shared, unknown.start) = (last_logged_at, time + 1);
         } else {
             (unknown.end, step) = (last_logged_at.min(time), step.saturating_mul(2).max(1000));
         }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::io;
 
 use tiertrack_log::Reader;
-use tiertrack_query::{Layout, Reading, Time};
+use tiertrack_query::{Batch, Layout, Reading, Time};
 
 use super::parse::Thousandths;
 
@@ -40,9 +40,21 @@ pub struct Csv {
 
 impl Csv {
     pub fn new(reader: &Reader, layout: &Layout, selection: Selection) -> io::Result<Csv> {
-        let after = selection.from.map_or(Time::MIN, |from| from.saturating_sub(1));
-        let rows = reader.scan(after, selection.to.unwrap_or(Time::MAX))?.flat_map(|batch| match batch {
-            Ok(batch) => Vec::from_iter(batch.readings.iter().map(|&reading| Ok((batch.logged_at, reading)))),
+        Csv::followed_by(reader, Vec::new(), layout, selection)
+    }
+
+    /// The same, with `more` batches after those of the log's line.
+    pub fn followed_by(
+        reader: &Reader,
+        mut more: Vec<Batch>,
+        layout: &Layout,
+        selection: Selection,
+    ) -> io::Result<Csv> {
+        let (after, to) =
+            (selection.from.map_or(Time::MIN, |from| from.saturating_sub(1)), selection.to.unwrap_or(Time::MAX));
+        more.retain(|batch| after < batch.logged_at && batch.logged_at <= to);
+        let rows = reader.scan(after, to)?.chain(more.into_iter().map(Ok)).flat_map(|batch| match batch {
+            Ok(batch) => Vec::from_iter(batch.counted().map(|reading| Ok((batch.logged_at, reading)))),
             Err(error) => vec![Err(error)],
         });
         let wanted = |name: &&String| selection.sensor.as_ref().is_none_or(|only| only == *name);

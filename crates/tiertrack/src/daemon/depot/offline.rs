@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tiertrack_depot::layout_in_note;
 use tiertrack_log::{Directory, DiskLog, Reader};
-use tiertrack_query::{Gap, Layout, Log, Time};
+use tiertrack_query::{Layout, Log, Time};
 use tracing::subscriber::{NoSubscriber, set_default};
 
 use super::csv::{Csv, Selection};
@@ -47,48 +47,65 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             new_damage(&dir, &reader)?
                 .iter()
                 .for_each(|file| eprintln!("{file} is damaged. What can be saved of it is shown."));
-            // A gap at the start may only have been trimmed.
-            let damaged = reader.damaged_gaps()?;
-            let is_damage = |gap: &Gap| gap.after >= 0 || damaged.iter().any(|(_, it)| it.after < 0 && it.to >= 0);
-            for gap in log.gaps().into_iter().filter(is_damage).chain(log.cut_ends()) {
-                eprintln!("Damage has taken what was logged from {} to {}.", gap.after + 1, gap.to);
-            }
+            absences(&log)?.iter().for_each(|absence| eprintln!("{absence}"));
             let mut out = io::stdout().lock();
-            match Csv::new(&reader, &layout, selection)?.try_for_each(|piece| out.write_all(piece?.as_bytes())) {
+            let left = log.branches().into_iter().map(|id| log.branch(id)).collect::<io::Result<Vec<_>>>()?.concat();
+            match Csv::followed_by(&reader, left, &layout, selection)?
+                .try_for_each(|piece| out.write_all(piece?.as_bytes()))
+            {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 outcome => Ok(outcome?),
             }
         }
         Command::Verify { dir } => {
             // This comes first, so that a running depot cannot give it more than the segments have.
-            let mended = draft(&dir).map(|log| (log.reader(), log.cut_ends()));
+            let mended = draft(&dir).and_then(|log| Ok((log.reader(), absences(&log)?)));
             let reader = Directory::inspect(&dir).and_then(|folder| Reader::open(Arc::new(folder)));
             let reader = reader.with_context(|| cannot_read(&dir))?;
             describe(&dir, &reader)?;
             let (mut readings, mut times) = (0, None);
             for batch in reader.scan(Time::MIN, Time::MAX)? {
                 let batch = batch?;
-                readings += batch.readings.len();
+                readings += batch.counted().count();
                 times.get_or_insert((batch.logged_at, 0)).1 = batch.logged_at;
             }
             reader.verify_end()?;
-            let (mended, cuts) = mended?;
+            let (mended, absences) = mended?;
             let damaged = new_damage(&dir, &mended)?;
             anyhow::ensure!(damaged.is_empty(), "{} is damaged at its end", damaged.join(", "));
             let span = times.map(|(first, last)| format!(", logged from {first} to {last}")).unwrap_or_default();
-            println!("sound: {readings} readings kept of {} ever logged{span}", reader.tip().readings());
+            println!("sound: {readings} readings kept{span}");
             if let more @ 1.. = mended.tip().readings().saturating_sub(reader.tip().readings()) {
                 println!("{more} more are only in a mirror, as they can be in a copy of a running depot's folder");
             }
-            for (file, gap) in reader.damaged_gaps()?.into_iter().filter(|(_, gap)| gap.after < gap.to) {
-                println!("{file} was damaged, and lacks the readings logged from {} to {}", gap.after + 1, gap.to);
-            }
-            for gap in cuts {
-                println!("its end was once lost, with any readings logged from {} to {}", gap.after + 1, gap.to);
-            }
+            absences.iter().for_each(|absence| println!("{absence}"));
             Ok(())
         }
     }
+}
+
+/// A sentence for each part of the log that is not in its place.
+fn absences(log: &DiskLog) -> io::Result<Vec<String>> {
+    let mut absences = Vec::new();
+    for gap in log.gaps() {
+        let cause =
+            if log.damaged_files() > 0 { "damaged, trimmed or never fetched" } else { "trimmed or never fetched" };
+        absences.push(format!(
+            "This folder lacks what was logged from {} to {}: it was {cause}.",
+            gap.after + 1,
+            gap.to
+        ));
+    }
+    for cut in log.cuts() {
+        let to = if cut.is_open { "the end".to_owned() } else { cut.to.to_string() };
+        absences.push(format!("Damage has taken what was logged from {} to {to}.", cut.after + 1));
+    }
+    let lost = log.tip().facts.lost.iter();
+    absences.extend(lost.map(|(from, to)| format!("Damage has taken what was logged from {from} to {to}.")));
+    if !log.branches().is_empty() {
+        absences.push("Some readings wait to be logged again. A dump has them last, and may have them twice.".into());
+    }
+    Ok(absences)
 }
 
 fn cannot_read(dir: &Path) -> String {

@@ -1,0 +1,149 @@
+//! Finds a reading by its own time in the segments that are finished.
+//!
+//! A binary search finds the last checkpoint that is wholly older than the time, and that speaks for all before it. Of the later
+//! segments, the [summaries](crate::summary) say which could hold something nearer, and those are decoded, most promising first.
+//! Searches come by the thousand, next to each other, so what is decoded is kept until they stop.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
+use std::io;
+use std::sync::{Arc, MutexGuard};
+
+use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Tip};
+
+use crate::Reader;
+use crate::names::SegmentId;
+use crate::segment::Head;
+
+/// In readings, of 24 bytes each. That is a dozen segments of a 40-sensor depot, or three of one with 20,000.
+const WHOLE_SEGMENTS: usize = 1 << 20;
+/// Likewise. A logger's memory is one sensor's readings over many segments: this is a year of them at one a minute.
+const SINGLE_SENSORS: usize = 1 << 19;
+/// In sensors, of 32 bytes each.
+const CHECKPOINTS: usize = 1 << 17;
+
+#[derive(Default)]
+pub struct Cache {
+    segments: Bounded<SegmentId, Arc<OwnTimeIndex>, WHOLE_SEGMENTS>,
+    sensors: Bounded<(SegmentId, SensorNo), Arc<[Logged]>, SINGLE_SENSORS>,
+    checkpoints: Bounded<SegmentId, Arc<Tip>, CHECKPOINTS>,
+    /// How many segments have been decoded for it.
+    pub decoded: u64,
+}
+
+/// Forgets its oldest entries once they weigh more than `MOST` together, but never the last.
+struct Bounded<K, V, const MOST: usize> {
+    entries: HashMap<K, V>,
+    weights: VecDeque<(K, usize)>,
+    weight: usize,
+}
+
+impl<K, V, const MOST: usize> Default for Bounded<K, V, MOST> {
+    fn default() -> Self {
+        Bounded { entries: HashMap::new(), weights: VecDeque::new(), weight: 0 }
+    }
+}
+
+impl<K: Copy + Eq + Hash, V: Clone, const MOST: usize> Bounded<K, V, MOST> {
+    /// What an entry weighs for its key and its place.
+    const OVERHEAD: usize = 6;
+
+    fn get(&self, key: K) -> Option<V> {
+        self.entries.get(&key).cloned()
+    }
+
+    fn insert(&mut self, key: K, weight: usize, value: V) -> V {
+        if self.entries.insert(key, value.clone()).is_none() {
+            self.weight += weight + Self::OVERHEAD;
+            while self.weight > MOST
+                && let Some((oldest, weight)) = self.weights.pop_front()
+            {
+                self.entries.remove(&oldest);
+                self.weight -= weight;
+            }
+            self.weights.push_back((key, weight + Self::OVERHEAD));
+        }
+        value
+    }
+}
+
+impl Reader {
+    /// The nearer of `nearest` and what the segments from `first` on hold, leaving out the last segment.
+    pub(crate) fn search(
+        &self,
+        sought: Sought,
+        first: usize,
+        mut nearest: Option<Logged>,
+    ) -> io::Result<Option<Logged>> {
+        let older = self.last_segment_where(|start| {
+            start.logged_at <= sought.after || (start.newest < Some(sought.time) && start.logged_at <= sought.to)
+        })?;
+        if let Some(older) = older.filter(|&older| sought.side == Side::Before && older > first) {
+            let last = self.checkpoint(older)?.last_of(sought.sensor);
+            nearest = sought.nearer(nearest, last.filter(|last| last.logged_at > sought.after));
+        }
+        let distance =
+            |found: Option<Logged>| found.and_then(|it| sought.distance(it.time, it.time)).unwrap_or(u64::MAX);
+        let (mut candidates, limit) = (Vec::new(), distance(nearest));
+        for place in older.unwrap_or(0).max(first)..self.len().saturating_sub(1) {
+            if self.start(place)?.logged_at > sought.to {
+                break;
+            }
+            candidates.extend(self.summary(place)?.distance(sought).filter(|&it| it < limit).map(|it| (it, place)));
+        }
+        while let Some(&(_, place)) = candidates.iter().min() {
+            nearest = sought.nearer(nearest, sought.among(&self.readings_of(place, sought.sensor)?));
+            let limit = distance(nearest);
+            candidates.retain(|other| other.0 < limit && other.1 != place);
+        }
+        Ok(nearest)
+    }
+
+    pub(crate) fn checkpoint(&self, place: usize) -> io::Result<Arc<Tip>> {
+        let id = self.id(place);
+        if let Some(tip) = self.cache().checkpoints.get(id) {
+            return Ok(tip);
+        }
+        let tip = Head::read(&*self.disk, id)?.checkpoint.tip;
+        Ok(self.cache().checkpoints.insert(id, tip.last.len(), Arc::new(Tip { facts: Arc::default(), ..tip })))
+    }
+
+    /// With how many readings it has.
+    pub(crate) fn index(&self, place: usize) -> io::Result<(OwnTimeIndex, usize)> {
+        let (mut segment, mut batches) = (self.read(place)?, Vec::new());
+        let mut mark = segment.head.checkpoint.tip.mark;
+        let end = if self.may_precede_gap(place) { self.summary(place)?.end } else { self.mark_after(place)? };
+        while mark.count < end.count {
+            mark = mark
+                .after(batches.push_mut(segment.next_records()?.ok_or_else(|| segment.damage(crate::Fault::Short))?));
+        }
+        let mut index = OwnTimeIndex::default();
+        index.add(&batches);
+        index.shrink_to_fit();
+        Ok((index, batches.iter().map(|batch| batch.len()).sum()))
+    }
+
+    fn readings_of(&self, place: usize, sensor: SensorNo) -> io::Result<Arc<[Logged]>> {
+        let id = self.id(place);
+        if let Some(readings) = self.cache().sensors.get((id, sensor)) {
+            return Ok(readings);
+        }
+        let cached = self.cache().segments.get(id);
+        let index = cached.map_or_else(
+            || {
+                let (index, count) = self.index(place)?;
+                let mut cache = self.cache();
+                cache.decoded += 1;
+                io::Result::Ok(cache.segments.insert(id, count, Arc::new(index)))
+            },
+            Ok,
+        )?;
+        let readings = index.of(sensor);
+        Ok(self.cache().sensors.insert((id, sensor), readings.len(), readings.into()))
+    }
+
+    /// It is never held while a file is read, so a search on another thread does not hold up the writer.
+    pub(crate) fn cache(&self) -> MutexGuard<'_, Cache> {
+        self.cache.lock().expect("nothing panics while it holds the lock")
+    }
+}
