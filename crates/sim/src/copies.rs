@@ -15,14 +15,13 @@ use super::pick;
 use super::plan::{Ending, Plan};
 use super::roster::Node;
 use super::site::Site;
+use super::trial::wait_for;
 use super::world::World;
 
 /// Longer than any recovery, so that the original is reporting.
 const QUIET_BEFORE: Millis = 12_000;
 /// The time in which an undisturbed root must name the depot as copied.
 const NOTICED_WITHIN: Millis = 40_000;
-/// The time in which a copy that has readings must have had its turn, though hubs be throttled.
-const TURN_WITHIN: Millis = 20 * 60_000;
 
 pub struct Copy {
     pub site: Site,
@@ -97,12 +96,13 @@ impl World {
     /// Call once the sensors have stopped. Runs each copy until what only it holds has counted, and then switches it off for good.
     pub fn drain_copies(&mut self) -> Result<()> {
         for depot in Vec::from_iter(self.copies.keys().copied()) {
-            let give_up_at = self.now + TURN_WITHIN;
-            while let Some(owed) = self.copies[&depot].site.holdings.first_owed(&self.oracle.ledger)
-                && !self.oracle.roster.depots[depot].retired
-            {
-                ensure!(self.now < give_up_at, "a reading on a clone was never counted: c{depot} has {owed:?}");
-                self.start(Node::Copy(depot)).and_then(|()| self.run_for(4000))?;
+            let check = |world: &mut World| {
+                let owed = world.copies[&depot].site.holdings.first_owed(&world.oracle.ledger);
+                ensure!(owed.is_none(), "a reading on a clone was never counted: c{depot} has {owed:?}");
+                Ok(())
+            };
+            if check(self).is_err() && !self.oracle.roster.depots[depot].retired {
+                self.act(Action::Start { node: Node::Copy(depot) }).and_then(|()| wait_for(self, check))?;
             }
             self.stop_copy(depot);
             self.survey_paths();

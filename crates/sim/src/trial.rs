@@ -19,6 +19,8 @@ use super::world::World;
 const AFTERMATH: Millis = 42_000;
 /// A throttled catch-up can take this long.
 const REST_WITHIN: Millis = 20 * 60_000;
+/// A log that is ahead is archived late, and a hole is tried again every five minutes.
+const UNTHROTTLED_REST_WITHIN: Millis = 7 * 60_000;
 
 /// Each costs three more passes over the log.
 const CURSORS_WITHOUT_NOTE: usize = 2;
@@ -122,14 +124,21 @@ fn rebuild(world: &mut World, depot: usize) -> Result<()> {
 pub fn come_to_rest(world: &mut World) -> Result<()> {
     world.feeding = false;
     world.drain_copies()?;
-    let give_up_at = world.now + REST_WITHIN;
+    wait_for(world, check_rest)?;
+    world.oracle.check_excursions(world.now, &world.control.state, true)
+}
+
+/// Lets time pass until `check` has no complaint. Fails with its last, if that takes too long.
+pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> Result<()> {
+    let (began_at, mut throttled_at) = (world.now, world.now);
     loop {
+        let throttled = world.throttled_snapshots;
         world.run_for(4000)?;
-        match check_rest(world) {
-            Err(why) if world.now < give_up_at => world.note(format_args!("not at rest: {why:#}")),
-            outcome => {
-                return outcome.and_then(|()| world.oracle.check_excursions(world.now, &world.control.state, true));
-            }
+        throttled_at = if world.throttled_snapshots > throttled { world.now } else { throttled_at };
+        let may_wait = world.now < (began_at + REST_WITHIN).min(throttled_at + UNTHROTTLED_REST_WITHIN);
+        match check(world) {
+            Err(why) if may_wait => world.note(format_args!("not at rest: {why:#}")),
+            outcome => return outcome,
         }
     }
 }
