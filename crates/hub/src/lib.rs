@@ -14,6 +14,7 @@ mod copy;
 mod depots;
 mod enrolment;
 mod fetch;
+mod history;
 mod inquiries;
 mod relay;
 mod revisions;
@@ -41,6 +42,7 @@ use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
 pub use self::enrolment::least_certificate_life;
 use self::fetch::Fetching;
+use self::history::KeptHistory;
 use self::inquiries::PendingInquiry;
 use self::relay::Relay;
 pub use self::uplink::Minute;
@@ -94,6 +96,7 @@ pub struct Hub {
     /// When the roots were last told of it, while they need to be.
     clock_shown_at: Option<Mono>,
     revoked: BTreeSet<u64>,
+    kept: KeptHistory,
 
     uplink: Uplink,
     watch: Watch,
@@ -152,6 +155,7 @@ impl Hub {
             wall: now.wall,
             clock_shown_at: None,
             revoked: BTreeSet::new(),
+            kept: KeptHistory::default(),
             uplink: Uplink::new(config.roots, config.run, clock),
             watch: Watch::new(config.watched, clock),
             synced_on: None,
@@ -295,6 +299,7 @@ impl Hub {
         }
         self.look_for_copies();
         self.show_the_way();
+        self.send_history();
         self.send_held();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
         self.take_back_past_moves();
@@ -349,6 +354,9 @@ impl Hub {
             RootToHub::Sync(sync) => self.sync(conn, *sync),
             RootToHub::Places(places) => places.into_iter().for_each(|(name, place)| self.place(&name, place)),
             RootToHub::Revise(revision) => self.hear_revision(revision),
+            RootToHub::History(kept, blocks) => self.hear_history(kept, blocks),
+            RootToHub::WantHistory(from) => self.hear_history_wanted(Some(from)),
+            RootToHub::HistoryTaken => self.hear_history_wanted(None),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::Stranded(depots) => self.strand(&depots),
@@ -425,6 +433,7 @@ impl Hub {
         self.take_up_revisions();
         let is_first = self.synced_on.replace(conn) != Some(conn);
         if is_first {
+            self.compare_history(sync.history);
             self.enrolment.relinked(sync.restore_id != self.restore_id);
         }
 

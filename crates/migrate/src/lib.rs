@@ -8,7 +8,7 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | [`root`], [`depot`] | What each kind of node stored, and how it is converted |
+//! | [`root`], [`depot`], [`revocations`] | What each kind of node stored, and how it is converted |
 //! | `steps` | Each change to a stored type since release 0.3.0 |
 //! | `shape`, `decode`, `value`, `read` | The means. They know nothing of any one type |
 //! | `first_release` | The roots' state of release 0.1.0, which shares no shapes with later ones |
@@ -19,6 +19,7 @@ pub mod depot;
 mod error;
 mod first_release;
 mod read;
+pub mod revocations;
 pub mod root;
 mod shape;
 mod steps;

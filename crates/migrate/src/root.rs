@@ -31,12 +31,12 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
         return first_release::state(&snapshot[1..]);
     }
     let mut state = release.decode("State", &snapshot[1..])?.read::<State>()?;
-    state.begin_history();
-    let mut state = state.rederived();
+
     if release == Release::V0_2 {
         state.keep_excursion_ids();
     }
-    Ok(state)
+    state.begin_history();
+    Ok(state.rederived())
 }
 
 /// Makes a state from a root's snapshot and the entries after it. What hubs said in those is left out, since this release
@@ -63,6 +63,7 @@ pub fn state_of_folder(
             replay.state.keep_excursion_ids();
         }
     }
+    replay.state.begin_history();
     match restore_id {
         Some(restore_id) if replay.state.is_founded() => replay.state.branch(restore_id),
         Some(_) => {}

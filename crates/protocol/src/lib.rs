@@ -21,6 +21,7 @@ pub mod depot_config;
 pub mod enrolment;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+pub mod history;
 pub mod inquiry;
 pub mod intervals;
 pub mod io;

@@ -13,6 +13,7 @@ pub use tiertrack_series::{Arrival, Moves};
 use crate::archival::{Archived, Legend};
 use crate::cursor::LostRange;
 use crate::enrolment::{self, NodeFacts, RequestId};
+use crate::history::{Block, Head};
 use crate::inquiry::{Question, Responses, Sample};
 use crate::pending::PendingList;
 use crate::rejections::Rejections;
@@ -339,6 +340,10 @@ pub enum HubToRoot {
     BothRunning(Vec<(String, [ProcessId; 2])>),
     /// These depots have answered the configs with these tags with [`DepotToHub::Held`].
     Held(Vec<(DepotId, u16)>),
+    /// Comes just before [`HubToRoot::Resumed`], unless the hub has the very history that the sync named.
+    HasHistory(Head),
+    /// Answers [`RootToHub::WantHistory`].
+    History(Vec<Block>),
     /// The budget's clock has fallen behind since a heartbeat gave this reading of it, so long ago.
     Elapsed(Mono, Duration),
     /// The hub cannot carry on with the cohort that it was synced, and has dropped its members. Answered with the sync of a new one.
@@ -518,6 +523,12 @@ pub enum RootToHub {
     /// The root at the other end of the hub's idle link has fallen silent.
     CheckStandby,
     Revise(Revision),
+    /// The catalog's history is the first so many of the hub's blocks, and then these. They come before any config that rests on them.
+    History(usize, Vec<Block>),
+    /// Asks for some of the blocks that follow the first so many.
+    WantHistory(usize),
+    /// The roots want no more of this hub's history.
+    HistoryTaken,
     /// Another hub suspects this one. Answered with a ping.
     Probe,
     Enrolled(Vec<(RequestId, enrolment::Reply)>),
@@ -601,8 +612,10 @@ pub struct Sync {
     /// It is the answer to an adoption.
     pub answers: bool,
     pub tuning: Tuning,
-    /// It changes when the roots are restored from a backup or start anew. Only then can a layout lose sensors.
+    /// It changes when the roots are restored from a backup or start anew.
     pub restore_id: u64,
+    /// The catalog's history, as it was when this link was made active.
+    pub history: Head,
     pub horizon: Horizon,
     pub members: BTreeMap<DepotId, Membership>,
     pub intervals: Intervals<Cell>,

@@ -138,7 +138,7 @@ impl Catalog {
     /// The catalog of a sound fleet, which is of no use if any query has a flaw.
     pub(crate) fn build<'a>(fleet: &Fleet, queries: &'a Queries) -> (Catalog, Vec<(&'a str, Flaw)>) {
         let mut catalog = Catalog::default();
-        catalog.merge(fleet, 0).expect("an empty catalog contradicts no fleet");
+        catalog.merge(fleet, None, 0).expect("an empty catalog contradicts no fleet");
         let (mut names, mut flaws) = (Vec::new(), Vec::new());
         for (name, text) in queries {
             match Query::compile(name, text, &catalog.schema).and_then(|query| catalog.has_room().map(|()| query)) {

@@ -72,10 +72,10 @@ impl Layout {
 }
 
 impl Catalog {
-    /// Call before a change, with the restore id of the roots that first made it.
-    pub fn enter_branch(&mut self, id: u64) {
+    /// Call for each change, with the restore id of the roots that first made it, and the version that it came `after`.
+    pub fn enter_branch(&mut self, id: u64, after: Version) {
         if self.branches.last().is_none_or(|last| last.id != id) {
-            self.branches.push(Branch { id, after: self.version });
+            self.branches.push(Branch { id, after });
             self.branches.drain(..self.branches.len().saturating_sub(MOST_BRANCHES));
         }
     }

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{Applied, Catalog, DepotEntry, Fleet, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version};
+use crate::{
+    Applied, Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version,
+};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -94,9 +96,19 @@ impl Catalog {
 
     fn changed(&self, fleet: &Fleet, now: Time) -> Result<(Catalog, FleetDiff), Problems> {
         Problems::check(fleet.flaws().into_iter().map(|(_, flaw)| flaw))?;
+        self.merged(fleet, None, now)
+    }
+
+    /// With an `edit`, `fleet` is its rows, and only what it names is retired.
+    pub(crate) fn merged(
+        &self,
+        fleet: &Fleet,
+        edit: Option<&FleetEdit>,
+        now: Time,
+    ) -> Result<(Catalog, FleetDiff), Problems> {
         let mut changed = self.clone();
         changed.version += 1;
-        let mut diff = changed.merge(fleet, now)?;
+        let mut diff = changed.merge(fleet, edit, now)?;
         diff.version = if diff.is_empty() { self.fleet_version } else { changed.version };
         changed.fleet_version = diff.version;
         let overfull = changed.find_groups(self);
@@ -105,10 +117,10 @@ impl Catalog {
     }
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
-    pub(crate) fn merge(&mut self, fleet: &Fleet, now: Time) -> Result<FleetDiff, Problems> {
+    pub(crate) fn merge(&mut self, fleet: &Fleet, edit: Option<&FleetEdit>, now: Time) -> Result<FleetDiff, Problems> {
         let mut diff = FleetDiff::default();
         let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
-        let mut merge = Merge { catalog: self, fleet, diff, refusals: Vec::new() };
+        let mut merge = Merge { catalog: self, fleet, edit, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
         let depots = merge.depots(&hubs, &of_depots, now);
         merge.sensors(&depots, &of_sensors);
@@ -147,6 +159,7 @@ fn retire(sensor: &mut Sensor, version: Version) -> bool {
 struct Merge<'a> {
     catalog: &'a mut Catalog,
     fleet: &'a Fleet,
+    edit: Option<&'a FleetEdit>,
     diff: FleetDiff,
     refusals: Vec<String>,
 }
@@ -157,7 +170,8 @@ impl<'a> Merge<'a> {
         let known = hubs.iter().map(|hub| &hub.name).enumerate();
         let (mut ids, gone) = split(known, self.fleet.hubs.iter().map(|hub| &hub.name));
         for id in gone {
-            if !std::mem::replace(&mut hubs[id].retired, true) {
+            let is_gone = self.edit.is_none_or(|edit| edit.retired_nodes.contains(&hubs[id].name));
+            if is_gone && !std::mem::replace(&mut hubs[id].retired, true) {
                 self.diff.hubs_retired.push(hubs[id].name.clone());
             }
         }
@@ -192,7 +206,8 @@ impl<'a> Merge<'a> {
         let known = depots.iter().map(|depot| &depot.name).enumerate();
         let (mut ids, gone) = split(known, self.fleet.depots.iter().map(|depot| &depot.name));
         for id in gone {
-            if depots[id].retired_at.is_none() {
+            let is_gone = self.edit.is_none_or(|edit| edit.retired_nodes.contains(&depots[id].name));
+            if is_gone && depots[id].retired_at.is_none() {
                 depots[id].retired_at = Some(now);
                 depots[id].retirements.retire_depot(*version);
                 self.diff.depots_retired.push(depots[id].name.clone());
@@ -234,7 +249,7 @@ impl<'a> Merge<'a> {
         let (places, gone) = split(known(true).chain(known(false)), self.fleet.sensors.iter().map(|it| &it.name));
         for (id, number) in gone {
             let sensor = &mut depots[id].sensors[number];
-            if retire(sensor, *version) {
+            if self.edit.is_none_or(|edit| edit.retired_sensors.contains(&sensor.name)) && retire(sensor, *version) {
                 diff.sensors_retired.push(sensor.name.clone());
             }
         }
@@ -282,7 +297,11 @@ impl<'a> Merge<'a> {
     }
 
     fn mappings(&mut self) -> Result<(), Problems> {
-        let old = std::mem::replace(&mut self.catalog.mappings, self.fleet.mapping_definitions()?);
+        let new = match self.edit {
+            Some(edit) => edit.mappings.as_ref().unwrap_or(&self.catalog.mappings).clone(),
+            None => self.fleet.mapping_definitions()?,
+        };
+        let old = std::mem::replace(&mut self.catalog.mappings, new);
         let new = &self.catalog.mappings;
         let changed = new.iter().filter(|it| !old.contains(it));
         let dropped = old.iter().filter(|it| new.iter().all(|other| other.name != it.name));

@@ -2,9 +2,8 @@
 //!
 //! A new query should have no group for a label that was corrected long ago. But a depot that is offline goes on logging
 //! for a sensor until it hears of the retirement, and those readings belong in the query's windows. So a sensor is left out
-//! only once its depot has been covered past the change. An old copy of its disk may still log for it after that. The depot then says so
-//! before it reports those readings, and the sensor is **revived**: it is in every query whose windows they may fall in,
-//! and in every rule.
+//! only once its depot has been covered past the change. Nothing is logged for it after that. A migrated catalog may have sensors for
+//! which something was. Those are **revived**: they are in every query whose windows their readings may fall in, and in every rule.
 
 use serde::{Deserialize, Serialize};
 
@@ -41,14 +40,27 @@ impl Retirements {
     }
 }
 
+/// A depot is covered under this version of the fleet, and has no covered reading after `newest`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub depot: DepotId,
+    pub fleet: Version,
+    pub newest: Time,
+}
+
 impl Catalog {
-    /// Tells the catalog that a depot is covered under this `fleet` version, and has no covered reading after `newest`.
-    /// Only queries that are added afterwards are affected.
-    pub fn note_coverage(&mut self, depot: DepotId, fleet: Version, newest: Time) {
-        let (from, entry) = (self.version + 1, &self.depots[depot as usize]);
+    /// Whether it shows that a depot has heard of more retirements than was known.
+    pub fn is_news(&self, Coverage { depot, fleet, .. }: Coverage) -> bool {
+        let entry = &self.depots[depot as usize];
         let known = entry.retirements.0.iter().rfind(|heard| heard.newest.is_some()).map_or(0, |heard| heard.fleet);
-        if known < fleet && entry.sensors.iter().any(|it| it.is_retired_by(fleet) && !it.is_retired_by(known)) {
-            self.depots[depot as usize].retirements.0.push(Heard { from, fleet, newest: Some(newest) });
+        known < fleet && entry.sensors.iter().any(|it| it.is_retired_by(fleet) && !it.is_retired_by(known))
+    }
+
+    /// Tells the catalog of a [`Coverage`]. Only queries and rules that are added afterwards are affected.
+    pub fn note_coverage(&mut self, depot: DepotId, fleet: Version, newest: Time) {
+        if self.is_news(Coverage { depot, fleet, newest }) {
+            let heard = Heard { from: self.version + 1, fleet, newest: Some(newest) };
+            self.depots[depot as usize].retirements.0.push(heard);
         }
     }
 }

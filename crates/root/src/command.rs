@@ -7,6 +7,7 @@ use tiertrack_query::{
 
 use super::state::configs::Draft;
 use super::{Acknowledgement, ExcursionId, LeaderClock};
+use tiertrack_protocol::history::{Block, Revocations, as_json};
 use tiertrack_protocol::inquiry::{Question, Responses};
 use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::pending::{Chosen, PendingAction};
@@ -65,6 +66,8 @@ pub enum Command {
     },
     /// From the leader, when most roots' clocks have called for a step, or the roots had no time. See [`crate::Timekeeper`].
     SetTime(Time),
+    /// From a root's own copy of the catalog's history: the blocks that [`crate::State::lacks`].
+    History(Vec<Block>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,10 +167,12 @@ pub enum Change {
         ids: Vec<ExcursionId>,
         note: String,
     },
-    /// What a root knows to have been revoked, and a restore has undone.
-    RevokeAgain(super::Revocations),
+    /// What a root knows to have been revoked, though the history lacks it.
+    RevokeAgain(Revocations),
     /// Answer at once, though depots have yet to send again what had been covered before a migration.
     CallItARestore,
+    /// Wait no longer for what these hubs have of the catalog's history.
+    GiveUpOnHubs(Vec<String>),
     /// Makes this root's system clock the network's time. The command is dated by that clock.
     AcceptClock {
         root: String,
@@ -213,6 +218,8 @@ pub enum Outcome {
     Unauthorized,
     /// Another change has been made since it was tried out.
     Overtaken,
+    /// These hubs may have changes that the roots lack, so no other can be made yet.
+    Awaiting(Vec<String>),
 }
 
 /// Every root hands each one to [`super::Sessions::applied`], in order.
@@ -252,19 +259,7 @@ pub(crate) enum Mail {
     },
     /// The new total of a link's credit.
     Credit(u64),
+    /// The hub has so many blocks of the history, and is to be sent the rest as it grows. With `None` it is to be left with its own.
+    History(Option<usize>),
     Close,
-}
-
-/// A query's text has fields of no fixed type, which postcard cannot hold.
-mod as_json {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use tiertrack_query::QueryText;
-
-    pub fn serialize<S: Serializer>(text: &QueryText, serializer: S) -> Result<S::Ok, S::Error> {
-        serde_json::to_string(text).map_err(serde::ser::Error::custom)?.serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<QueryText, D::Error> {
-        serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
-    }
 }

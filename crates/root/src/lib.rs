@@ -37,7 +37,7 @@ pub use self::links::sessions::Sessions;
 pub use self::read::answers::{Lifetime, Position};
 pub use self::read::snapshot::{ReadSnapshot, Selection, SelectionError};
 pub use self::solo::Solo;
-pub use self::state::access::{Revocations, TokenEntry};
+pub use self::state::access::TokenEntry;
 pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Side, Subject, Trouble, Verdicts,
 };

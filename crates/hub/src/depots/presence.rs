@@ -62,7 +62,7 @@ impl Hub {
     }
 
     pub(crate) fn announce(&mut self) {
-        if !self.uplink.is_free() {
+        if !self.uplink.is_free() || self.kept.is_ahead {
             return;
         }
         self.announcer.requests.sent(self.clock);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use tiertrack_protocol::clock::{DRIFT, PeerClock};
 use tiertrack_protocol::credit::Credit;
+use tiertrack_protocol::history::Head;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub, Sync, Usage};
 use tiertrack_protocol::packets::{
@@ -74,6 +75,8 @@ pub struct Minute {
 
 pub(super) struct Uplink {
     run: u64,
+    /// What the hub has of the catalog's history.
+    pub history: Head,
     started_at: Mono,
     roots: Vec<Route>,
     /// At most one for each root.
@@ -111,6 +114,7 @@ impl Uplink {
         let links = Vec::new();
         Uplink {
             run,
+            history: Head::default(),
             started_at: clock,
             roots,
             links,
@@ -353,6 +357,9 @@ impl Uplink {
         // What the hub said on its first link to them may have been overtaken by its next hello.
         let before = Some((self.handed_on.0, clock - self.handed_on.1)).filter(|it| it.0.after(it.1).percent() > 0);
         let elapsed = link.lost_time(clock, &mut self.budget_clock);
+        if self.history != sync.history {
+            link.say(&HubToRoot::HasHistory(self.history), out);
+        }
         link.say(&HubToRoot::Resumed { unspent: std::mem::take(&mut self.unspent), before, elapsed }, out);
         self.note_usage(clock);
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::{Fault, LONGEST_NAME, is_time, require};
 use crate::Changes;
 use crate::enrolment::MOST_REQUESTS;
+use crate::history::{BLOCK_BYTES, BLOCKS_AT_ONCE};
 use crate::message::{Adoption, HubReport, HubToRoot, Presence};
 use crate::relay::{Parcel, Relayed};
 
@@ -15,6 +16,10 @@ const MOST_WANTED: u64 = 1 << 32;
 
 pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
     match message {
+        HubToRoot::History(blocks) => require(
+            blocks.len() <= BLOCKS_AT_ONCE && blocks.iter().all(|block| block.bytes.len() <= BLOCK_BYTES),
+            "it sent too much of the history at once",
+        ),
         HubToRoot::Presence(changes) => check_presence(changes),
         HubToRoot::BothRunning(pairs) => require(
             pairs.len() <= MOST_DEPOTS && pairs.iter().all(|(name, _)| name.len() <= LONGEST_NAME),

@@ -171,7 +171,7 @@ pub(crate) fn difference(a: &str, b: &str) -> &'static str {
 
 impl Catalog {
     /// What a fleet means to this catalog, given as its files have it.
-    pub(crate) fn tidy(&self, mut fleet: Fleet) -> Result<Fleet, Problems> {
+    pub fn tidy(&self, mut fleet: Fleet) -> Result<Fleet, Problems> {
         let flaws = Spellings::of(self).tidy(&mut fleet);
         Problems::check(flaws.into_iter().map(|(_, flaw)| flaw)).map(|()| fleet)
     }

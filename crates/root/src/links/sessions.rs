@@ -7,11 +7,13 @@
 //! Credit bounds what can wait here. A root that is slow grants less, and hubs then send fewer, larger reports.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use tiertrack_query::HubId;
 
 use super::encode_queue::{EncodeQueue, Job};
+use super::history::{Signer, Supply};
 use super::inquiries::PendingInquiry;
 use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::state::configs::Draft;
@@ -19,6 +21,7 @@ use crate::{Applied, Forward, LeaderClock, Receipt, State};
 use tiertrack_protocol::clock::PeerClock;
 use tiertrack_protocol::credit::Credit;
 use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
+use tiertrack_protocol::history::Notary;
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub};
 use tiertrack_protocol::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
@@ -83,6 +86,7 @@ struct Session {
     /// When a revision last went, or the next will.
     revised_at: Mono,
     heard_this_tick: u32,
+    supply: Supply,
 }
 
 pub struct Sessions {
@@ -111,6 +115,9 @@ pub struct Sessions {
     asked_until: Mono,
     enrolments: VecDeque<(Conn, Vec<(RequestId, Request)>)>,
     encoder: EncodeQueue,
+    signer: Signer,
+    /// The length of the catalog's history, when the last command was applied.
+    blocks: usize,
 }
 
 impl Sessions {
@@ -135,6 +142,8 @@ impl Sessions {
             asked_until: now.mono,
             enrolments: VecDeque::new(),
             encoder: EncodeQueue::default(),
+            signer: Signer::default(),
+            blocks: 0,
         }
     }
 
@@ -146,6 +155,11 @@ impl Sessions {
     /// Leaves slow encoding to this many other threads. Call [`Sessions::next_job`] whenever anything else has been called.
     pub fn with_helpers(mut self, helpers: usize) -> Sessions {
         self.encoder.helpers = helpers;
+        self
+    }
+
+    pub fn with_notary(mut self, notary: Arc<dyn Notary>) -> Sessions {
+        self.signer.notary = Some(notary);
         self
     }
 
@@ -304,6 +318,14 @@ impl Sessions {
                     (link.applied, link.awaits_spare) = (applied, link.awaits_spare || is_awaited);
                     due.extend(is_awaited.then_some(conn));
                 }
+                Mail::History(kept) => {
+                    let before = std::mem::replace(&mut link.supply, kept.map_or(Supply::Nothing, Supply::After));
+                    if before == (Supply::Unknown { is_waiting: true }) {
+                        link.waiting.push(RootToHub::HistoryTaken.into());
+                    }
+                    let is_behind = kept.is_some_and(|kept| kept < state.history().whole().len());
+                    due.extend((is_behind || !link.waiting.is_empty()).then_some(conn));
+                }
                 Mail::Credit(granted) => {
                     // A link that has just become active has to answer its sync, with credit or without.
                     if link.credit.is_blocked() && link.credit.spent > 0 {
@@ -326,6 +348,11 @@ impl Sessions {
                     link.heartbeat_due_at = link.heartbeat_due_at.min(link.revised_at);
                     due.extend((link.heartbeat_due_at <= now.mono).then_some(conn));
                 }
+                // It must not wait behind a revision, which waits for the answer.
+                Mail::Send(ask @ Draft { message: RootToHub::WantHistory(_), .. }) => {
+                    link.waiting.insert(0, ask);
+                    due.insert(conn);
+                }
                 Mail::Send(probe @ Draft { message: RootToHub::Probe, .. }) => {
                     let is_quiet = now.mono - link.heard_at >= PROBE_SILENCE && now.mono >= link.excused_until;
                     if is_quiet && link.before_probe.is_none() && !link.credit.is_blocked() {
@@ -344,6 +371,13 @@ impl Sessions {
                     link.waiting.push(message);
                     due.insert(conn);
                 }
+            }
+        }
+        // A change that touches none of a hub's depots brings it no revision.
+        let blocks = state.history().whole().len();
+        if std::mem::replace(&mut self.blocks, blocks) != blocks {
+            for link in self.links.values_mut().filter(|link| matches!(link.supply, Supply::After(_))) {
+                link.heartbeat_due_at = link.heartbeat_due_at.min(link.heartbeat_sent_at + REVISE_EVERY);
             }
         }
         due.into_iter().for_each(|conn| self.flush(now, state, conn));
@@ -452,6 +486,7 @@ impl Sessions {
             waiting: Vec::new(),
             revised_at: now.mono - REVISE_EVERY,
             heard_this_tick: 0,
+            supply: Supply::Unknown { is_waiting: false },
         };
         self.links.insert(conn, link);
         self.encoder.open(conn);
@@ -495,7 +530,7 @@ impl Sessions {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         link.heard_at = now.mono;
         link.silent_at = link.silent_at.max(link.before_probe.take().unwrap_or(Mono::LONG_AGO));
-        for (message, size) in decoded.map_err(|error| error.to_string())? {
+        for (mut message, size) in decoded.map_err(|error| error.to_string())? {
             let first_unapplied = self.unapplied.front().map_or(u64::MAX, |oldest| oldest.1.number);
             let link = self.links.get_mut(&conn).expect("the caller found it");
             link.heard_this_tick += 1;
@@ -507,6 +542,11 @@ impl Sessions {
                 return Err("its hello is out of turn".to_owned());
             }
             validate::from_hub_to_root(&message)?;
+            match (&mut message, &mut link.supply) {
+                (HubToRoot::History(blocks), _) => self.signer.check(blocks),
+                (HubToRoot::HasHistory(head), Supply::Unknown { is_waiting }) => *is_waiting = head.blocks > 0,
+                _ => {}
+            }
             let is_report = matches!(message, HubToRoot::Report(_));
             *(if is_report { &mut self.encoder.traffic.report } else { &mut self.encoder.traffic.other }) +=
                 size as u64;
@@ -640,7 +680,11 @@ impl Sessions {
             budget_clock: Some(state.budget_clock()),
             is_borrowing: state.is_borrowing(link.hub),
         };
-        let messages = std::mem::take(&mut link.waiting);
+        let must_wait =
+            |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));
+        let ready = link.waiting.iter().position(must_wait).unwrap_or(link.waiting.len());
+        let history = self.signer.news(state, &mut link.supply).into_iter().map(Draft::from);
+        let messages = Vec::from_iter(history.chain(link.waiting.drain(..ready)));
         for draft in &messages {
             if let RootToHub::Sync(sync) = &draft.message {
                 link.decoder.note(sync);

@@ -8,6 +8,7 @@ use tiertrack_query::Time;
 use super::State;
 use super::fair_shares::over_fair_shares;
 use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::Revocations;
 use tiertrack_protocol::{Role, Token, TokenHash};
 
 /// Years of changes at any human rate. Acknowledgements do not count towards it, since a lesser token makes them.
@@ -21,38 +22,6 @@ const ENTRY_BYTES: usize = 100;
 pub struct TokenEntry {
     pub token: Token,
     pub created_at: Time,
-}
-
-/// All that has ever been revoked. Roots keep a copy apart from their data, so that a restore cannot undo it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocations {
-    pub tokens: BTreeSet<TokenHash>,
-    /// By serial number.
-    pub certificates: BTreeSet<u64>,
-    /// Each depot's name and serial number that a join has given. They are not revoked, but could not be if they were forgotten.
-    pub joins: BTreeSet<(String, u64)>,
-}
-
-impl Revocations {
-    pub fn count(&self) -> usize {
-        self.tokens.len() + self.certificates.len() + self.joins.len()
-    }
-
-    pub fn without(&self, known: &Revocations) -> Revocations {
-        Revocations {
-            tokens: &self.tokens - &known.tokens,
-            certificates: &self.certificates - &known.certificates,
-            joins: &self.joins - &known.joins,
-        }
-    }
-
-    pub fn with(&self, more: &Revocations) -> Revocations {
-        Revocations {
-            tokens: &self.tokens | &more.tokens,
-            certificates: &self.certificates | &more.certificates,
-            joins: &self.joins | &more.joins,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,25 +51,20 @@ impl Access {
         self.tokens.insert(name, TokenEntry { token, created_at });
     }
 
-    pub(super) fn revoke_token(&mut self, name: &str) -> Option<TokenEntry> {
-        self.tokens.remove(name)
-    }
-
     /// Returns the names of the tokens that this ends.
-    pub(super) fn revoke_again(
-        &mut self,
-        Revocations { tokens, certificates, .. }: Revocations,
-        time: Time,
-    ) -> Vec<String> {
+    pub(super) fn revoke(&mut self, Revocations { tokens, certificates, .. }: Revocations) -> Vec<String> {
         let ended = self.tokens.extract_if(.., |_, entry| tokens.contains(&entry.token.hash)).map(|it| it.0).collect();
         self.revoked_tokens.extend(tokens);
         self.revoked.extend(certificates);
-        // A depot with no token takes itself for retired.
+        ended
+    }
+
+    /// A depot with no token takes itself for retired.
+    pub(super) fn keep_an_administrator(&mut self, time: Time) {
         if self.tokens.values().all(|entry| entry.token.role != Role::Admin) {
             tracing::error!("every administrator's token has been revoked; restore again, with --new-admin-token");
             self.add_token("(nobody)".to_owned(), Token { hash: [0; 32], role: Role::Admin }, time);
         }
-        ended
     }
 
     pub(super) fn revoke_certificate(&mut self, serial: u64) {
@@ -143,9 +107,8 @@ impl Access {
     }
 }
 
-/// A depot's word of its sensors counts as one, since a depot's key is a lesser credential too.
 fn is_acknowledgement(entry: &AuditEntry) -> bool {
-    entry.what.starts_with("acknowledged ") || entry.what.starts_with("told of ")
+    entry.what.starts_with("acknowledged ")
 }
 
 impl State {
@@ -175,11 +138,6 @@ impl State {
         }
     }
 
-    /// The [`Revocations::count`] of those, which is cheap.
-    pub fn revocation_count(&self) -> usize {
-        self.access.counts().1 + self.registry.join_count()
-    }
-
     /// Oldest first.
     pub fn audit(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> + ExactSizeIterator {
         self.access.audit.iter()
@@ -203,15 +161,5 @@ mod tests {
         let times = |who| Vec::from_iter(access.audit.iter().filter(|it| it.who == who).map(|it| it.time));
         assert_eq!((times("admin").len(), times("ann").len()), (AUDIT_ENTRIES, 1));
         assert_eq!(times("thief"), Vec::from_iter(50..=80));
-    }
-
-    #[test]
-    fn what_depots_tell_of_their_sensors_pushes_no_change_out() {
-        let entry = |who: &str, what: &str| AuditEntry { time: 0, who: who.into(), what: what.into() };
-        let mut access = Access::default();
-        access.audit.extend((0..AUDIT_ENTRIES).map(|_| entry("admin", "deleted query q")));
-        access.record(entry("d1", "told of 1 changes of its sensors that a restore had undone"));
-        access.trim_audit();
-        assert_eq!(access.audit.len(), AUDIT_ENTRIES + 1);
     }
 }

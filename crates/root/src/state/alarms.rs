@@ -69,6 +69,10 @@ pub enum Trouble {
     HubDisk(String),
     /// Depots that are current through the named hub are not being copied to any hub's disk.
     CopyBehind(String),
+    /// The named depot has sensors that the catalog cannot account for.
+    Held(String),
+    /// No change can be made until the named hub has given restored roots what it has of the catalog's history.
+    HistoryAwaited(String),
     /// The named depot has long had readings that it cannot judge.
     Pending(String),
 }
@@ -144,6 +148,10 @@ impl Trouble {
             Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
             Self::Waiting(depot) => {
                 ("waiting", "TiertrackDepotWaiting", "critical", "is waiting for other depots", Depot(depot))
+            }
+            Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
+            Self::HistoryAwaited(hub) => {
+                ("history", "TiertrackHistoryAwaited", "warning", "is holding up changes", Hub(hub))
             }
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
             Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),

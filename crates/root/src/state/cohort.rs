@@ -158,6 +158,7 @@ impl State {
             answers,
             tuning: self.tuning,
             restore_id: self.restore_id,
+            history: self.history_head(),
             horizon: self.horizon,
             members: cohort.members.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),

@@ -236,6 +236,7 @@ impl State {
         };
         match message {
             HubToRoot::Resumed { unspent, before, elapsed } => {
+                self.judge_history(hub);
                 elapsed.into_iter().for_each(|(read, ago)| self.budget.hear_elapsed(read, ago));
                 let is_first = !self.budget.has_written_off(hub);
                 self.budget.settle(hub, unspent);
@@ -250,6 +251,8 @@ impl State {
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
             HubToRoot::Hears(depots) => self.hubs[hub as usize].witness.hears = depots,
             HubToRoot::BothRunning(pairs) => self.hear_both_running(pairs),
+            HubToRoot::HasHistory(head) => self.hear_head(hub, head),
+            HubToRoot::History(blocks) => return self.hear_history(hub, blocks),
             HubToRoot::Held(depots) => self.hear_held(hub, depots),
             HubToRoot::Fetch(depots) => self.send_configs(hub, depots),
             HubToRoot::Adopt(adoptions) => self.adopt_all(cohort, adoptions),
@@ -327,6 +330,7 @@ impl State {
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
         self.budget.open(self.now, hub, limit);
+        self.gathering.relinked(hub, self.history_head());
         self.registry.moves.note_link(self.catalog.fleet_version);
         self.placement.forget_hub(hub);
         self.depots.iter_mut().for_each(|depot| depot.ownership.hub_relinked(hub));

@@ -5,6 +5,7 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
+//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
@@ -33,8 +34,11 @@ mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;
 mod fair_shares;
+mod founding;
+mod gathering;
 mod handover;
 mod held;
+mod history;
 mod hubs;
 mod invariants;
 pub(super) mod ledger;
@@ -71,6 +75,8 @@ use self::derived::extremes::Extremes;
 use self::derived::index::Index;
 use self::derived::totals::Totals;
 use self::excursions::ExcursionRecord;
+use self::gathering::Gathering;
+use self::history::HistoryRecord;
 use self::hubs::{HubRecord, Roots};
 use self::ledger::Ledger;
 use self::meter::Meter;
@@ -140,6 +146,10 @@ pub struct State {
     #[serde(default)]
     catch_up: CatchUp,
     #[serde(default)]
+    history: Shared<HistoryRecord>,
+    #[serde(default)]
+    gathering: Gathering,
+    #[serde(default)]
     pub(super) clock: ClockRecord,
 
     /// Derived from the rest.
@@ -198,6 +208,7 @@ impl State {
             Command::Tick { clock, root, time, is_behind } => self.tick(clock, root, time, is_behind),
             Command::Link { root, clock, event } => self.hear(root, clock, event),
             Command::SetTime(time) => self.set_time(time, None),
+            Command::History(blocks) => self.take_own_history(blocks),
             Command::RootLost(root) => self.lose_root(root),
             Command::Vetted { token, tried_on, command } => match self.objection(&token, tried_on) {
                 Some(outcome) => self.applied.outcome = outcome,
@@ -239,6 +250,8 @@ impl State {
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
             catch_up: self.catch_up.clone(),
+            history: self.history.clone(),
+            gathering: self.gathering.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),
@@ -268,6 +281,7 @@ impl State {
     pub fn branch(&mut self, restore_id: u64) {
         self.restore_id = restore_id;
         self.clock.is_unbroken = false;
+        self.gathering = Gathering::after_restore();
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.note_restore();
@@ -317,6 +331,7 @@ impl State {
         self.ended_to = (self.ended_to + elapsed - elapsed / tiertrack_protocol::clock::LogClock::SLEW).max(time);
         self.meter.tick(self.ticks, self.catalog.version);
         self.tend_hubs(elapsed);
+        self.gather();
         self.choose_archive();
         self.send_moves();
         self.release_departing();

@@ -12,6 +12,7 @@ use super::State;
 use crate::Outcome;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::enrolment::{NodeFacts, PublicKey};
+use tiertrack_protocol::history::Act;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Registry {
@@ -29,15 +30,6 @@ pub(super) struct Registry {
     /// The joins that a restore took out of `joined`. They go by name, since it may have taken their depots too.
     recalled_joins: BTreeSet<(String, u64)>,
     pub moves: super::moves::Moves,
-}
-
-impl Registry {
-    /// How many different ones there are.
-    pub fn join_count(&self) -> usize {
-        let different =
-            |serials: &Vec<u64>| (0..serials.len()).filter(|&no| !serials[..no].contains(&serials[no])).count();
-        self.joined.values().map(different).sum::<usize>() + self.recalled_joins.len()
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,8 +90,11 @@ impl State {
     }
 
     pub(super) fn recall_joins(&mut self, joins: &BTreeSet<(String, u64)>) {
-        let mut missing = joins - &self.joins();
-        self.registry.recalled_joins.append(&mut missing);
+        for join in joins {
+            if self.index.depots.get(&join.0).is_none_or(|&depot| !self.joined(depot).contains(&join.1)) {
+                self.registry.recalled_joins.insert(join.clone());
+            }
+        }
     }
 
     /// Ends the invitations that have not been used, as far as this state knows, and names their depots.
@@ -155,6 +150,7 @@ impl State {
             // A key that joins again gets the serial number that it had.
             self.registry.recalled_joins.remove(&(name.clone(), serial));
             self.registry.joined.entry(depot).or_default().push(serial);
+            self.record(self.entry(name.clone(), time, Act::Join { depot: name.clone(), serial }));
             self.access.record(AuditEntry { time, who: name, what: format!("joined with certificate {serial}") });
         }
         Ok(())

@@ -135,6 +135,11 @@ impl Identity {
         self.current().holder
     }
 
+    pub(super) fn holder_and_key(&self) -> (Peer, CertifiedKey) {
+        let Loaded { holder, key, .. } = self.current();
+        (holder, key)
+    }
+
     /// What is wrong with its files, if they cannot be read or do not fit together.
     pub fn damage(&self) -> Option<Arc<str>> {
         self.current().damage

@@ -8,6 +8,7 @@ mod applicant;
 mod authority;
 mod identity;
 mod issuer;
+mod notary;
 mod verify;
 
 use std::fmt;

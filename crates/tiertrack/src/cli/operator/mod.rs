@@ -12,6 +12,7 @@ mod connection;
 mod excursions;
 mod export;
 pub mod fleet;
+mod history;
 mod nodes;
 mod pending;
 mod queries;
@@ -64,6 +65,9 @@ pub enum Command {
     /// Put the network's time right.
     #[command(subcommand)]
     Clock(clock::Command),
+    /// Follow restored roots as they get the catalog's history back from the hubs.
+    #[command(subcommand)]
+    History(history::Command),
     /// Check the archive.
     #[command(subcommand)]
     Archive(archive::Command),
@@ -85,6 +89,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(command) => export::run(command),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),
+        Command::History(command) => history::run(command),
         Command::Clock(command) => clock::run(command),
         Command::Archive(command) => archive::run(command),
     }

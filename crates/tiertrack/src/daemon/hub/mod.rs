@@ -3,12 +3,12 @@
 //! It keeps a copy of its depots' records, as its watchers do. No answer rests on its disk, and it holds no tokens of its own.
 
 mod archiver;
+mod beside_keys;
 mod dial_debt;
 mod keeper;
 mod minute;
 mod readiness;
 mod relay;
-mod revoked;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,11 +27,11 @@ use tiertrack_store::Limits;
 use tokio::sync::mpsc;
 
 use self::archiver::Archiver;
+use self::beside_keys::BesideKeys;
 use self::dial_debt::DebtFile;
 use self::keeper::Keeper;
 use self::minute::MinuteFile;
 use self::relay::Relay;
-use self::revoked::RevokedFile;
 use crate::clock;
 use crate::enrolment::{Desk, Visit};
 use crate::http::{self, Server};
@@ -119,21 +119,20 @@ pub fn run(
             Some((bytes, age)) => hub.with_dial_debt(bytes, age),
             None => hub.with_unknown_debt(),
         };
-        let (revoked_file, revoked) = RevokedFile::open(&node.tls);
-        let mut hub = hub.with_revoked(revoked);
+        let (beside_keys, mut hub) = BesideKeys::open(&node.tls, hub);
         if !no_archive {
             hub.expect_archive();
         }
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, (debt_file, minute_file), revoked_file), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
+            () = drive((hub, (debt_file, minute_file), beside_keys), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, (mut debt_file, mut minute_file), mut revoked_file): (Hub, (DebtFile, MinuteFile), RevokedFile),
+    (mut hub, (mut debt_file, mut minute_file), mut beside_keys): (Hub, (DebtFile, MinuteFile), BesideKeys),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
     (mut archiver, mut keeper): (Archiver, Keeper),
@@ -157,7 +156,7 @@ async fn drive(
         keeper.ask(hub.store_requests());
         debt_file.save(hub.dial_debt(), clock::now());
         minute_file.save(hub.minute(), clock::now());
-        revoked_file.save(hub.revoked());
+        beside_keys.save(&hub);
         links.apply(effects);
         // Each has a thread of its own, so that no depot's frame waits for another's.
         while let Some(frame) = hub.next_heavy_frame() {

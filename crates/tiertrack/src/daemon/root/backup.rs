@@ -10,10 +10,11 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ring::digest::{SHA256, digest};
+use tiertrack_protocol::history::{Revocations, head_of};
 use tiertrack_protocol::{Role as TokenRole, Token};
 use tiertrack_root::{Change, Command, Outcome, State, TokenEntry};
 
-use super::revocations;
+use crate::daemon::history_file::HistoryFile;
 use crate::files::{self, Readers};
 use crate::http::{hash_token, new_token};
 use crate::node;
@@ -52,13 +53,13 @@ pub struct RestoreArgs {
 /// What a restore does about tokens.
 #[derive(clap::Args, Debug, Default)]
 pub struct TokenArgs {
-    /// Make an administrator's token, and write it here. If --tls has no record of revocations, this revokes every other token.
+    /// Make an administrator's token, and write it here. If --tls has no history of the catalog, this revokes every other token.
     #[arg(long, value_name = "FILE")]
     new_admin_token: Option<PathBuf>,
     // Keeps the backup's tokens working, so that none has to be handed out again. That gain was not measured. Off
     // because a token that was revoked since would work again. Turn it on when the record is gone and you know that
     // none was. See journal/bugs/restore-revives-revoked.md.
-    /// If --tls has no record of revocations, take it that no token has been revoked since the backup.
+    /// If --tls has no history of the catalog, take it that no token has been revoked since the backup.
     #[arg(long)]
     trust_backup: bool,
 }
@@ -69,10 +70,10 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let backup = fs::read(&args.file).with_context(unusable)?;
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
-    let (has_record, founded_at) = (has_record_of(&state, &args.tls), state.founded_at());
-    let needs_record = tiertrack_migrate::root::recorded_revocations(&backup[HEADING.len() + 32..]);
-    let (admin, notes) = keep_revoked(&mut state, &args, needs_record)?;
-    let (revoked, names) = (state.revocations(), revocations::names_in(&state));
+    let snapshot = &backup[HEADING.len() + 32..];
+    let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls);
+    let needs_record = tiertrack_migrate::root::recorded_revocations(snapshot);
+    let (admin, notes) = keep_revoked(&mut state, &args, revoked, (has_record, needs_record))?;
     let (version, state) = (state.version(), state.snapshot());
     let rollback_marker = super::rollback_marker(&args.tls);
     let existing = Existing::in_folder(&args.data);
@@ -81,10 +82,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         files::replace(&path, token + "\n", Readers::Owner)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    if !has_record {
-        revocations::write(&args.tls, &revoked, names, founded_at).context("cannot write the record of revocations")?;
-    }
-    let beside_keys = [rollback_marker, revocations::path_in(&args.tls)];
+    let beside_keys = [rollback_marker, HistoryFile::path_in(&args.tls)];
     give_to_owner_of(&args.tls, existing.added().chain(beside_keys))
         .context("cannot give the files to the root's user")?;
     notes.iter().for_each(|note| eprintln!("{note}"));
@@ -124,35 +122,39 @@ pub(crate) fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>
     Ok(())
 }
 
-/// A new machine that has been started once has a record too, but of the network that it founded.
-fn has_record_of(state: &State, tls: &Path) -> bool {
-    revocations::read(tls).is_some_and(|(.., foundings)| state.founded_at().is_none_or(|it| foundings.contains(&it)))
+/// Makes again the changes in the root's own history. Returns all that is known there to be revoked, and whether that is of this network:
+/// a new machine that has been started once has a history too, but of the network that it founded.
+fn roll_forward(state: &mut State, snapshot: &[u8], tls: &Path) -> (Revocations, bool) {
+    let own = HistoryFile::open(tls).1;
+    if let Some(from) = state.lacks(head_of(own.whole())) {
+        state.apply(Command::History(own.whole()[from..].to_vec()));
+    }
+    let [founded_at, of_backup] =
+        [&own, state.history()].map(|it| it.entries().next().flatten().map(|first| first.time));
+    let (earlier, has_earlier) = tiertrack_migrate::revocations::recorded(tls, state, snapshot).unwrap_or_default();
+    (own.revocations().with(earlier), has_earlier || founded_at == of_backup)
 }
 
 /// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.
 fn keep_revoked(
     state: &mut State,
     args: &RestoreArgs,
-    needs_record: bool,
+    mut record: Revocations,
+    (has_record, needs_record): (bool, bool),
 ) -> anyhow::Result<(Option<String>, Vec<String>)> {
-    let (path, mut notes) = (revocations::path_in(&args.tls), Vec::new());
-    let (mut record, names, _) = revocations::read(&args.tls).unwrap_or_default();
-    let was_revoked = |(name, entry): &(&str, &TokenEntry)| {
-        !needs_record && names.iter().any(|(it, time)| it == name && *time >= entry.created_at)
-    };
-    record.tokens.extend(state.tokens().filter(was_revoked).map(|(_, entry)| entry.token.hash));
-    if !has_record_of(state, &args.tls) {
+    let (path, mut notes) = (HistoryFile::path_in(&args.tls), Vec::new());
+    if !has_record {
         let ends_all = args.tokens.new_admin_token.is_some() && !args.tokens.trust_backup;
         ensure!(
             ends_all || args.tokens.trust_backup || !needs_record,
             "{} is missing, damaged or of a network that was founded anew, so whatever was revoked since the backup would \
-             work again. Copy that file from another root. If none has it, give --new-admin-token FILE to revoke every \
-             token, or --trust-backup to keep them",
+             work again until a hub is heard. Copy that file from another root or a hub. If none has it, give \
+             --new-admin-token FILE to revoke every token, or --trust-backup to keep them",
             path.display()
         );
         let what = if ends_all { "certificates" } else { "tokens and certificates" };
         notes.push(format!(
-            "there is no record of revocations: revoke again the {what} that were revoked since the backup"
+            "this root has no history of the catalog: if no hub has one, revoke again the {what} that were revoked since the backup"
         ));
         record.tokens.extend(state.tokens().filter(|_| ends_all).map(|(_, entry)| entry.token.hash));
     }
@@ -169,9 +171,9 @@ fn keep_revoked(
         name: format!("restored-{time}"),
         token: Token { hash: hash_token(token), role: TokenRole::Admin },
     });
-    let (is_news, count) = (revoked.count() > 0, revoked.tokens.len() + revoked.certificates.len());
+    let (is_news, count) = (revoked != Revocations::default(), revoked.tokens.len() + revoked.certificates.len());
     for change in create.into_iter().chain(is_news.then_some(Change::RevokeAgain(revoked))) {
-        let outcome = state.apply(Command::Admin { who: "restore".to_owned(), time, change }).outcome;
+        let outcome = state.change_at_once("restore".to_owned(), time, change);
         ensure!(outcome == Outcome::Done, "cannot change the backup's tokens: {outcome:?}");
     }
     notes.extend(
@@ -186,40 +188,8 @@ fn keep_revoked(
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
 
     use super::*;
-
-    #[test]
-    fn a_backup_of_an_earlier_release_revives_no_token_that_is_known_only_by_name_to_be_revoked() {
-        let fleet = Fleet {
-            hubs: vec![FleetHub { name: "h".into(), address: None }],
-            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
-            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: Vec::new() }],
-            ..Fleet::default()
-        };
-        let (catalog, mut state) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
-        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 0 });
-        let change =
-            |state: &mut State, time, change| state.apply(Command::Admin { who: "admin".into(), time, change });
-        let create = |name: &str, byte| Change::CreateToken {
-            name: name.into(),
-            token: Token { hash: [byte; 32], role: TokenRole::Admin },
-        };
-        let revoke = |name: &str| Change::RevokeToken { name: name.into() };
-        for (time, it) in (1..).zip([create("leaver", 1), create("stayer", 2), revoke("stayer"), create("stayer", 3)]) {
-            change(&mut state, time, it);
-        }
-        let mut backup = state.duplicate();
-        change(&mut state, 9, revoke("leaver"));
-
-        let tls = tempfile::tempdir().unwrap();
-        revocations::write(tls.path(), &Default::default(), revocations::names_in(&state), state.founded_at()).unwrap();
-        let (file, name, data) = Default::default();
-        let args = RestoreArgs { file, name, data, tls: tls.path().into(), tokens: TokenArgs::default() };
-        keep_revoked(&mut backup, &args, false).unwrap();
-        assert_eq!(Vec::from_iter(backup.tokens().map(|it| it.0)), ["admin", "stayer"]);
-    }
 
     #[test]
     fn a_backup_with_any_bit_flipped_is_refused() {

@@ -19,9 +19,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::alarms::Health;
 use super::feed::Feed;
 use super::hubs::Inquirer;
+use super::kept_history::KeptHistory;
 use super::leaders::Leaders;
 use super::registrar::Registrar;
-use super::revocations::Record;
 use super::trends::Trends;
 use super::vetting::Turns;
 use crate::clock;
@@ -83,7 +83,7 @@ pub struct Root {
     /// What is to be saved of that.
     pub(super) kept_time: watch::Sender<Option<KeptTime>>,
     pub(super) registrar: Arc<Registrar>,
-    pub(super) revocations: Arc<Record>,
+    pub(super) history: Arc<KeptHistory>,
     pub(super) turns: Arc<Turns>,
     leaders: Arc<Mutex<Leaders>>,
     inquirers: mpsc::Sender<Inquirer>,
@@ -96,7 +96,7 @@ impl Root {
         clock: Arc<Mutex<Timekeeper>>,
         inquirers: mpsc::Sender<Inquirer>,
         registrar: Registrar,
-        revocations: Record,
+        history: KeptHistory,
     ) -> Self {
         Self {
             name: name.into(),
@@ -110,7 +110,7 @@ impl Root {
             leaders: Arc::default(),
             inquirers,
             registrar: registrar.into(),
-            revocations: revocations.into(),
+            history: history.into(),
         }
     }
 
@@ -144,6 +144,7 @@ impl Root {
         let sure = self.pass_barrier().await?;
         if self.glance(State::is_founded).await {
             self.clock.lock().check().map_err(ApiError::unavailable)?;
+            self.history.be_offered().await?;
         }
         let (time, leaders) = (self.time(), self.leader_clocks());
         match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
@@ -198,6 +199,11 @@ impl Root {
             Outcome::NotFound => Err(ApiError::not_found("there is nothing by that name")),
             Outcome::Refused(problems) => Err(ApiError::bad_request(problems)),
             Outcome::Unauthorized => Err(ApiError::unauthorized()),
+            Outcome::Awaiting(hubs) => Err(ApiError::unavailable(format!(
+                "no change can be made until the roots have all those from before they were restored, and these hubs may hold \
+                 some: {}. Connect them, or name any that is gone for good with `tiertrack history give-up`",
+                hubs.join(", ")
+            ))),
             outcome => Ok(outcome),
         }
     }

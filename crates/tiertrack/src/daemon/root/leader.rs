@@ -102,7 +102,7 @@ impl Leadership {
                 let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
                 let command = founding.command(self.root.now().wall.to_time()).context("cannot found the network")?;
                 if let Command::Found { admin, .. } = &command {
-                    let is_revoked = self.root.revocations.has_token(admin).await;
+                    let is_revoked = self.root.history.revocations().await.tokens.contains(admin);
                     ensure!(!is_revoked, "the token in --token-file has been revoked; put a new one there");
                 }
                 // Whether it worked otherwise shows on the next turn.

@@ -21,6 +21,7 @@ mod feed;
 mod handle;
 mod history;
 mod hubs;
+mod kept_history;
 pub mod kept_time;
 mod leader;
 mod leaders;
@@ -29,7 +30,6 @@ mod metrics;
 mod page;
 mod peers;
 mod registrar;
-mod revocations;
 mod scans;
 mod trends;
 mod vetting;
@@ -202,9 +202,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     });
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
     let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
-    let revocations = revocations::Record::open(&args.node.tls);
+    let history = kept_history::KeptHistory::open(&args.node.tls);
     let (root, outputs) =
-        (Root::new(args.node.name, group.clone(), clock, inquire, registrar, revocations), group.outputs());
+        (Root::new(args.node.name, group.clone(), clock, inquire, registrar, history), group.outputs());
     // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
     let state = group.clone();
     let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
@@ -225,7 +225,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(kept_time::keep_saved(args.node.tls.clone(), root.kept_time.subscribe()));
-    duties.spawn(root.clone().keep_revocations());
+    duties.spawn(root.clone().keep_history());
     duties.spawn(root.clone().serve_visits(visits));
     duties.spawn(root.clone().renew_own(dialer, args.peers));
     duties.spawn(trends::sample(root.clone()));

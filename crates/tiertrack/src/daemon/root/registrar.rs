@@ -117,7 +117,7 @@ impl Root {
         let hubs = hubs.await?;
         let redeem = RegistryChange::Redeem { time, depot: depot.clone(), key: invitation, serial };
         self.commit(Command::Registry(redeem)).await?;
-        self.record_revocations().await;
+        self.save_history().await;
         let node = Peer { name: depot, role: Role::Depot, serial, expires: 0 };
         let least_life = self.glance(least_life).await;
         Ok(Issued { authorities, hubs, ..blocking(move || registrar.sign(&node, key, time, least_life)).await? })
@@ -149,7 +149,8 @@ impl Root {
 
     /// Says that a certificate is not revoked. See [`vouching`].
     async fn vouch(&self, serial: u64, nonce: u128) -> Result<Issued, ApiError> {
-        if self.read(move |state| state.is_revoked(serial)).await || self.revocations.has_certificate(serial).await {
+        self.history.be_offered().await?;
+        if self.read(move |state| state.is_revoked(serial)).await {
             return Err(ApiError::forbidden("it has been revoked"));
         }
         let (registrar, time) = (self.registrar.clone(), self.time());

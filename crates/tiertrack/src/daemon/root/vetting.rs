@@ -70,6 +70,7 @@ impl Root {
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
             | Change::CallItARestore
+            | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
             | Change::Acknowledge { .. } => {}
@@ -83,6 +84,7 @@ impl Root {
             | Change::RevokeCertificate { .. }
             | Change::RevokeAgain(_)
             | Change::CallItARestore
+            | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,

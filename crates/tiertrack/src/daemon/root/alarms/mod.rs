@@ -12,6 +12,7 @@ mod clocks;
 mod contact;
 mod copies;
 mod health;
+mod history;
 mod judge;
 mod leftovers;
 mod pager;

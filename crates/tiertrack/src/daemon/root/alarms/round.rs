@@ -36,6 +36,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     let sources = nodes?.snapshot.sources();
     let mut signs =
         Signs::read(&sources, &status.hubs).with_copies(copied).with_waits(waits).with_roots(root.group.troubles());
+    signs.of.extend(root.group.read(|state| super::history::signs(&state.0)));
     signs.of.extend(super::clocks::signs(root, signs.time));
     signs.add_hub_copies(&sources, &status.hubs, &root.group.read(|state| super::copies::disk_faults(&state.0)));
     signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());

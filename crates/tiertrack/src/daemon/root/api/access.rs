@@ -126,7 +126,7 @@ pub(super) async fn revoke_certificate(
 async fn revoke(root: &Root, who: &Author, change: Change) -> Result<StatusCode, ApiError> {
     root.change(who, change).await?;
     root.be_sure().await.ok();
-    root.record_revocations().await;
+    root.save_history().await;
     Ok(StatusCode::NO_CONTENT)
 }
 

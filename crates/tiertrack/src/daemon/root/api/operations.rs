@@ -82,7 +82,7 @@ pub(super) async fn backup(State(root): State<Root>, _: Admin) -> Result<impl In
     /// A pool of their own, so that no viewer can end a download. Making one takes three times the state's size.
     static DOWNLOADS: LazyLock<Pool> = LazyLock::new(|| Pool::new(64 << 20, 1));
     // A root that has given a backup can restore it.
-    root.record_revocations().await;
+    root.save_history().await;
     let backup = DOWNLOADS.in_turn(move || {
         let snapshot = root.group.read(|state| state.0.capture());
         DOWNLOADS.keep_bytes(crate::daemon::root::backup::seal(&snapshot()))

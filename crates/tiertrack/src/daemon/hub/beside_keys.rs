@@ -1,14 +1,36 @@
-//! Keeps the revoked serial numbers across a hub's restarts, so that it never starts by heeding a revoked root.
-//!
-//! The file has one a line. It is with the certificate, since a hub's data folder may be thrown away at any time.
+//! What a hub keeps with its certificate, since its data folder may be thrown away at any time: the catalog's history, and the
+//! revoked serial numbers, so that it never starts by heeding a revoked root.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tiertrack_hub::Hub;
+
+use crate::daemon::history_file::HistoryFile;
 use crate::files::{self, Readers};
 
-pub(super) struct RevokedFile {
+pub(super) struct BesideKeys {
+    history: HistoryFile,
+    revoked: RevokedFile,
+}
+
+impl BesideKeys {
+    /// Also gives the hub what the files have.
+    pub fn open(tls: &Path, hub: Hub) -> (BesideKeys, Hub) {
+        let ((history, blocks), (revoked, serials)) = (HistoryFile::open(tls), RevokedFile::open(tls));
+        (BesideKeys { history, revoked }, hub.with_history(blocks).with_revoked(serials))
+    }
+
+    /// Call before a step's effects are carried out.
+    pub fn save(&mut self, hub: &Hub) {
+        self.history.save(hub.history().blocks());
+        self.revoked.save(hub.revoked());
+    }
+}
+
+/// It has one number a line.
+struct RevokedFile {
     path: PathBuf,
     /// How many it was last given. The list only grows.
     count: usize,

@@ -1,0 +1,171 @@
+//! What the history says: each change, with whatever it took from the roots' state when it was first made.
+//!
+//! So making it again needs no clock and no cursor, is never refused, and gives the same catalog.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{
+    Catalog, Coverage, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, Time, Version,
+};
+
+use crate::{Token, TokenHash};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The catalog's version afterwards. Tokens and revocations leave it as it is.
+    pub version: Version,
+    pub time: Time,
+    pub who: String,
+    /// The restore id of the roots that made it.
+    pub branch: u64,
+    pub act: Act,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Act {
+    /// The first entry, and no other.
+    Begin(Box<Beginning>),
+    Fleet(Box<FleetEdit>),
+    PutQuery {
+        name: String,
+        #[serde(with = "as_json")]
+        text: QueryText,
+        /// It leaves out the retired sensors that these depots had heard of.
+        covered: Vec<Coverage>,
+    },
+    DeleteQuery {
+        name: String,
+    },
+    PutRule {
+        name: String,
+        text: RuleText,
+        covered: Vec<Coverage>,
+        since: Time,
+        /// By depot, how far its coverage trailed `since`. The rule starts there.
+        lags: Vec<Millis>,
+    },
+    DeleteRule {
+        name: String,
+    },
+    /// It has only the token's hash.
+    CreateToken {
+        name: String,
+        token: Token,
+    },
+    RevokeToken {
+        name: String,
+        hash: TokenHash,
+    },
+    RevokeCertificate {
+        serial: u64,
+    },
+    /// What a restore has found to be revoked, or has had to take to be.
+    RevokeAgain(Revocations),
+    /// A certificate could not be revoked if it were forgotten.
+    Join {
+        depot: String,
+        serial: u64,
+    },
+}
+
+/// A network as it was founded, or as it was migrated.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Beginning {
+    pub catalog: Catalog,
+    /// When each version of the fleet was applied, as far as that is known.
+    pub fleets: BTreeMap<Version, Time>,
+    /// Each with its name, and when it was made.
+    pub tokens: Vec<(String, Token, Time)>,
+    pub revocations: Revocations,
+    /// Excursions' ids have the numbers of the sensors that were added by this version, and of these rules.
+    pub numbered: (Version, BTreeMap<String, RuleId>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    pub tokens: BTreeSet<TokenHash>,
+    /// By serial number.
+    pub certificates: BTreeSet<u64>,
+    /// Each depot's name and serial number that a join has given. They are not revoked, but could not be if they were forgotten.
+    pub joins: BTreeSet<(String, u64)>,
+}
+
+impl Revocations {
+    pub fn without(&self, known: &Revocations) -> Revocations {
+        Revocations {
+            tokens: &self.tokens - &known.tokens,
+            certificates: &self.certificates - &known.certificates,
+            joins: &self.joins - &known.joins,
+        }
+    }
+
+    pub fn with(mut self, mut more: Revocations) -> Revocations {
+        self.tokens.append(&mut more.tokens);
+        self.certificates.append(&mut more.certificates);
+        self.joins.extend(more.joins);
+        self
+    }
+}
+
+impl Act {
+    pub fn revocations(&self) -> Revocations {
+        let none = Revocations::default();
+        match self {
+            Act::Begin(beginning) => beginning.revocations.clone(),
+            Act::RevokeAgain(all) => all.clone(),
+            Act::RevokeToken { hash, .. } => Revocations { tokens: [*hash].into(), ..none },
+            Act::RevokeCertificate { serial } => Revocations { certificates: [*serial].into(), ..none },
+            Act::Join { depot, serial } => Revocations { joins: [(depot.clone(), *serial)].into(), ..none },
+            _ => none,
+        }
+    }
+}
+
+impl Entry {
+    /// Makes its change of fleet, query or rule, if it has one. Returns what it did to the fleet.
+    pub fn apply_to(&self, catalog: &mut Catalog) -> Result<Option<FleetDiff>, Problems> {
+        let (version, mut diff) = (catalog.version, None);
+        if let Act::PutQuery { covered, .. } | Act::PutRule { covered, .. } = &self.act {
+            covered.iter().for_each(|it| catalog.note_coverage(it.depot, it.fleet, it.newest));
+        }
+        match &self.act {
+            Act::Begin(beginning) => {
+                catalog.clone_from(&beginning.catalog);
+                return Ok(None);
+            }
+            Act::Fleet(edit) => diff = Some(catalog.apply_edit(edit, self.time)?),
+            Act::PutQuery { name, text, .. } => {
+                catalog.reword_query(name, text).map_or_else(|| catalog.put_query(name, text, self.time), Ok)?;
+            }
+            Act::DeleteQuery { name } => drop(catalog.delete_query(name)),
+            Act::PutRule { name, text, since, lags, .. } => {
+                let old = catalog.rules.named(name).map(|(id, _)| id);
+                let id = catalog.reword_rule(name, text).map_or_else(|| catalog.put_rule(name, text, *since), Ok)?;
+                if old != Some(id) {
+                    catalog.rules.start(id, lags.iter().map(|lag| since - lag).collect());
+                }
+            }
+            Act::DeleteRule { name } => drop(catalog.delete_rule(name, self.time)),
+            _ => {}
+        }
+        if catalog.version != version {
+            catalog.enter_branch(self.branch, version);
+        }
+        Ok(diff)
+    }
+}
+
+/// A query's text has fields of no fixed type, which postcard cannot hold.
+pub mod as_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use tiertrack_query::QueryText;
+
+    pub fn serialize<S: Serializer>(text: &QueryText, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(text).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<QueryText, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,135 @@
+//! The catalog's history: every change of fleet, query, rule, token or revocation, in order. `docs/formats/history.md` has the bytes.
+//!
+//! Each [`Entry`] is deflated and cut into [`Block`]s, and each block has the hash of the one before. So a hub keeps, sends and compares
+//! a history without reading it, and a fleet of any size travels in parts that can each be checked as they come.
+
+mod entry;
+
+use std::sync::Arc;
+
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+
+pub use self::entry::{Act, Beginning, Entry, Revocations, as_json};
+
+/// A seventh of what the least of hubs may send in a minute.
+pub const BLOCK_BYTES: usize = 4096;
+/// In one message to a root. Each block may be a change of its own, and reports wait while those are made.
+pub const BLOCKS_AT_ONCE: usize = 16;
+
+pub type Hash = [u8; 32];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// All zeros in the first.
+    pub previous: Hash,
+    /// It ends an entry.
+    pub is_last: bool,
+    pub bytes: Arc<[u8]>,
+    /// Of its hash, by the root that gave it to a hub. Roots keep none.
+    pub signature: Option<Signature>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    /// The serial number of the root's certificate, and whatever else it takes to check this.
+    pub serial: u64,
+    pub signer: Arc<[u8]>,
+    pub bytes: Arc<[u8]>,
+}
+
+/// A root's key, and the means to know another root's signature.
+pub trait Notary: Send + Sync {
+    fn sign(&self, hash: &Hash) -> Signature;
+    /// Whether a root of this network signed it, with the certificate that it names.
+    fn has_signed(&self, hash: &Hash, signature: &Signature) -> bool;
+}
+
+impl Block {
+    pub fn hash(&self) -> Hash {
+        let mut context = Context::new(&SHA256);
+        [&self.previous[..], &[self.is_last.into()], &self.bytes].into_iter().for_each(|part| context.update(part));
+        context.finish().as_ref().try_into().expect("it has 32 bytes")
+    }
+
+    fn tag(&self) -> u64 {
+        u64::from_le_bytes(*self.hash().first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+/// Names a history by its length, and by parts of its first and last hashes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub blocks: usize,
+    pub first: u64,
+    pub last: u64,
+}
+
+/// It may end within an entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History(Vec<Block>);
+
+impl History {
+    pub fn blocks(&self) -> &[Block] {
+        &self.0
+    }
+
+    pub fn head(&self) -> Head {
+        head_of(&self.0)
+    }
+
+    /// Whether it begins with that history.
+    pub fn has(&self, head: Head) -> bool {
+        self.0.get(..head.blocks).is_some_and(|start| head_of(start) == head)
+    }
+
+    /// Adds a block if it is the next, and says whether it was.
+    pub fn push(&mut self, block: Block) -> bool {
+        let is_next = block.previous == self.last_hash();
+        self.0.extend(is_next.then_some(block));
+        is_next
+    }
+
+    pub fn truncate(&mut self, blocks: usize) {
+        self.0.truncate(blocks);
+    }
+
+    /// Drops any unfinished entry first.
+    pub fn append(&mut self, entry: &Entry) {
+        self.truncate(self.whole().len());
+        let plain = postcard::to_stdvec(entry).expect("an entry can be serialised");
+        let deflated = miniz_oxide::deflate::compress_to_vec(&plain, 3);
+        let mut parts = deflated.chunks(BLOCK_BYTES).peekable();
+        while let Some(part) = parts.next() {
+            let (previous, is_last) = (self.last_hash(), parts.peek().is_none());
+            self.0.push(Block { previous, is_last, bytes: part.into(), signature: None });
+        }
+    }
+
+    /// Its blocks, but for those of an unfinished entry.
+    pub fn whole(&self) -> &[Block] {
+        &self.0[..self.0.iter().rposition(|block| block.is_last).map_or(0, |last| last + 1)]
+    }
+
+    /// `None` stands for one that this release cannot read.
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = Option<Entry>> {
+        self.whole().split_inclusive(|block| block.is_last).map(|blocks| {
+            let deflated = Vec::from_iter(blocks.iter().map(|block| &block.bytes[..])).concat();
+            postcard::from_bytes(&miniz_oxide::inflate::decompress_to_vec(&deflated).ok()?).ok()
+        })
+    }
+
+    /// All that it revokes.
+    pub fn revocations(&self) -> Revocations {
+        self.entries().flatten().map(|entry| entry.act.revocations()).fold(Revocations::default(), Revocations::with)
+    }
+
+    fn last_hash(&self) -> Hash {
+        self.0.last().map(Block::hash).unwrap_or_default()
+    }
+}
+
+pub fn head_of(blocks: &[Block]) -> Head {
+    let [first, last] = [blocks.first(), blocks.last()].map(|block| block.map_or(0, Block::tag));
+    Head { blocks: blocks.len(), first, last }
+}

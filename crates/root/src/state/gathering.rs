@@ -1,0 +1,193 @@
+//! Gets back from the hubs what the roots lack of the catalog's history.
+//!
+//! Each hub names its history when its link is made active. One that has more is asked for it. A change that was made before the last hub
+//! had been heard could take the place of one that only that hub holds, so after a restore none is until then. Answers do not wait.
+//!
+//! Roots cannot tell their first founding from a later one. So they take changes, until they are shown a block that other roots signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::answers::AuditEntry;
+use tiertrack_protocol::history::{Block, Head};
+use tiertrack_protocol::message::RootToHub;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::HISTORY_RETRY;
+use tiertrack_query::{HubId, Problems, Time};
+
+use super::State;
+use crate::Outcome;
+use crate::command::Mail;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Gathering {
+    /// No change is made until every hub is `settled`.
+    pub bars_changes: bool,
+    /// The hubs that have had nothing more since the founding or the restore, or that an operator has given up on.
+    settled: BTreeSet<HubId>,
+    /// The hubs that are not yet being sent the history on their active links, each with its own.
+    heads: BTreeMap<HubId, (Head, Standing)>,
+    /// The hub that was last asked for blocks, how many it was told to skip, and when.
+    asked: Option<(HubId, usize, Mono)>,
+    /// The start of the history that these roots began, before they found an earlier one.
+    pub abandoned: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Standing {
+    /// It has yet to answer its first sync.
+    Unheard,
+    /// It has blocks that the roots lack.
+    Ahead,
+    /// It has, and they cannot take them. It keeps them until it is given up on.
+    Parted,
+}
+
+impl Gathering {
+    pub fn after_restore() -> Gathering {
+        Gathering { bars_changes: true, ..Gathering::default() }
+    }
+
+    /// The hub is taken to have the roots' own history, unless it names another.
+    pub fn relinked(&mut self, hub: HubId, own: Head) {
+        self.heads.insert(hub, (own, Standing::Unheard));
+        self.asked.take_if(|asked| asked.0 == hub);
+    }
+}
+
+impl State {
+    /// The hubs that changes are waiting for. Each comes with whether it has been heard, and has a history that has parted from the roots'.
+    pub fn awaited_hubs(&self) -> impl Iterator<Item = (&str, bool)> {
+        let Gathering { bars_changes, settled, heads, .. } = &self.gathering;
+        let hubs =
+            (0..).zip(&self.catalog.hubs).filter(|(id, hub)| *bars_changes && !hub.retired && !settled.contains(id));
+        hubs.map(|(id, hub)| (&*hub.name, heads.get(&id).is_some_and(|it| it.1 == Standing::Parted)))
+    }
+
+    /// Roots that find themselves behind, though nobody restored them, know only what the hubs that they have links to hold.
+    pub(super) fn bar_changes(&mut self) {
+        if !std::mem::replace(&mut self.gathering.bars_changes, true) {
+            self.gathering.settled.retain(|&hub| self.hubs[hub as usize].is_connected());
+        }
+    }
+
+    pub(super) fn hear_head(&mut self, hub: HubId, head: Head) {
+        if let Some((known, Standing::Unheard)) = self.gathering.heads.get_mut(&hub) {
+            *known = head;
+        }
+    }
+
+    /// Call when a hub has answered its first sync.
+    pub(super) fn judge_history(&mut self, hub: HubId) {
+        if let Some((_, standing @ Standing::Unheard)) = self.gathering.heads.get_mut(&hub) {
+            *standing = Standing::Ahead;
+            self.gather();
+        }
+    }
+
+    /// Their signatures have been checked, but not whether the signers are revoked.
+    pub(super) fn hear_history(&mut self, hub: HubId, blocks: Vec<Block>) {
+        let Some(&(head, Standing::Ahead)) = self.gathering.heads.get(&hub) else { return };
+        let asked = self.gathering.asked.take_if(|asked| asked.0 == hub);
+        // Another copy may have got there first.
+        let is_awaited = asked.is_some_and(|asked| Some(asked.1) == self.wanted_of(hub, head));
+        let mut has_taken = false;
+        for block in blocks {
+            if block.signature.as_ref().is_none_or(|signature| self.is_revoked(signature.serial)) {
+                break;
+            }
+            if !self.gathering.settled.contains(&hub) && self.is_of_another_founding(&block) {
+                self.gathering.bars_changes = true;
+            }
+            has_taken |= self.take_block(block);
+        }
+        if is_awaited && !has_taken {
+            self.part_from(hub);
+        }
+        self.gather();
+    }
+
+    fn is_of_another_founding(&self, block: &Block) -> bool {
+        self.history().blocks().first().is_some_and(|own| own.previous == block.previous && own.bytes != block.bytes)
+    }
+
+    /// The first block of another founding is wanted even if it cannot be taken, since it proves that there was one.
+    fn wanted_of(&self, hub: HubId, head: Head) -> Option<usize> {
+        let is_news = !self.gathering.bars_changes && !self.gathering.settled.contains(&hub);
+        self.lacks(head).or((is_news && head.first != self.history().head().first).then_some(0))
+    }
+
+    /// Call at each tick, and when a hub or the history has moved on.
+    pub(super) fn gather(&mut self) {
+        for (hub, (head, standing)) in self.gathering.heads.clone() {
+            match standing {
+                _ if self.hubs[hub as usize].active_link().is_none() => drop(self.gathering.heads.remove(&hub)),
+                Standing::Ahead | Standing::Parted if self.history().has(head) => {
+                    self.supply(hub, head.blocks.min(self.history().whole().len()));
+                }
+                Standing::Ahead if self.gathering.abandoned == Some(head.first) => self.supply(hub, 0),
+                Standing::Ahead if self.wanted_of(hub, head).is_none() => self.part_from(hub),
+                _ => {}
+            }
+        }
+        if self.gathering.bars_changes && self.awaited_hubs().next().is_none() {
+            self.gathering.bars_changes = false;
+            self.record_deferred();
+        }
+        for (hub, (_, standing)) in self.gathering.heads.clone() {
+            if standing == Standing::Parted && !self.gathering.bars_changes {
+                tracing::warn!(
+                    hub = self.catalog.hubs[hub as usize].name,
+                    "replacing a history that is not the roots'"
+                );
+                self.supply(hub, 0);
+            }
+        }
+        self.ask_for_history();
+    }
+
+    /// One hub is asked at a time, since most have the same.
+    fn ask_for_history(&mut self) {
+        let Gathering { heads, asked, .. } = &self.gathering;
+        if asked.is_some_and(|(hub, _, at)| heads.contains_key(&hub) && self.now - at < HISTORY_RETRY) {
+            return;
+        }
+        let turn = asked.map_or(0, |asked| asked.0 + 1);
+        let mut ahead = heads.range(turn..).chain(heads.range(..turn)).filter(|(_, it)| it.1 == Standing::Ahead);
+        self.gathering.asked = ahead.find_map(|(&hub, it)| Some((hub, self.wanted_of(hub, it.0)?, self.now)));
+        if let Some((hub, from, _)) = self.gathering.asked {
+            self.tell(hub, RootToHub::WantHistory(from));
+        }
+    }
+
+    /// From now on the hub is sent all that follows its first so many blocks.
+    fn supply(&mut self, hub: HubId, kept: usize) {
+        self.gathering.settled.insert(hub);
+        self.gathering.heads.remove(&hub);
+        self.let_go(hub, Some(kept));
+    }
+
+    fn part_from(&mut self, hub: HubId) {
+        self.gathering.heads.entry(hub).and_modify(|it| it.1 = Standing::Parted);
+        self.let_go(hub, None);
+    }
+
+    fn let_go(&mut self, hub: HubId, kept: Option<usize>) {
+        self.gathering.asked.take_if(|asked| asked.0 == hub);
+        self.applied.mail.extend(self.hubs[hub as usize].active_link().map(|link| (link, Mail::History(kept))));
+    }
+
+    pub(super) fn give_up_on_hubs(&mut self, who: String, time: Time, mut names: Vec<String>) -> Outcome {
+        if let Some(name) = names.iter().find(|&name| !self.index.hubs.contains_key(name)) {
+            return Outcome::Refused(Problems(vec![format!("there is no hub named {name}")]));
+        }
+        names.retain(|name| self.awaited_hubs().any(|(awaited, _)| awaited == name));
+        if !names.is_empty() {
+            self.gathering.settled.extend(names.iter().map(|name| self.index.hubs[name]));
+            let what = format!("gave up on any changes that only these hubs hold: {}", names.join(", "));
+            self.access.record(AuditEntry { time, who, what });
+            self.gather();
+        }
+        Outcome::Done
+    }
+}
