@@ -7,6 +7,7 @@
 mod shift;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -21,6 +22,7 @@ use tiertrack_root::{
 
 use self::shift::Shift;
 use super::clock::{Clock, Instant, NEVER};
+use super::histories::RootKey;
 use super::net::Arrival;
 use super::oracle::Edit;
 use super::roster::Node;
@@ -120,7 +122,12 @@ impl ControlRoom {
         root.clock = if root.keeper.kept().is_some() { root.clock } else { rebooted };
         let now = root.clock.now(at);
         let keeper = Timekeeper::new(&Node::Root(number).to_string(), count, now, root.keeper.kept());
-        *root = Root { keeper, sessions: Some(Sessions::new(rng.u64(..), now)), wake_at: at, ..Root::off(root.clock) };
+        *root = Root {
+            keeper,
+            sessions: Some(Sessions::new(rng.u64(..), now).with_notary(Arc::new(RootKey))),
+            wake_at: at,
+            ..Root::off(root.clock)
+        };
     }
 
     pub fn step(&mut self, at: Instant, number: usize, arrival: &Arrival) -> Effects {
@@ -176,7 +183,7 @@ impl ControlRoom {
 
     pub fn takes_changes(&self) -> bool {
         let is_busy = self.proposed.iter().any(|proposal| matches!(proposal.command, Command::Admin { .. }));
-        !is_busy && self.has_time()
+        !is_busy && self.has_time() && self.state.awaited_hubs().next().is_none()
     }
 
     pub fn has_time(&self) -> bool {

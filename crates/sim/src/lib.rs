@@ -22,6 +22,7 @@ mod expected;
 mod families;
 mod gap;
 mod gateways;
+mod histories;
 mod holes;
 pub mod hostile;
 mod hub_copies;

@@ -19,6 +19,7 @@ use super::archive::Store;
 use super::clock::{Clock, EPOCH, Instant, NEVER};
 use super::control::{ControlRoom, Root};
 use super::copies::Copy;
+use super::histories::Histories;
 use super::holes::Reach;
 use super::hostile::Forger;
 use super::hub_copies::HubCopies;
@@ -78,6 +79,7 @@ pub struct World {
     pub failures: [Option<Instant>; 2],
     pub store: Store,
     pub hub_copies: HubCopies,
+    pub histories: Histories,
     pub oracle: Oracle,
     pub progress: Progress,
     pub reach: Reach,
@@ -123,6 +125,7 @@ impl World {
             faulted_at: None,
             store: Store::new(plan.seed),
             hub_copies: HubCopies::default(),
+            histories: Histories::default(),
             failures: [None; 2],
             oracle: Oracle::new(plan.roster.clone(), &plan.questions, &plan.rules),
             progress: Progress::default(),
@@ -233,6 +236,7 @@ impl World {
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let age = |at: Instant| Duration::from_millis(now - at);
                 let process = Hub::new(config, relay.clock.now(now)).with_store(&node.name());
+                let process = process.with_history(self.histories.at_hubs.entry(hub).or_default().clone());
                 let process = match relay.dial_debt {
                     Some((debt, at)) => {
                         process.with_dial_debt(debt, age(at)).with_minute(relay.minute.map(|it| (it.0, age(it.1))))
@@ -447,10 +451,11 @@ impl World {
             process.is_watch_link(conn)
         };
         effects.actions.extract_if(.., is_watching).for_each(|effect| self.net.apply(self.now, Node::Hub(hub), effect));
+        let saved = self.histories.save(hub, process.history());
         let (debt, (minute, age)) = (process.dial_debt(), process.minute());
         self.relays[hub].dial_debt = Some((debt, self.now));
         self.relays[hub].minute = Some((minute, self.now - age.as_millis()));
-        let verdict = self.ingress.count(self.now, hub, metered, &effects.actions);
+        let verdict = self.ingress.count(self.now, hub, metered, &effects.actions).and(saved);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
         self.perform(Node::Hub(hub), effects)
@@ -556,6 +561,8 @@ impl World {
         }
         let effects = self.control.announce(self.now, applied);
         self.check_time(occasion)?;
+        let verdict = self.check_histories();
+        self.unless_lied_to(verdict)?;
         self.perform_at_roots(effects)?;
         let all_windows = self.now >= self.audit_at;
         if all_windows {

@@ -1,0 +1,108 @@
+//! Judges the catalog's history: that it gives the catalog, that a version names one change, and that hubs have it before depots do.
+//!
+//! The roots here keep no copy beside their keys, so restored ones have only the hubs to go by.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use tiertrack_protocol::history::{Hash, Head, History, Notary, Signature, head_of};
+use tiertrack_query::{Catalog, Version};
+use tiertrack_root::State;
+
+use super::world::World;
+
+/// Stands in for the roots' keys. No hub uses it.
+pub struct RootKey;
+
+impl Notary for RootKey {
+    /// It is as long as a real one, with its certificate.
+    fn sign(&self, hash: &Hash) -> Signature {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let signer = (0..330).map(|_| rng.u8(..)).collect();
+        Signature { serial: u64::MAX, signer, bytes: hash.iter().chain(hash).map(|byte| byte ^ rng.u8(..)).collect() }
+    }
+
+    fn has_signed(&self, hash: &Hash, signature: &Signature) -> bool {
+        *signature == self.sign(hash)
+    }
+}
+
+#[derive(Default)]
+pub struct Histories {
+    /// What each hub has beside its keys.
+    pub at_hubs: BTreeMap<usize, History>,
+    /// The roots' history, when it was last judged.
+    judged: Head,
+    /// For each version that any hub has kept, the history that ends with it.
+    kept: BTreeMap<Version, Head>,
+    /// Every copy of some change may be gone, or has been given up on.
+    pub may_be_lost: bool,
+}
+
+impl Histories {
+    /// Call after each of a hub's steps, before its effects.
+    pub fn save(&mut self, hub: usize, history: &History) -> Result<()> {
+        let saved = self.at_hubs.entry(hub).or_default();
+        if saved.blocks().last() == history.blocks().last() {
+            return Ok(());
+        }
+        saved.clone_from(history);
+        // A founding that is given up for an earlier one has had no change.
+        for (version, head) in versions(history).into_iter().filter(|it| it.0 > 0) {
+            let known = self.kept.insert(version, head).filter(|_| !self.may_be_lost);
+            ensure!(known.is_none_or(|known| known == head), "a version names two changes: {version}");
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self, state: &State) -> Result<()> {
+        let last = self.kept.last_key_value().filter(|_| !self.may_be_lost && state.awaited_hubs().next().is_none());
+        let is_lacking = |head: &Head| head.first == self.judged.first && !state.history().has(*head);
+        ensure!(!last.is_some_and(|it| is_lacking(it.1)), "a restore has undone a change that a hub holds: {last:?}");
+
+        let head = head_of(state.history().whole());
+        if std::mem::replace(&mut self.judged, head) == head {
+            return Ok(());
+        }
+        let mut replayed = Catalog::default();
+        for entry in state.history().entries() {
+            let entry = entry.context("the history cannot be read: at the roots")?;
+            entry.apply_to(&mut replayed).context("a change cannot be made again")?;
+        }
+        ensure!(
+            lasting(&replayed) == lasting(state.catalog()),
+            "the history gives another catalog: {}",
+            replayed.version
+        );
+        Ok(())
+    }
+}
+
+/// A catalog's bytes, without the ended rules, which each set of roots keeps only until its depots have reported under them.
+pub fn lasting(catalog: &Catalog) -> Vec<u8> {
+    let mut catalog = catalog.clone();
+    catalog.retire_rules(|_, _| false, |_| true);
+    postcard::to_stdvec(&catalog).expect("a catalog can be serialised")
+}
+
+/// Each version in a history, with the start of that history that made it.
+fn versions(history: &History) -> BTreeMap<Version, Head> {
+    let ends =
+        (1..).zip(history.blocks()).filter(|it| it.1.is_last).map(|(count, _)| head_of(&history.blocks()[..count]));
+    let mut all = BTreeMap::new();
+    for (entry, head) in history.entries().zip(ends) {
+        entry.into_iter().for_each(|entry| _ = all.entry(entry.version).or_insert(head));
+    }
+    all
+}
+
+impl World {
+    /// Call after each command.
+    pub fn check_histories(&mut self) -> Result<()> {
+        let kept = self.histories.kept.keys().next_back().copied().unwrap_or(0);
+        let layouts = self.sites.iter().filter_map(|site| Some(&site.process.as_ref()?.config()?.layout));
+        let heard = layouts.map(|layout| layout.version.max(layout.fleet)).max().unwrap_or(0);
+        ensure!(heard <= kept, "a depot has a version that no hub has kept: {heard}");
+        self.histories.judge(&self.control.state)
+    }
+}
