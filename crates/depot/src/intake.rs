@@ -1,18 +1,17 @@
 //! Readings on their way into the log.
 //!
-//! A batch is sorted by time. From one batch to the next each sensor's times must rise, so a reading that is sent again is recognised and never logged twice. That goes by name,
-//! so it holds across a relabel too.
+//! A batch is sorted by time, [judged](super::judging) a reading at a time, and logged in one write.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 
-use tiertrack_query::{Log, MAX_VALUE, Reading, Time, Version};
+use tiertrack_query::{Batch, Log, Reading, SensorNo, Time, Version};
 
-use super::Depot;
-use super::spread::Spread;
+use super::judging::{Draft, Judge, Verdict};
+use super::{Depot, Origin};
 use tiertrack_protocol::rejections::{Reason, Reasons, Rejections};
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_protocol::{LogId, Now, YEAR_2000};
+use tiertrack_protocol::{LogId, Now};
 
 /// Why a reading from the future is rejected.
 pub const EARLY: &str = "more than a minute ahead of the depot's clock";
@@ -44,6 +43,8 @@ pub struct Receipt {
     pub fleet: Version,
     pub accepted: usize,
     pub duplicate: usize,
+    /// They are kept, and cannot be judged yet.
+    pub pending: usize,
     /// Indexes into the batch, with reasons.
     pub rejected: Vec<(usize, String)>,
     /// The first item that was not looked at, where [`Depot::ingest_what_fits`] left some.
@@ -60,6 +61,8 @@ pub enum IntakeError {
     ClockNotSet,
     #[error("a reading is over a minute ahead of this depot's time, which may itself be wrong; send the batch again")]
     ClockInDoubt,
+    #[error("this depot has no room for more readings that it cannot judge yet; see `tiertrack pending list`")]
+    TooManyPending,
     #[error("this depot has been retired; read its log on its own machine, with `tiertrack log`")]
     Retired,
     #[error("the log failed: {0}")]
@@ -109,11 +112,12 @@ impl<L: Log> Depot<L> {
         self.numbering.working(sensor).is_some_and(|no| sensors[usize::from(no)].profile().admits(value))
     }
 
-    /// What the log would have to hold for this to be a duplicate: any one of these.
+    /// What judging this will search the log for: nothing if it is its name's newest, and otherwise the same under each of its numbers.
     pub fn twins_of(&self, Incoming { sensor, time, value }: Incoming) -> impl Iterator<Item = Reading> + use<'_, L> {
-        let readings = self.numbering.all_of_name(sensor).iter().map(move |&sensor| Reading { sensor, time, value });
-        let last = |reading: &Reading| self.log.tip().last.get(usize::from(reading.sensor)).copied().flatten();
-        readings.filter(move |reading| last(reading).is_some_and(|last| reading.time <= last.time))
+        let is_old =
+            Some(time) < self.last_time_of(sensor) || self.log.tip().facts.broke.is_some_and(|it| time <= it.newest);
+        let numbers = if is_old { self.numbering.all_of_name(sensor) } else { &[] };
+        numbers.iter().map(move |&sensor| Reading { sensor, time, value })
     }
 
     /// It changes at each start and each rebase, since what was acknowledged may then no longer count where it was logged.
@@ -190,130 +194,126 @@ impl<L: Log> Depot<L> {
         batch: impl IntoIterator<Item = Item<'a>>,
         may_leave_rest: bool,
     ) -> Result<Receipt, IntakeError> {
+        self.ingest_from(now, Origin::Gateway, batch, may_leave_rest)
+    }
+
+    /// The same, for readings of any origin that go by their sensors' names.
+    pub fn ingest_from<'a>(
+        &mut self,
+        now: Now,
+        origin: Origin,
+        batch: impl IntoIterator<Item = Item<'a>>,
+        may_leave_rest: bool,
+    ) -> Result<Receipt, IntakeError> {
         self.follow_cuts(now);
         self.check_ready()?;
-        let (clock, layout) = (self.clock.at(now), self.numbering.layout.clone());
-        let mut receipt = Receipt { fleet: layout.fleet, ..Receipt::default() };
-        let items = Vec::from_iter(batch);
-        let (verdicts, taken) = self.judge_what_fits(now, &items, may_leave_rest)?;
-        receipt.rest_from = (taken < items.len()).then_some(taken);
+        let (draft, receipt) = self.judge_batch(now, origin, (&Vec::from_iter(batch), &[]), may_leave_rest)?;
+        self.log_draft(now, None, draft, receipt)
+    }
 
-        let mut fresh = Vec::new();
+    /// Logs what is new among readings that this depot has acknowledged before. They are rejected only if they conflict. If `logged_at` is
+    /// given it must be free, and they go under the fleet that the log has last heard of. A sensor that has left that keeps its number.
+    pub fn offer(
+        &mut self,
+        now: Now,
+        origin: Origin,
+        logged_at: Option<Time>,
+        readings: &[Reading],
+    ) -> Result<Receipt, IntakeError> {
+        let layout = self.numbering.layout.clone();
+        let heard = logged_at.and(self.log.tip().facts.last_heard()).map_or(layout.fleet, |heard| heard.fleet);
+        let works = |&&no: &&SensorNo| layout.sensors[usize::from(no)].is_working_in(heard);
+        let named = |&Reading { sensor, time, value }: &Reading| {
+            let name = layout.sensors.get(usize::from(sensor)).map_or("", |it| &it.name);
+            (
+                Ok(Incoming { sensor: name, time, value }),
+                *self.numbering.all_of_name(name).iter().rfind(works).unwrap_or(&sensor),
+            )
+        };
+        let (items, numbers): (Vec<_>, Vec<_>) = readings.iter().map(named).unzip();
+        let (draft, receipt) = self.judge_batch(now, origin, (&items, &numbers), false)?;
+        self.log_draft(now, logged_at, draft, receipt)
+    }
+
+    /// If it leaves a rest, what is logged is the oldest part. Some of that may come after the first item that was left, and is a
+    /// duplicate when it is brought again.
+    fn judge_batch(
+        &mut self,
+        now: Now,
+        origin: Origin,
+        (items, numbers): (&[Item], &[SensorNo]),
+        may_leave_rest: bool,
+    ) -> Result<(Draft, Receipt), IntakeError> {
+        self.follow_pending()?;
+        let (mut judge, order) = (Judge::new(self, now, origin), in_order_of_time(items));
+        let mut verdicts = Vec::with_capacity(items.len());
+        for &index in &order {
+            let verdict = match &items[index] {
+                Ok(incoming) => judge.judge(*incoming, numbers.get(index).copied())?,
+                Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
+            };
+            if matches!(verdict, Verdict::Rejected(Reason::BatchTooWide, _))
+                && may_leave_rest
+                && !judge.draft.is_empty()
+            {
+                break;
+            }
+            verdicts.push((index, verdict));
+        }
+        let (draft, rest_from) = (judge.draft, order[verdicts.len()..].iter().copied().min());
+        draft.lacks.map_or(Ok(()), |gap| self.lacks(now, gap))?;
+        let mut receipt = Receipt { fleet: self.numbering.layout.fleet, rest_from, ..Receipt::default() };
         for (index, verdict) in verdicts {
-            match (verdict, &items[index]) {
-                (Verdict::New(reading), _) => fresh.push(reading),
-                (Verdict::Duplicate, _) => receipt.duplicate += 1,
-                (Verdict::Rejected(_, why), Err(malformed)) => {
-                    receipt.rejected.push((index, why));
-                    self.note_malformed(now, malformed.clone());
-                }
-                (Verdict::Rejected(reason, why), &Ok(incoming @ Incoming { sensor: name, time, value })) => {
-                    self.count_rejected(reason, incoming);
-                    if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
-                        self.rejections.note_unknown_sensor(clock, name);
+            match verdict {
+                Verdict::Accepted => receipt.accepted += 1,
+                _ if rest_from.is_some_and(|from| index >= from) => {}
+                Verdict::Duplicate => receipt.duplicate += 1,
+                Verdict::Pending => receipt.pending += 1,
+                Verdict::Rejected(reason, why) => {
+                    match &items[index] {
+                        Ok(incoming) => self.note_rejected(now, (reason, &why), *incoming),
+                        Err(malformed) => self.note_malformed(now, malformed.clone()),
                     }
-                    let period = self
-                        .numbering
-                        .working(name)
-                        .and_then(|no| layout.sensors[usize::from(no)].profile().longest_wait());
-                    self.rejections
-                        .note(clock, reason, period, &why, || format!("{name:.100} read {} at {time}", decimal(value)));
                     receipt.rejected.push((index, why));
                 }
             }
         }
         receipt.rejected.sort_by_key(|rejected| rejected.0);
+        Ok((draft, receipt))
+    }
 
-        if !fresh.is_empty() {
-            self.clock.commit();
-            self.log_heard(clock)?;
-            let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
-            self.log.append(logged_at, self.boot, &fresh).inspect_err(|error| self.note_if_full(error))?;
-            self.has_no_room = false;
-            (receipt.logged_at, receipt.accepted) = (Some(logged_at), fresh.len());
+    fn note_rejected(&mut self, now: Now, (reason, why): (Reason, &str), incoming: Incoming) {
+        let (clock, Incoming { sensor: name, time, value }) = (self.clock.at(now), incoming);
+        self.count_rejected(reason, incoming);
+        if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {
+            self.rejections.note_unknown_sensor(clock, name);
         }
+        let sensors = &self.numbering.layout.sensors;
+        let period = self.numbering.working(name).and_then(|no| sensors[usize::from(no)].profile().longest_wait());
+        self.rejections.note(clock, reason, period, why, || format!("{name:.100} read {} at {time}", decimal(value)));
+    }
+
+    fn log_draft(
+        &mut self,
+        now: Now,
+        at: Option<Time>,
+        draft: Draft,
+        mut receipt: Receipt,
+    ) -> Result<Receipt, IntakeError> {
+        if !draft.is_empty() {
+            let clock = self.clock.at(now);
+            if at.is_none() {
+                self.clock.commit();
+                self.log_heard(clock)?;
+            }
+            let logged_at = at.unwrap_or(clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0)));
+            let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };
+            self.log.append_batch(batch).inspect_err(|error| self.note_if_full(error))?;
+            (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
+        }
+        // A duplicate may be anywhere in the log.
         (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().unwrap_or(0));
         Ok(receipt)
-    }
-
-    /// The verdicts in the order in which they were reached, and the first item that has none.
-    ///
-    /// What is logged is always the oldest part, since the rest could not follow otherwise. If the batch is out of order, some of that
-    /// part comes after that item, and is a duplicate when it is offered again.
-    fn judge_what_fits(
-        &self,
-        now: Now,
-        items: &[Item],
-        may_leave_rest: bool,
-    ) -> Result<(Vec<(usize, Verdict)>, usize), IntakeError> {
-        let (mut earlier, mut spread) = (Earlier::default(), Spread::new(&self.numbering.layout));
-        let (order, mut verdicts) = (in_order_of_time(items), Vec::with_capacity(items.len()));
-        for &index in &order {
-            let verdict = match &items[index] {
-                Ok(incoming) => self.judge(now, *incoming, &earlier, &mut spread)?,
-                Err(malformed) => Verdict::Rejected(Reason::Malformed, malformed.why.clone()),
-            };
-            match (&verdict, &items[index]) {
-                (Verdict::New(reading), Ok(incoming)) => {
-                    earlier.last.insert(incoming.sensor, reading.time);
-                    earlier.all.insert((incoming.sensor, reading.time, reading.value));
-                }
-                (Verdict::Rejected(Reason::BatchTooWide, _), _) if may_leave_rest && !earlier.all.is_empty() => break,
-                _ => {}
-            }
-            verdicts.push((index, verdict));
-        }
-        let rest_from = order[verdicts.len()..].iter().copied().min().unwrap_or(items.len());
-        verdicts.retain(|(index, verdict)| *index < rest_from || matches!(verdict, Verdict::New(_)));
-        Ok((verdicts, rest_from))
-    }
-
-    fn judge(
-        &self,
-        now: Now,
-        incoming: Incoming,
-        earlier: &Earlier,
-        spread: &mut Spread,
-    ) -> Result<Verdict, IntakeError> {
-        let reject = |reason, why: &str| Ok(Verdict::Rejected(reason, why.to_owned()));
-        let Incoming { sensor: name, time, value } = incoming;
-        if self.numbering.all_of_name(name).is_empty() {
-            return reject(Reason::UnknownSensor, "this depot has no such sensor");
-        } else if value.unsigned_abs() > MAX_VALUE as u64 {
-            return reject(Reason::InvalidValue, "the value is outside ±1e9");
-        } else if time < YEAR_2000 {
-            return reject(Reason::WrongClock, "the time is before 2000; set the sensor's clock");
-        }
-        if let Some(last) =
-            earlier.last.get(name).copied().or_else(|| self.last_time_of(name)).filter(|&last| time <= last)
-        {
-            let mut is_logged = earlier.all.contains(&(name, time, value));
-            for twin in self.twins_of(incoming) {
-                is_logged = is_logged || self.log.contains(twin)?;
-            }
-            return match is_logged {
-                true => Ok(Verdict::Duplicate),
-                false => reject(Reason::OutOfOrder, &format!("not newer than this sensor's last reading, at {last}")),
-            };
-        }
-        let Some(sensor) = self.numbering.working(name) else {
-            return reject(Reason::RetiredSensor, "this sensor is retired, or has moved to another depot");
-        };
-        let profile = self.numbering.layout.sensors[usize::from(sensor)].profile();
-        let doubtful = self.clock.doubtful(now);
-        if !profile.admits(value) {
-            let [min, max] =
-                [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
-            reject(Reason::InvalidValue, &format!("the value is outside this sensor's valid range, {min} to {max}"))
-        } else if time > doubtful.end + READING_AHEAD {
-            reject(Reason::WrongClock, EARLY)
-        } else if time > doubtful.start + READING_AHEAD {
-            Err(IntakeError::ClockInDoubt)
-        } else if !spread.admits(Reading { sensor, time, value }) {
-            reject(Reason::BatchTooWide, "the batch spans too many windows or excursions; send the rest of it again")
-        } else {
-            Ok(Verdict::New(Reading { sensor, time, value }))
-        }
     }
 }
 
@@ -330,19 +330,6 @@ fn in_order_of_time(items: &[Item]) -> Vec<usize> {
     order
 }
 
-enum Verdict {
-    New(Reading),
-    Duplicate,
-    Rejected(Reason, String),
-}
-
-/// What a batch has added so far.
-#[derive(Default)]
-struct Earlier<'a> {
-    last: HashMap<&'a str, Time>,
-    all: HashSet<(&'a str, Time, i64)>,
-}
-
-fn decimal(thousandths: i64) -> f64 {
+pub(super) fn decimal(thousandths: i64) -> f64 {
     thousandths as f64 / 1000.0
 }

@@ -11,6 +11,7 @@ mod hearing;
 mod held;
 mod holes;
 mod intake;
+mod judging;
 mod look_back;
 mod losses;
 mod messages;

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Layout, LogNumbers, Sensor, SensorNo, Time};
+use tiertrack_query::{Layout, LogNumbers, Relabels, Sensor, SensorNo, Time};
 
 #[derive(Clone, Default)]
 pub(super) struct Numbering {
@@ -16,6 +16,7 @@ pub(super) struct Numbering {
     pub table: LogNumbers,
     /// Of the root's layout.
     pub fingerprint: u64,
+    pub relabels: Relabels,
     by_name: HashMap<String, Vec<SensorNo>>,
     /// The root's number for each of the log's, and the other way round.
     at_root: Vec<Option<SensorNo>>,
@@ -41,8 +42,8 @@ impl Numbering {
         for (sensor, no) in layout.sensors.iter().zip(0..=SensorNo::MAX) {
             by_name.entry(sensor.name.clone()).or_default().push(no);
         }
-        let (table, fingerprint) = (table.clone(), of_root.fingerprint());
-        Ok(Numbering { layout, table, fingerprint, by_name, at_root, in_log, period_changes: Vec::new() })
+        let (table, fingerprint, relabels) = (table.clone(), of_root.fingerprint(), Relabels::of(&layout.sensors));
+        Ok(Numbering { layout, table, fingerprint, relabels, by_name, at_root, in_log, period_changes: Vec::new() })
     }
 
     /// Has the rules judge each reading by whether its sensor had a period when it was logged.

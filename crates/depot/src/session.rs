@@ -325,9 +325,8 @@ impl Session {
             BTreeSet::from_iter(layout.monitors.iter().filter(|it| old.is_past_end_of(it.terms)).map(|it| it.rule));
         let excursions =
             events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
-                let last = log.tip().last.get(usize::from(event.sensor)).copied().flatten();
-                let is_over = layout.is_over(event.sensor, fleet_at(event.at), event.at)
-                    && last.is_none_or(|last| last.logged_at < event.at);
+                let (owner, last) = self.evaluator.owner_of(&event);
+                let is_over = layout.is_over(owner, fleet_at(event.at), event.at) && last < Some(event.at);
                 let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_over)?;
                 Some(ExcursionEvent { sensor, ..event })
             });

@@ -29,6 +29,8 @@ pub(super) struct Spread<'a> {
     values: HashMap<SensorNo, i64>,
     runs: HashMap<SensorNo, Vec<Run<'a>>>,
     excursions: usize,
+    /// The time of the reading after each sensor's last late one.
+    followers: HashMap<SensorNo, Time>,
 }
 
 struct Measures {
@@ -79,12 +81,11 @@ impl<'a> Spread<'a> {
             values,
             runs,
             excursions: 0,
+            followers: HashMap::new(),
         }
     }
 
-    /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
-    pub fn admits(&mut self, Reading { sensor, time, value }: Reading) -> bool {
-        self.readings += 1;
+    fn touch_windows(&mut self, time: Time) {
         for (&every, alike) in &mut self.measures {
             if self.windows.insert((every, time / every)) {
                 (self.entries, self.buckets) = (self.entries + alike.count, self.buckets + alike.buckets);
@@ -92,6 +93,23 @@ impl<'a> Spread<'a> {
                 alike.kept -= 1;
             }
         }
+    }
+
+    /// As [`Spread::admits`]. It also amends the windows of the reading `after` it. And the first between two that were logged earlier
+    /// may widen an excursion by itself.
+    pub fn admits_late(&mut self, reading: Reading, before: Option<Reading>, after: Reading) -> bool {
+        if self.followers.insert(reading.sensor, after.time) != Some(after.time) {
+            self.touch_windows(after.time);
+            let holds = |run: &&Run| run.monitor.predicate.holds(reading.value, before.map(|it| it.value));
+            self.excursions += self.runs.get(&reading.sensor).into_iter().flatten().filter(holds).count();
+        }
+        self.admits(reading)
+    }
+
+    /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
+    pub fn admits(&mut self, Reading { sensor, time, value }: Reading) -> bool {
+        self.readings += 1;
+        self.touch_windows(time);
         // Runs are followed from a sensor's second reading, since most batches have none.
         if let Some(previous) = self.values.insert(sensor, value) {
             let monitors = self.layout.monitors.iter().filter(|it| it.sensors.contains(&sensor));

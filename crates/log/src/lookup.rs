@@ -27,14 +27,9 @@ enum Answer {
 }
 
 impl Lookup {
-    /// Takes on those readings that the tip alone cannot answer for.
+    /// For readings that the tip alone cannot answer for.
     pub(crate) fn new(reader: &Reader, readings: impl Iterator<Item = Reading>) -> Option<Lookup> {
-        let tip = reader.tip();
-        let is_old = |it: &Reading| {
-            tip.last_of(it.sensor).is_some_and(|last| last.time > it.time)
-                || tip.facts.broke.is_some_and(|broke| broke.newest >= it.time)
-        };
-        let mut pending = Vec::from_iter(readings.filter(is_old).map(|it| (it.time, it.sensor)));
+        let mut pending = Vec::from_iter(readings.map(|it| (it.time, it.sensor)));
         pending.sort_unstable_by(|one, other| other.cmp(one));
         (!pending.is_empty() && reader.len() > 1).then(|| Lookup {
             reader: reader.clone(),

@@ -315,12 +315,6 @@ impl Log for DiskLog {
         first - 1
     }
 
-    fn contains(&self, reading: Reading) -> io::Result<bool> {
-        Ok(
-            matches!(self.find(reading.sensor, reading.time)?, tiertrack_query::Found::There(it) if it.value == reading.value),
-        )
-    }
-
     fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {
         let files = self.files()?;
         let Some(last) = files.len().checked_sub(1) else { return Ok(None) };

@@ -138,6 +138,10 @@ pub struct Row {
     #[serde(serialize_with = "plain_number")]
     pub high: Option<f64>,
     pub settled: bool,
+    /// A late reading has changed the `previous` of the reading that this minimum or maximum came from. So the truth may be less extreme, or
+    /// null. That end of the interval is null, and the row is not settled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub superseded: bool,
     /// Only in a ranking: whether the row certainly belongs in it. Otherwise groups that are left out may truly beat it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certain: Option<bool>,

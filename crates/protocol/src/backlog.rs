@@ -41,8 +41,11 @@ pub fn late_entries<'a>(
 
 /// The same for excursions, as a number of entries.
 pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> usize {
-    let is_late =
-        |event: &&ExcursionEvent| matches!(event.stage, Stage::Ended(end) | Stage::Cut(end) if end < since - by);
+    let is_late = |event: &&ExcursionEvent| match event.stage {
+        Stage::Ended(end) | Stage::Cut(end) => end < since - by,
+        Stage::Found { end, .. } => end.time().is_some_and(|end| end < since - by),
+        _ => false,
+    };
     EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()
 }
 

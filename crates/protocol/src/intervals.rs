@@ -285,7 +285,13 @@ pub fn is_sane<I>(key: Key<I>, span: Span, rule: Rule, limit: i128) -> bool {
         (Some(start), Some(every)) => (0..crate::cursor::END_OF_TIME).contains(&start) && start % every == 0,
         (window, every) => window.is_none() && every.is_none(),
     };
-    let counts = if rule.fold == tiertrack_query::Fold::Mean { 0..(limit >> 40) as i64 } else { 0..1 };
+    // A late reading can take a term back from a window that has ended.
+    let (most, is_windowed) = ((limit >> 40) as i64, key.window.is_some());
+    let counts = match rule.fold {
+        tiertrack_query::Fold::Mean => -most * i64::from(is_windowed)..most,
+        fold if fold.is_extreme() && is_windowed => 0..1 << 42,
+        _ => 0..1,
+    };
     window && -limit <= span.low && span.low <= span.high && span.high <= limit && counts.contains(&span.count)
 }
 

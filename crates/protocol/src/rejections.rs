@@ -27,7 +27,9 @@ pub enum Reason {
     InvalidValue,
     /// Before 2000, or in the future.
     WrongClock,
-    OutOfOrder,
+    /// Its sensor has another value at that time.
+    #[serde(alias = "out_of_order")]
+    Conflict,
     BatchTooWide,
     /// Another client seems to take turns at the depot's MQTT session, and so takes some of its messages.
     SharedSession,
@@ -46,7 +48,7 @@ impl Reason {
             RetiredSensor,
             InvalidValue,
             WrongClock,
-            OutOfOrder,
+            Conflict,
             BatchTooWide,
             SharedSession,
             LostSession,
@@ -61,7 +63,7 @@ impl Reason {
             Reason::RetiredSensor => "retired or moved sensors",
             Reason::InvalidValue => "values outside their valid range",
             Reason::WrongClock => "times before 2000 or in the future",
-            Reason::OutOfOrder => "readings out of order",
+            Reason::Conflict => "second values for a time that their sensor already has",
             Reason::BatchTooWide => "batches that span too many windows",
             Reason::SharedSession => "or missed MQTT messages, since a copy of it seems to keep taking its session",
             Reason::LostSession => "or missed MQTT messages, since its broker has lost its session",

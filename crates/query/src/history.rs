@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::line::{Base, Cut, Filling, Rebased};
 pub use self::own_time::{Found, Side, Sought};
-use crate::{Batch, Facts, Record, SensorNo, Time};
+use crate::{Batch, Facts, Numbered, Record, SensorNo, Time};
 
 /// The largest magnitude of a reading, in thousandths.
 pub const MAX_VALUE: i64 = 1_000_000_000_000;
@@ -239,9 +239,6 @@ pub trait Log {
     /// `reading_time` or later.
     fn before(&self, reading_time: Time) -> Time;
 
-    /// Whether the log has exactly this reading. Cheap when called for each reading of a batch that is sent again.
-    fn contains(&self, reading: Reading) -> io::Result<bool>;
-
     /// The nearest among the kept readings, late ones included. It is cheap when called for one neighbour after another.
     fn nearest_kept(&self, _sought: Sought) -> io::Result<Option<Logged>> {
         Err(io::ErrorKind::Unsupported.into())
@@ -252,20 +249,20 @@ pub trait Log {
         Ok(self.tip_at(gap.to)?.last_of(sensor))
     }
 
-    /// Looks for a reading by its own time, anywhere on the line.
-    fn find(&self, sensor: SensorNo, time: Time) -> io::Result<Found> {
-        own_time::find(self, sensor, time)
+    /// Looks for a reading by its own time, anywhere on the line. Like the next two, it needs all the numbers of a [stay](crate::Relabels).
+    fn find(&self, stay: &[SensorNo], time: Time) -> io::Result<Found> {
+        own_time::find(self, stay, time)
     }
 
-    /// A sensor's newest reading that is older than `time`, of those logged by `logged_by` and since the last break by then. It is
+    /// A stay's newest reading that is older than `time`, of those logged by `logged_by` and since the last break by then. It is
     /// [`gone`] if a gap may hold a nearer one.
-    fn reading_before(&self, sensor: SensorNo, time: Time, logged_by: Time) -> io::Result<Option<Logged>> {
-        own_time::neighbour(self, sensor, time, Side::Before, logged_by)
+    fn reading_before(&self, stay: &[SensorNo], time: Time, logged_by: Time) -> io::Result<Option<Numbered>> {
+        own_time::neighbour(self, stay, time, Side::Before, logged_by)
     }
 
     /// Likewise its oldest that is newer.
-    fn reading_after(&self, sensor: SensorNo, time: Time, logged_by: Time) -> io::Result<Option<Logged>> {
-        own_time::neighbour(self, sensor, time, Side::After, logged_by)
+    fn reading_after(&self, stay: &[SensorNo], time: Time, logged_by: Time) -> io::Result<Option<Numbered>> {
+        own_time::neighbour(self, stay, time, Side::After, logged_by)
     }
 
     /// It has no totals.

@@ -9,8 +9,8 @@ use std::io;
 
 pub use self::own_time_index::OwnTimeIndex;
 use crate::{
-    Base, Batch, BatchVisitor, Cut, Filling, Found, Gap, KeptBatch, Log, Logged, Mark, Reading, Rebased, RecordVisitor,
-    Remnant, SensorNo, Sought, Time, Tip, gone,
+    Base, Batch, BatchVisitor, Cut, Filling, Gap, KeptBatch, Log, Logged, Mark, Rebased, RecordVisitor, Remnant,
+    SensorNo, Sought, Time, Tip, gone,
 };
 
 /// Few, so that a crash can come between the branches of one rebase.
@@ -206,10 +206,6 @@ impl Log for MemoryLog {
             run.batches.get(run.batches.partition_point(|it| it.newest < reading_time)).map(|it| it.kept.logged_at)
         };
         self.runs.iter().find_map(first_in).or(self.last_time()).unwrap_or(0) - 1
-    }
-
-    fn contains(&self, reading: Reading) -> io::Result<bool> {
-        Ok(matches!(self.find(reading.sensor, reading.time)?, Found::There(it) if it.value == reading.value))
     }
 
     fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {

@@ -55,6 +55,7 @@ pub type SensorRun = (SensorNo, SensorNo);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// A reading that is older than its sensor's newest, with that sensor's readings on each side of it when it was logged.
+    /// If an operator accepted it though those were out of reach, it is its own `after`.
     Late { reading: Reading, before: Option<Reading>, after: Reading },
     /// An acknowledged reading that cannot be judged yet. It counts only if it is logged again.
     Pending { reading: Reading, doubt: Doubt },

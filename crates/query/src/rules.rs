@@ -14,7 +14,9 @@ use crate::condition::{Condition, Label};
 use crate::pinned::Pinned;
 use crate::query::{Flaw, duration};
 use crate::sql::{self, Schema};
-use crate::{Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, SensorNo, Shared, Time, Version};
+use crate::{
+    Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, Relabels, SensorNo, Shared, Time, Version,
+};
 
 /// Never reused: a changed rule gets a new id.
 pub type RuleId = u32;
@@ -87,6 +89,7 @@ pub struct Monitor {
     pub is_periodic: bool,
     /// Theirs. A value must stand for this much longer, since the reading that ends it may be on its way.
     pub uploads_every: Option<Millis>,
+    /// A run goes on through a relabel just if the numbers before and after it are both here.
     pub sensors: Vec<SensorNo>,
     /// Each last log time before one of them gained or lost its period, oldest first. Only their depot knows these.
     #[serde(skip)]
@@ -271,6 +274,22 @@ impl Catalog {
         sensors.any(|no| !rule.leaves_out(depot, no) && self.predicate_of(rule, id, no).can_hold())
     }
 
+    /// The numbers of a sensor's stay that its runs under a rule go on through, oldest first. A relabel cuts a run only if the rule reads
+    /// a label that it has changed.
+    pub fn run_numbers<'a>(
+        &self,
+        rule: &ExcursionRule,
+        (id, relabels): (DepotId, &'a Relabels),
+        sensor: &'a SensorNo,
+    ) -> &'a [SensorNo] {
+        let text = |no: SensorNo, label| self.label(&self.depots[id as usize], no.into(), label);
+        let reads_alike = |&a: &SensorNo, &b: &SensorNo| match &rule.pinned {
+            Some(pinned) => pinned.of(id, a) == pinned.of(id, b),
+            None => rule.condition.labels().into_iter().all(|label| text(a, label) == text(b, label)),
+        };
+        relabels.stay(sensor).chunk_by(reads_alike).find(|it| it.contains(sensor)).expect("a sensor is in its own stay")
+    }
+
     /// What a rule's condition comes to for one sensor.
     pub fn predicate_of(&self, rule: &ExcursionRule, depot: DepotId, sensor: SensorNo) -> Predicate {
         if let Some(pinned) = &rule.pinned {
@@ -294,17 +313,22 @@ impl<'a> MonitorCompiler<'a> {
 
     pub fn monitors(&mut self, id: DepotId) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
+        let relabels = Relabels::of(&depot.sensors);
         for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
             let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
             for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
-                let entry = &depot.sensors[usize::from(sensor)];
-                if whole.leaves_out(depot, sensor) {
+                let numbers = self.catalog.run_numbers(whole, (id, &relabels), &sensor);
+                let (last, stay) = (numbers[numbers.len() - 1], relabels.stay(&sensor));
+                let entry = &depot.sensors[usize::from(last)];
+                if whole.leaves_out(depot, last) {
                     continue;
                 }
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
+                let before = stay.windows(2).find(|pair| pair[1] == sensor).map(|pair| pair[0]);
                 match monitors[first..].iter_mut().find(|it| {
                     (&it.predicate, it.is_periodic, it.uploads_every) == (&predicate, is_periodic, uploads_every)
+                        && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == numbers.contains(&no))
                 }) {
                     Some(monitor) => monitor.sensors.push(sensor),
                     None => {

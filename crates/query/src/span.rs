@@ -5,12 +5,13 @@ use serde::{Deserialize, Serialize};
 /// An interval that contains the true value of a partial aggregate: a count, or thousandths.
 ///
 /// Readings are within 2^40 thousandths and nobody logs 2^60 of them, so honest sums stay within [`Span::LIMIT`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(Rust, packed(8))] // Aligning to 16 bytes would pad every row that holds one by a third.
 pub struct Span {
     pub low: i128,
     pub high: i128,
-    /// For a mean, exactly how many readings the sum is over. Otherwise zero.
+    /// For a mean, exactly how many readings the sum is over. For an extreme that [is superseded](Span::is_superseded), how far the
+    /// term that makes it so is above the floor. Otherwise zero.
     pub count: i64,
 }
 
@@ -31,6 +32,16 @@ impl Span {
 
     pub const fn exact(value: i128) -> Span {
         Span { low: value, high: value, count: 0 }
+    }
+
+    /// A window's maximum whose greatest term no longer holds, since a late reading has given that reading another `previous`.
+    pub const fn superseded(term: i128) -> Span {
+        Span { low: term, high: term, count: (term - Span::FLOOR) as i64 }
+    }
+
+    /// Of an extreme: whether its `low` may rest on such a term, so that the truth may be anywhere below `high`, or null.
+    pub fn is_superseded(self) -> bool {
+        self.count > 0 && Span::FLOOR + i128::from(self.count) >= self.low
     }
 
     pub fn width(self) -> i128 {
@@ -83,7 +94,11 @@ impl Fold {
 
     /// The aggregate over two disjoint sets of readings.
     pub fn merge(self, a: Span, b: Span) -> Span {
-        if self.is_extreme() { Span { low: a.low.max(b.low), high: a.high.max(b.high), count: 0 } } else { a.plus(b) }
+        if !self.is_extreme() {
+            return a.plus(b);
+        }
+        let both = Span { low: a.low.max(b.low), high: a.high.max(b.high), count: a.count.max(b.count) };
+        if both.is_superseded() { both } else { Span { count: 0, ..both } }
     }
 }
 

@@ -220,10 +220,6 @@ impl Log for Disk {
         self.log.before(reading_time)
     }
 
-    fn contains(&self, reading: Reading) -> io::Result<bool> {
-        self.log.contains(reading)
-    }
-
     fn note(&self) -> Option<&[u8]> {
         self.log.note()
     }

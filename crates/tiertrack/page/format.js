@@ -20,7 +20,8 @@ export const groupName = (group) =>
     .join(" · ") || "all";
 
 /** Rounded outward, so that what is shown still holds the truth. A value is "exact" only if all its digits are shown. */
-export function interval({ low, high, partialSince }) {
+export function interval({ low, high, partialSince, superseded }) {
+  if (superseded) return low === null ? `at most ${number(high)}` : `at least ${number(low)}`;
   if (low === null) return partialSince ? "nothing yet" : "no readings";
   if (low === high && Math.abs(Number(low.toFixed(3)) - low) < 1e-9) return partialSince ? "so far" : "exact";
   const scale = high - low >= 20 ? 1 : 1000;
@@ -30,7 +31,8 @@ export function interval({ low, high, partialSince }) {
 
 /** With no more digits than the interval can support. */
 export function estimate({ value, low, high }) {
-  return number(value, high - low >= 20 ? 0 : high - low >= 0.05 ? 2 : 3);
+  const width = (high ?? value) - (low ?? value);
+  return number(value, width >= 20 ? 0 : width >= 0.05 ? 2 : 3);
 }
 
 export function duration(ms) {

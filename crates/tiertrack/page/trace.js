@@ -11,9 +11,9 @@ export const stepOf = (time) => Math.floor(time / STEP_MS);
 export class Trace {
   #ring = new Float64Array(STEPS * WIDTH);
 
-  add(time, { value, low = value, high = value }, isCurrent) {
+  add(time, { value, low, high }, isCurrent) {
     const step = stepOf(time);
-    if (value !== null) this.#ring.set([step, value, low, high, Number(isCurrent)], (step % STEPS) * WIDTH);
+    if (value !== null) this.#ring.set([step, value, low ?? value, high ?? value, Number(isCurrent)], (step % STEPS) * WIDTH);
   }
 
   /** Points for a chart, from the first that is known until `time`, and at least a minute of them. */

@@ -5,8 +5,6 @@
 //!
 //! Branches come before anything else is logged or sealed, even after a crash, or their log times would be taken. Strays hold nothing up.
 
-mod judging;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
@@ -185,7 +183,7 @@ impl<L: Log> Depot<L> {
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         let before = self.log.tip().mark.count;
-        self.offer(now, logged_at, &readings)?;
+        self.offer(now, crate::Origin::Offered, Some(logged_at), &readings)?;
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.

@@ -110,11 +110,11 @@ impl Line {
             );
             let [before, after] = self.neighbours(sensor, time, by);
             let is_doubted = gaps.iter().any(|gap| gap.after < by && (time <= gap.newest || by < next_record(gap.to)));
-            agree(log.reading_before(sensor, time, by), before, is_doubted);
-            agree(log.reading_after(sensor, time, by), after, is_doubted);
+            agree(log.reading_before(&[sensor], time, by).map(|it| it.map(|it| *it)), before, is_doubted);
+            agree(log.reading_after(&[sensor], time, by).map(|it| it.map(|it| *it)), after, is_doubted);
             for (sensor, time) in rng.choice(all.keys().copied()).into_iter().chain([(sensor, time)]) {
                 let truth = all.get(&(sensor, time)).copied();
-                match log.find(sensor, time).unwrap() {
+                match log.find(&[sensor], time).unwrap() {
                     Found::Lacks(gap) => assert!(time <= gap.newest && truth.is_none_or(|it| !is_kept(it.logged_at))),
                     found => assert_eq!(found, truth.map_or(Found::Absent, Found::There)),
                 }

@@ -104,7 +104,7 @@ fn check_losses(disk: &FaultyDisk, truth: &Batches) -> Vec<Time> {
     assert_eq!(Vec::from_iter(kept.iter().map(readings)), due, "{gaps:?}");
     assert!(log.damaged_files() > 0);
     for (time, readings) in &lost {
-        let is_absent = log.find(0, readings[0].time).unwrap() == Found::Absent;
+        let is_absent = log.find(&[0], readings[0].time).unwrap() == Found::Absent;
         assert_eq!(is_absent, !gaps.iter().any(|gap| gap.holds(*time)));
     }
     for (time, readings) in &due {

@@ -80,7 +80,7 @@ pub fn replayed(log: &dyn Log, after: Time, to: Time) -> io::Result<Vec<(Time, V
 }
 
 pub fn contains(log: &dyn Log, reading: Reading) -> bool {
-    matches!(log.find(reading.sensor, reading.time).unwrap(), Found::There(it) if it.value == reading.value)
+    matches!(log.find(&[reading.sensor], reading.time).unwrap(), Found::There(it) if it.value == reading.value)
 }
 
 pub fn written(log: &dyn Log, after: Time, to: Time) -> Vec<(Mark, Batch)> {

@@ -64,6 +64,7 @@ pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize
         let is_range = |Extremes { min, max }| -MAX_VALUE <= min && min <= max && max <= MAX_VALUE;
         let is_reading = match event.stage {
             Stage::Confirmed(time) | Stage::Ended(time) | Stage::Cut(time) => (0..=cursor.newest).contains(&time),
+            Stage::Found { start, end } => start >= 0 && (start..=cursor.newest).contains(&end.time().unwrap_or(start)),
             Stage::Continuing => true,
         };
         is_reading

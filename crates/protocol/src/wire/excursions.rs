@@ -1,6 +1,6 @@
 //! Events of excursions. Nearly every report has none, and then they cost a small part of a bit.
 
-use tiertrack_query::{ExcursionEvent, Extremes, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time};
 
 use super::coder::{Coder, Field};
 use super::mixer::context;
@@ -32,6 +32,10 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Confirmed(start) => (1, start),
             Stage::Ended(end) => (2, end),
             Stage::Cut(end) => (3, end),
+            Stage::Found { start, end: RunEnd::Open } => (4, start),
+            Stage::Found { start, end: RunEnd::At(_) } => (5, start),
+            Stage::Found { start, end: RunEnd::Cut(_) } => (6, start),
+            Stage::Found { start, end: RunEnd::After(_) } => (7, start),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -39,10 +43,18 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             coder.int(Field::Excursion, &of_kind(5), if is_history { last_when } else { *at }.into(), &mut when);
             last_when = when;
         }
+        let mut end = if let Stage::Found { end, .. } = *stage { end.time().unwrap_or(0) } else { 0 };
+        if kind >= 5 {
+            coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
+        }
         *stage = match kind {
             0 => Stage::Continuing,
             1 => Stage::Confirmed(when),
             3 => Stage::Cut(when),
+            4 => Stage::Found { start: when, end: RunEnd::Open },
+            5 => Stage::Found { start: when, end: RunEnd::At(end) },
+            6 => Stage::Found { start: when, end: RunEnd::Cut(end) },
+            7 => Stage::Found { start: when, end: RunEnd::After(end) },
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

@@ -112,6 +112,10 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
+        (number!(i64), number!(i64), 0..4_usize).prop_map(|(start, end, kind)| {
+            use tiertrack_query::RunEnd::{After, At, Cut, Open};
+            Stage::Found { start, end: [Open, At(end), Cut(end), After(end)][kind] }
+        }),
         number!(i64).prop_map(Stage::Confirmed),
         number!(i64).prop_map(Stage::Ended),
         number!(i64).prop_map(Stage::Cut)

@@ -2,12 +2,18 @@
 //!
 //! A log is read forward, so each stretch is held in memory and then visited from its end. Stretches are sized by how many
 //! readings they hold, and not by time, since a second may have twenty thousand and an upload a day's worth.
+//!
+//! A late reading is logged no sooner than the reading in order that follows it. So going back meets it first, and keeps it until then.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
+use smallvec::SmallVec;
+
 use super::latest::admitted;
-use crate::{Floor, Log, Logged, Millis, SensorNo, Time};
+use super::series::Numbered;
+use crate::{Floor, Log, Logged, Millis, Record, Relabels, SensorNo, Time, is_gone};
 
 /// The readings to aim for in one stretch. They take 7 MB and about 50 ms, of which a quarter goes on the start of a segment
 /// that is decoded only to get past it.
@@ -15,85 +21,181 @@ pub const STRETCH: u64 = 1 << 17;
 /// Most chains are one reading long.
 const FIRST_REACH: Millis = 2_000;
 
+/// Where chains begin: by number, the last reading in order, and the log time of the last late one.
+pub(super) type Ends<'a> = (&'a [Option<Logged>], &'a BTreeMap<SensorNo, Time>);
+
+/// Is given a reading and its `previous`, or `None` if the log no longer has that. Returns whether to go on.
+pub(super) trait Visit: FnMut(Numbered, Option<Option<Logged>>) -> bool {}
+impl<F: FnMut(Numbered, Option<Option<Logged>>) -> bool> Visit for F {}
+
 #[derive(Clone, Debug)]
 pub(super) struct Chains {
     floor: Floor,
-    /// By sensor, the reading to visit next.
-    heads: Vec<Option<Logged>>,
-    /// The latest log time among those. What no chain points into is skipped, so a sensor that fell silent a year ago costs no
-    /// more than one that did not.
+    relabels: Relabels,
+    /// By the first number of each stay.
+    chains: Vec<Option<Chain>>,
+    /// The latest log time that any of them points to. What none points into is skipped, so a sensor that fell silent a year ago costs
+    /// no more than one that did not.
     to: Option<Time>,
     /// The length of the next stretch.
     reach: Millis,
 }
 
+#[derive(Clone, Debug)]
+struct Chain {
+    /// For each number of the stay that has one, its newest reading in order that is yet to be visited. The newest of all is last.
+    heads: SmallVec<[Numbered; 1]>,
+    /// The late readings that have been met and not yet visited, by time.
+    late: BTreeMap<Time, Numbered>,
+    /// No other was logged after this.
+    late_at: Option<Time>,
+    /// A gap that ends here holds late readings, so no reading that was logged by then has a known `previous`.
+    blind_to: Option<Time>,
+}
+
 impl Chains {
-    pub fn new(floor: Floor, lasts: impl IntoIterator<Item = (SensorNo, Logged)>) -> Chains {
-        let mut heads = Vec::new();
-        for (sensor, last) in lasts {
-            heads.resize(heads.len().max(usize::from(sensor) + 1), None);
-            heads[usize::from(sensor)] = Some(last);
+    pub fn new(
+        (relabels, floor): (&Relabels, Floor),
+        (last, late): Ends,
+        sensors: impl IntoIterator<Item = SensorNo>,
+    ) -> Chains {
+        let head =
+            |&no: &SensorNo| Some(Numbered { sensor: no, logged: admitted(*last.get(usize::from(no))?, floor)? });
+        let mut chains = Vec::new();
+        for sensor in sensors {
+            let stay = relabels.stay(&sensor);
+            let mut heads: SmallVec<_> = stay.iter().filter_map(head).collect();
+            heads.sort_by_key(|it: &Numbered| it.time);
+            let chain = Chain { heads, late: BTreeMap::new(), late_at: last_late(stay, late), blind_to: None };
+            chains.resize(chains.len().max(usize::from(stay[0]) + 1), None);
+            chains[usize::from(stay[0])] = Some(chain).filter(|it| !it.heads.is_empty());
         }
-        Chains { floor, to: heads.iter().flatten().map(|head| head.logged_at).max(), heads, reach: FIRST_REACH }
+        Chains { floor, relabels: relabels.clone(), to: next_to_read(&chains), chains, reach: FIRST_REACH }
     }
 
     pub fn is_done(&self) -> bool {
         self.to.is_none()
     }
 
-    /// Visits one stretch of each sensor's readings, backward, for as long as `visit` says to go on. With each reading comes its
-    /// `previous`, or `None` if the reading is in a gap and in no remnant.
+    /// Visits one stretch of each stay's readings, backward by their own times, for as long as `visit` says to go on.
     ///
-    /// Returns how many readings it read. That is at most half as many again as `aim`, and those of one log time.
-    pub fn follow(
-        &mut self,
-        log: &dyn Log,
-        aim: u64,
-        mut visit: impl FnMut(SensorNo, Logged, Option<Option<Logged>>) -> bool,
-    ) -> io::Result<u64> {
+    /// Returns how many records it read. That is at most half as many again as `aim`, and those of one log time.
+    pub fn follow(&mut self, log: &dyn Log, aim: u64, mut visit: impl Visit) -> io::Result<u64> {
         let Some(to) = self.to else { return Ok(0) };
-        let (after, floor, heads) = (to.saturating_sub(self.reach), self.floor, &mut self.heads);
-        let (mut stretch, mut read, mut first, mut last, mut unread) = (Vec::new(), 0, to, after, None);
-        log.replay(after, to, &mut |logged_at, batch| {
+        let (after, relabels) = (to.saturating_sub(self.reach), self.relabels.clone());
+        let place = |sensor: SensorNo| usize::from(relabels.stay(&sensor)[0]);
+        let (mut stretch, mut late) = (Vec::new(), Vec::new());
+        let (mut read, mut first, mut last, mut unread) = (0, to, after, None);
+        log.replay_all(after, to, &mut |logged_at, batch, records| {
             if read > aim + aim / 2 && logged_at > last {
                 unread = Some(logged_at);
                 return ControlFlow::Break(());
             }
-            (read, first, last) = (read + batch.len() as u64, first.min(logged_at), logged_at);
-            let is_wanted = |sensor: SensorNo| heads.get(usize::from(sensor)).is_some_and(Option::is_some);
+            (read, first, last) = (read + (batch.len() + records.len()) as u64, first.min(logged_at), logged_at);
+            let is_wanted = |sensor: SensorNo| self.chains.get(place(sensor)).is_some_and(Option::is_some);
             stretch.extend(batch.iter().filter(|replayed| is_wanted(replayed.reading.sensor)).copied());
+            late.extend(records.iter().filter_map(|record| match *record {
+                Record::Late { reading, .. } if is_wanted(reading.sensor) => Some(Numbered::new(reading, logged_at)),
+                _ => None,
+            }));
             ControlFlow::Continue(())
         })?;
         if let Some(unread) = unread {
             self.reach = scaled(unread - first, aim, read).min((to - unread + 1) / 2).max(1);
             return Ok(read);
         }
+        for reading in late {
+            self.chains[place(reading.sensor)].iter_mut().for_each(|it| _ = it.late.insert(reading.time, reading));
+        }
+        self.pass_late_readings(log, after, to)?;
         for replayed in stretch.iter().rev() {
-            let (sensor, previous) = (replayed.reading.sensor, admitted(replayed.previous, floor));
-            let head = &mut heads[usize::from(sensor)];
-            if let Some(reading) = head.filter(|head| head.time == replayed.reading.time) {
-                let go_on = visit(sensor, reading, Some(previous));
-                *head = previous.filter(|_| go_on);
+            let previous = admitted(replayed.previous, self.floor);
+            let chain = &mut self.chains[place(replayed.reading.sensor)];
+            chain.take_if(|chain| !chain.pass(replayed.reading.time, previous, &mut visit));
+        }
+        for chain in &mut self.chains {
+            if let Some(chain) = chain.take_if(|chain| chain.head().logged_at > after) {
+                read += chain.follow_remnant(log, self.floor, &mut visit)?;
             }
         }
-        for (head, sensor) in heads.iter_mut().zip(0..=SensorNo::MAX) {
-            let Some(trimmed) = head.take_if(|head| head.logged_at > after) else { continue };
-            let remnant = log.remnant(sensor)?.unwrap_or_default();
-            read += remnant.readings.len() as u64;
-            let mut older = remnant.readings.iter().copied().skip_while(|&it| it != trimmed);
-            let (is_whole, mut next) = (older.next().is_some() && remnant.is_whole, Some(trimmed));
-            while let Some(reading) = next {
-                let previous = older.next().map(|it| admitted(Some(it), floor)).or(is_whole.then_some(None));
-                next = previous.flatten();
-                if !visit(sensor, reading, previous) {
-                    break;
-                }
-            }
-        }
-        self.to = heads.iter().flatten().map(|head| head.logged_at).max();
+        self.to = next_to_read(&self.chains);
         self.reach = scaled(self.reach, aim, read).clamp(1, self.reach.saturating_mul(2));
         Ok(read)
     }
+
+    /// Points each chain at its last late reading before a stretch that has been read.
+    fn pass_late_readings(&mut self, log: &dyn Log, after: Time, to: Time) -> io::Result<()> {
+        let numbered = self.chains.iter_mut().zip(0..=SensorNo::MAX).filter_map(|(it, no)| Some((it.as_mut()?, no)));
+        let mut passed = Vec::from_iter(numbered.filter(|(chain, _)| chain.late_at > Some(after)));
+        if passed.is_empty() {
+            return Ok(());
+        }
+        for gap in log.gaps().into_iter().filter(|gap| gap.to > after && gap.after < to) {
+            let facts = log.tip_at(gap.to)?.facts;
+            let has_some = |no| last_late(self.relabels.stay(&no), &facts.late) > Some(gap.after);
+            passed.iter_mut().filter(|it| has_some(it.1)).for_each(|it| _ = it.0.blind_to.get_or_insert(gap.to));
+        }
+        match log.tip_at(after.max(-1)) {
+            Err(error) if is_gone(&error) => passed.iter_mut().for_each(|it| it.0.late_at = Some(after)),
+            tip => {
+                let facts = tip?.facts;
+                passed.iter_mut().for_each(|it| it.0.late_at = last_late(self.relabels.stay(&it.1), &facts.late));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Chain {
+    fn head(&self) -> Numbered {
+        *self.heads.last().expect("a chain with no head is dropped")
+    }
+
+    /// If the reading in order of this time is the next, visits it and the late ones just before it. Returns whether the chain goes on.
+    fn pass(&mut self, time: Time, previous: Option<Logged>, visit: &mut impl Visit) -> bool {
+        let mut reading = self.head();
+        if reading.time != time || Some(reading.logged_at) <= self.blind_to {
+            return true;
+        }
+        self.heads.pop();
+        self.heads.extend(previous.map(|logged| Numbered { logged, ..reading }));
+        self.heads.sort_by_key(|it| it.time);
+        let next = self.heads.last().map(|it| it.logged);
+        while let Some(late) = self.late.last_entry().filter(|late| next.is_none_or(|next| *late.key() > next.time)) {
+            let late = late.remove();
+            if !visit(std::mem::replace(&mut reading, late), Some(Some(late.logged))) {
+                return false;
+            }
+        }
+        visit(reading, Some(next)) && next.is_some()
+    }
+
+    /// Visits what is left of a chain whose head is in a gap. Returns how many readings that took.
+    fn follow_remnant(self, log: &dyn Log, floor: Floor, visit: &mut impl Visit) -> io::Result<u64> {
+        let head = self.head();
+        let remnant = log.remnant(head.sensor)?.unwrap_or_default();
+        let mut older = remnant.readings.iter().copied().skip_while(|&it| it != head.logged);
+        let is_whole = older.next().is_some() && remnant.is_whole;
+        let mut older = BTreeMap::from_iter(older.map(|logged| (logged.time, Numbered { logged, ..head })));
+        let from = if is_whole { Time::MIN } else { older.keys().next().copied().unwrap_or(head.time) };
+        older.extend(self.late.range(from..));
+        let (mut older, mut next) = (older.into_values().rev(), Some(head));
+        while let Some(reading) = next {
+            let above = |it: Numbered| admitted(Some(it.logged), floor).and(Some(it));
+            let previous = older.next().map(above).or(is_whole.then_some(None));
+            let goes_on = visit(reading, previous.map(|it| it.map(|it| it.logged)));
+            next = previous.flatten().filter(|_| goes_on);
+        }
+        Ok(remnant.readings.len() as u64)
+    }
+}
+
+pub(super) fn last_late(stay: &[SensorNo], late: &BTreeMap<SensorNo, Time>) -> Option<Time> {
+    stay.iter().filter_map(|no| late.get(no)).max().copied()
+}
+
+fn next_to_read(chains: &[Option<Chain>]) -> Option<Time> {
+    chains.iter().flatten().filter_map(|chain| chain.late_at.max(Some(chain.head().logged_at))).max()
 }
 
 /// How long `aim` readings take, if `read` took `length`.

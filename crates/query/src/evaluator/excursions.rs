@@ -8,18 +8,21 @@
 //! keeps the run's extremes, and is brought up to date at every multiple of [`CHECKPOINT`] in log time. So the depot needs
 //! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
 
+mod late;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub(super) use self::search::RunSearch;
-use super::above;
 use super::chains::STRETCH;
-use crate::{Floor, Log, Logged, Millis, Monitor, RuleId, SensorNo, Time};
+use super::past_gap;
+use super::series::{LateNews, Numbered, Series, replay_stays};
+use crate::{Floor, Log, Logged, Millis, Monitor, Relabels, Replayed, RuleId, SensorNo, Time};
 
 /// How often the root hears that an open excursion has got worse. Ten thousand that all do cost about 2 kB a second.
 pub const CHECKPOINT: Millis = 30_000;
@@ -62,13 +65,36 @@ pub enum Stage {
     Continuing,
     /// A reading of this time failed the condition.
     Ended(Time),
-    /// Nothing is known of the run after its reading of this time, since another disk has had the depot's place.
+    /// The run cannot be followed past this time, since its sensor then read under other labels or began afresh.
     Cut(Time),
+    /// Late readings show that this much of a run is an excursion. It widens a listed one that it overlaps, or else is listed.
+    Found { start: Time, end: RunEnd },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunEnd {
+    /// It takes in the sensor's newest reading.
+    Open,
+    /// At a failing reading of this time.
+    At(Time),
+    /// At a reading of this time under other labels.
+    Cut(Time),
+    /// Somewhere after its reading of this time. The rest is listed already, unless it is older than the rule or the log.
+    After(Time),
+}
+
+impl RunEnd {
+    pub fn time(self) -> Option<Time> {
+        match self {
+            RunEnd::Open => None,
+            RunEnd::At(time) | RunEnd::Cut(time) | RunEnd::After(time) => Some(time),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Run {
-    /// Its first reading. Once it is confirmed, any of its readings.
+    /// Its first reading. Once it is confirmed, any of its readings. Its log time is the least among those from there on.
     first: Logged,
     last: Logged,
     extremes: Extremes,
@@ -80,7 +106,13 @@ struct Run {
 /// One sensor under one rule.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Track {
+    /// The last of the numbers that its runs go on through, and the others.
     sensor: SensorNo,
+    #[serde(default)]
+    earlier: Vec<SensorNo>,
+    /// The number of its run's last reading.
+    #[serde(default)]
+    logged_as: Option<SensorNo>,
     /// An index into the finder's monitors.
     monitor: usize,
     run: Option<Run>,
@@ -95,6 +127,8 @@ pub struct ExcursionFinder {
     /// In order of sensor.
     tracks: Vec<Track>,
     time: Time,
+    #[serde(skip)]
+    relabels: Relabels,
 }
 
 /// The events of one step. A checkpoint's event replaces the one before it, so a long outage costs one for each run.
@@ -121,6 +155,11 @@ impl Events {
         self.list
     }
 
+    /// Stops a checkpoint's event from being replaced.
+    fn keep_last(&mut self, rule: RuleId, sensor: SensorNo) {
+        self.continuing.remove(&(rule, sensor));
+    }
+
     fn push(&mut self, event: ExcursionEvent) {
         let key = (event.rule, event.sensor);
         let place = self.continuing.remove(&key).unwrap_or(self.list.len());
@@ -139,17 +178,19 @@ impl ExcursionFinder {
     /// knows is not looked up again.
     pub fn at(
         log: &dyn Log,
-        monitors: &[Monitor],
+        (monitors, relabels): (&[Monitor], &Relabels),
         floor: Floor,
         time: Time,
         earlier: &[&ExcursionFinder],
     ) -> io::Result<ExcursionFinder> {
-        let mut finder = ExcursionFinder::blank(monitors, time);
+        let mut finder = ExcursionFinder::blank(monitors, relabels, time);
         let mut unknown = Vec::new();
         for (place, track) in finder.tracks.iter_mut().enumerate() {
             let monitor = &monitors[track.monitor];
-            match earlier.iter().find_map(|earlier| earlier.track_like(monitor, track.sensor)) {
-                Some(known) => (track.run, track.is_in_doubt) = (known.run, known.is_in_doubt),
+            match earlier.iter().find_map(|earlier| earlier.track_like(monitor, track)) {
+                Some(it) => {
+                    (track.run, track.logged_as, track.is_in_doubt) = (it.run, Some(it.number()), it.is_in_doubt)
+                }
                 None => unknown.push(place),
             }
         }
@@ -158,6 +199,10 @@ impl ExcursionFinder {
             search.step(log, STRETCH)?;
         }
         Ok(search.finish())
+    }
+
+    pub(super) fn with_relabels(self, relabels: &Relabels) -> ExcursionFinder {
+        ExcursionFinder { relabels: relabels.clone(), ..self }
     }
 
     pub fn time(&self) -> Time {
@@ -174,24 +219,35 @@ impl ExcursionFinder {
         most: u64,
         events: &mut Events,
     ) -> io::Result<u64> {
-        let (overtaken, mut read, mut last, mut reached) = (log.overtaken(), 0, self.time, to);
-        if !self.tracks.is_empty() && self.time < to {
-            log.replay(self.time, to, &mut |logged_at, batch| {
-                if read >= most.max(1) && logged_at > last {
+        let (relabels, mut read, mut last) = (self.relabels.clone(), 0, self.time);
+        while !self.tracks.is_empty() && last < to && read < most.max(1) {
+            let (after, mut news, mut reached) = (last, LateNews::default(), to);
+            let lasts = || Ok(log.tip_at(past_gap(log, after))?.last);
+            replay_stays(log, (&relabels, floor), lasts, (after, to), &mut |logged_at, batch, records| {
+                if logged_at > last && (read >= most.max(1) || !news.0.is_empty()) {
                     reached = last;
                     return ControlFlow::Break(());
                 }
-                (read, last) = (read + batch.len() as u64, logged_at);
+                (read, last) = (read + batch.len() as u64 + news.take(&relabels, records), logged_at);
                 self.reach(logged_at - 1, events);
-                for (reading, previous) in above(floor, logged_at, batch) {
-                    let logged = Logged { logged_at, time: reading.time, value: reading.value };
-                    self.add(reading.sensor, (logged, previous), &overtaken, events);
-                }
+                batch.iter().for_each(|replayed| self.add(logged_at, replayed, events));
                 ControlFlow::Continue(())
             })?;
+            for (sensor, changed) in &news.0 {
+                let series = Series::new(log, relabels.stay(sensor), last);
+                self.take_late((*sensor, &series), changed, events)?;
+                read += series.searches.get();
+            }
+            last = reached;
         }
-        self.finish(reached.max(self.time), events);
+        self.finish(if self.tracks.is_empty() { to.max(last) } else { last }, events);
         Ok(read)
+    }
+
+    /// The last number that a sensor's runs under a rule go on through.
+    pub(super) fn last_number(&self, rule: RuleId, sensor: SensorNo) -> SensorNo {
+        let mut tracks = self.places_in_stay(sensor).into_iter().map(|place| &self.tracks[place]);
+        tracks.find(|it| self.monitors[it.monitor].rule == rule && it.follows(sensor)).map_or(sensor, |it| it.sensor)
     }
 
     /// Confirms once more each open excursion that a change of fleet may have made one: those of sensors that have a period,
@@ -200,7 +256,8 @@ impl ExcursionFinder {
         let mut events = Events::default();
         for track in &self.tracks {
             let monitor = &self.monitors[track.monitor];
-            if let Some(run) = track.run.filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.sensor)))
+            if let Some(run) =
+                track.run.filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.number())))
             {
                 track.emit(monitor, self.time, Stage::Confirmed(run.first.time), &mut events);
             }
@@ -232,29 +289,34 @@ impl ExcursionFinder {
     }
 
     #[inline]
-    pub(super) fn add(
-        &mut self,
-        sensor: SensorNo,
-        (reading, previous): (Logged, Option<Logged>),
-        overtaken: &[(SensorNo, Time)],
-        events: &mut Events,
-    ) {
-        let first = self.tracks.partition_point(|track| track.sensor < sensor);
-        for track in self.tracks[first..].iter_mut().take_while(|track| track.sensor == sensor) {
-            track.add(&self.monitors[track.monitor], reading, previous, events);
-            if overtaken.binary_search(&(sensor, reading.time)).is_ok() {
-                track.cut(&self.monitors[track.monitor], reading, events);
+    pub(super) fn add(&mut self, logged_at: Time, &Replayed { reading, previous }: &Replayed, events: &mut Events) {
+        let reading = Numbered::new(reading, logged_at);
+        for &sensor in self.relabels.stay(&reading.sensor) {
+            let first = self.tracks.partition_point(|track| track.sensor < sensor);
+            for track in self.tracks[first..].iter_mut().take_while(|track| track.sensor == sensor) {
+                track.add(&self.monitors[track.monitor], reading, previous, events);
             }
         }
     }
 
-    fn blank(monitors: &[Monitor], time: Time) -> ExcursionFinder {
-        let members =
-            monitors.iter().enumerate().flat_map(|(no, it)| it.sensors.iter().map(move |&sensor| (sensor, no)));
-        let mut tracks: Vec<_> =
-            members.map(|(sensor, monitor)| Track { sensor, monitor, run: None, is_in_doubt: false }).collect();
+    fn blank(monitors: &[Monitor], relabels: &Relabels, time: Time) -> ExcursionFinder {
+        let mut tracks = Vec::new();
+        for (monitor, Monitor { sensors, .. }) in monitors.iter().enumerate() {
+            let relabelled = BTreeSet::from_iter(sensors.iter().filter(|no| relabels.stay(no).len() > 1));
+            for no @ &sensor in sensors {
+                let mut joined = relabels.stay(no).split(|other| other != no && !relabelled.contains(other));
+                if let Some([earlier @ .., _]) = joined.find(|numbers| numbers.last() == Some(no)) {
+                    let earlier = earlier.to_vec();
+                    tracks.push(Track { sensor, earlier, logged_as: None, monitor, run: None, is_in_doubt: false });
+                }
+            }
+        }
         tracks.sort_by_key(|track| track.sensor);
-        ExcursionFinder { monitors: monitors.into(), tracks, time }
+        ExcursionFinder { monitors: monitors.into(), tracks, time, relabels: relabels.clone() }
+    }
+
+    fn places_in_stay(&self, sensor: SensorNo) -> SmallVec<[usize; 8]> {
+        self.relabels.stay(&sensor).iter().flat_map(|&no| self.places_of(no)).collect()
     }
 
     fn places_of(&self, sensor: SensorNo) -> std::ops::Range<usize> {
@@ -262,8 +324,9 @@ impl ExcursionFinder {
         first..first + self.tracks[first..].iter().take_while(|track| track.sensor == sensor).count()
     }
 
-    fn track_like(&self, monitor: &Monitor, sensor: SensorNo) -> Option<&Track> {
-        self.tracks[self.places_of(sensor)].iter().find(|track| {
+    fn track_like(&self, monitor: &Monitor, new: &Track) -> Option<&Track> {
+        let numbers = new.earlier.iter().chain([&new.sensor]).rev();
+        numbers.flat_map(|&no| &self.tracks[self.places_of(no)]).find(|track| {
             let old = &self.monitors[track.monitor];
             let terms = crate::RuleTerms { ended: monitor.terms.ended, ..old.terms };
             (old.rule, terms, &old.predicate) == (monitor.rule, monitor.terms, &monitor.predicate)
@@ -310,11 +373,27 @@ impl Run {
 }
 
 impl Track {
-    fn add(&mut self, monitor: &Monitor, reading: Logged, previous: Option<Logged>, events: &mut Events) {
+    fn follows(&self, sensor: SensorNo) -> bool {
+        sensor == self.sensor || self.earlier.contains(&sensor)
+    }
+
+    /// The one that its events go under.
+    fn number(&self) -> SensorNo {
+        self.logged_as.unwrap_or(self.sensor)
+    }
+
+    fn add(&mut self, monitor: &Monitor, reading: Numbered, previous: Option<Logged>, events: &mut Events) {
+        let Numbered { sensor, logged: reading } = reading;
         self.wait_until(monitor, reading.logged_at - 1, events);
-        // The sensor starts afresh, so nothing is known of its run after the last reading in it.
-        if previous.is_none() {
-            self.cut(monitor, reading, events);
+        if !self.follows(sensor) {
+            return self.cut(monitor, reading.logged_at, reading.time, events);
+        } else if previous.is_none() {
+            // The sensor starts afresh, so nothing is known of its run after the last reading in it.
+            self.cut(monitor, reading.logged_at, self.run.map_or(reading.time, |run| run.last.time), events);
+        }
+        if sensor != self.number() {
+            events.keep_last(monitor.rule, self.number());
+            self.logged_as = Some(sensor);
         }
         if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
             let run = self.run.get_or_insert(Run::of(reading));
@@ -343,10 +422,9 @@ impl Track {
         self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run))
     }
 
-    fn cut(&mut self, monitor: &Monitor, reading: Logged, events: &mut Events) {
-        if self.may_be_open(monitor, reading.logged_at) {
-            let end = self.run.map_or(reading.time, |run| run.last.time);
-            self.emit(monitor, reading.logged_at, Stage::Cut(end), events);
+    fn cut(&mut self, monitor: &Monitor, at: Time, end: Time, events: &mut Events) {
+        if self.may_be_open(monitor, at) {
+            self.emit(monitor, at, Stage::Cut(end), events);
         }
         (self.run, self.is_in_doubt) = (None, false);
     }
@@ -376,7 +454,7 @@ impl Track {
 
     fn emit(&self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
         let extremes = self.run.map(|run| run.extremes);
-        events.push(ExcursionEvent { rule: monitor.rule, sensor: self.sensor, at, stage, extremes });
+        events.push(ExcursionEvent { rule: monitor.rule, sensor: self.number(), at, stage, extremes });
     }
 }
 
@@ -400,9 +478,10 @@ mod tests {
         };
         let at = |time| Logged { logged_at: time, time, value: 1 };
         for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
-            let mut track = Track { sensor: 0, monitor: 0, run: Some(Run::of(at(last))), is_in_doubt };
+            let run = Some(Run::of(at(last)));
+            let mut track = Track { sensor: 0, earlier: Vec::new(), logged_as: None, monitor: 0, run, is_in_doubt };
             let mut events = Events::default();
-            track.add(&monitor, at(60_000), None, &mut events);
+            track.add(&monitor, Numbered { sensor: 0, logged: at(60_000) }, None, &mut events);
             assert_eq!(Vec::from_iter(events.list.iter().map(|event| event.stage)), [Stage::Cut(last)]);
         }
     }

@@ -4,7 +4,10 @@
 //! last. Any such reading is proof, so neither path here needs the run's true start. Going forward keeps the run's first
 //! reading, or the proof that it began with; going back follows the sensor's chain of readings until it finds a proof or
 //! a break. The two may keep different proofs, but agree on whether there is one.
+//!
+//! A run goes on through a relabel. Each number judges all the readings of its stay by its own labels.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -12,17 +15,21 @@ use serde::{Deserialize, Serialize};
 use super::Evaluator;
 use super::chains::{Chains, STRETCH};
 use super::plan::{Plan, Watch};
+use super::series::{Changed, Numbered, Series};
 use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time, gone};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Latest {
     /// By sensor.
-    last: Vec<Option<Logged>>,
+    pub last: Vec<Option<Logged>>,
     /// By sensor of the layout. `None` may also mean that it is not known, where the plan does not need it.
     previous: Vec<Option<Logged>>,
     /// By watch, if the sensor's last reading passes: the time of a proof that its run is long enough, or else of the
     /// run's first reading.
     runs: Vec<Option<Time>>,
+    /// As [`crate::Facts::late`].
+    #[serde(default)]
+    pub late: BTreeMap<SensorNo, Time>,
 }
 
 fn proves(time: Time, last: Logged, watch: &Watch) -> bool {
@@ -45,9 +52,12 @@ pub(super) struct LatestSearch {
 impl LatestSearch {
     /// What any of `earlier`, which are at the same time and floor under other plans, already knows is not searched for.
     pub fn new(log: &dyn Log, plan: &Plan, floor: Floor, time: Time, earlier: &[&Evaluator]) -> io::Result<Self> {
-        let last: Vec<_> = match earlier.first() {
-            Some(earlier) => earlier.latest.last.clone(),
-            None => log.tip_at(time)?.last.into_iter().map(|last| admitted(last, floor)).collect(),
+        let (last, late): (Vec<_>, _) = match earlier.first() {
+            Some(earlier) => (earlier.latest.last.clone(), earlier.latest.late.clone()),
+            None => {
+                let tip = log.tip_at(time)?;
+                (tip.last.into_iter().map(|last| admitted(last, floor)).collect(), tip.facts.late.clone())
+            }
         };
         let known_run = |watch| earlier.iter().find_map(|it| it.latest.run(&it.plan, plan, watch));
         let (runs, searching): (Vec<_>, Vec<_>) =
@@ -63,12 +73,13 @@ impl LatestSearch {
             })
             .unzip();
 
-        let wanted = (0..=SensorNo::MAX).zip(&last).zip(&lacks_previous).filter_map(|((sensor, last), &lacks)| {
-            last.filter(|_| lacks || plan.watches_of(sensor).any(|(index, _)| searching[index]))
-                .map(|last| (sensor, last))
+        let is_newest = |sensor| plan.relabels.newest(sensor, &last).is_some_and(|it| it.sensor == sensor);
+        let wanted = (0..=SensorNo::MAX).zip(&lacks_previous).filter(|&(sensor, &lacks)| {
+            lacks && is_newest(sensor) || plan.watches_of(sensor).any(|(index, _)| searching[index])
         });
-        let chains = Chains::new(floor, wanted);
-        Ok(LatestSearch { found: Latest { last, previous, runs }, searching, lacks_previous, missing: None, chains })
+        let chains = Chains::new((&plan.relabels, floor), (&last, &late), wanted.map(|it| it.0));
+        let found = Latest { last, previous, runs, late };
+        Ok(LatestSearch { found, searching, lacks_previous, missing: None, chains })
     }
 
     pub fn is_done(&self) -> bool {
@@ -77,14 +88,16 @@ impl LatestSearch {
 
     /// As [`Chains::follow`].
     pub fn step(&mut self, log: &dyn Log, plan: &Plan, aim: u64) -> io::Result<u64> {
-        let LatestSearch { found: Latest { last, previous, runs }, searching, lacks_previous, missing, chains } = self;
-        chains.follow(log, aim, |sensor, reading, before| {
-            let last = last[usize::from(sensor)].expect("a chain starts at its sensor's last reading");
-            let (mut go_on, mut needs_previous) = (false, reading == last && lacks_previous[usize::from(sensor)]);
+        let LatestSearch { found: Latest { last, previous, runs, .. }, searching, lacks_previous, missing, chains } =
+            self;
+        chains.follow(log, aim, |reading: Numbered, before: Option<Option<Logged>>| {
+            let (sensor, stay) = (reading.sensor, plan.relabels.stay(&reading.sensor));
+            let last = plan.relabels.newest(sensor, last).expect("a chain starts at its stay's newest reading").logged;
+            let (mut go_on, mut needs_previous) = (false, *reading == last && lacks_previous[usize::from(sensor)]);
             if needs_previous {
                 previous[usize::from(sensor)] = before.flatten();
             }
-            for (index, watch) in plan.watches_of(sensor) {
+            for (index, watch) in stay.iter().flat_map(|&no| plan.watches_of(no)) {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
                 needs_previous |= searching[index] && !can_tell;
@@ -97,7 +110,7 @@ impl LatestSearch {
             }
             // Trimming keeps nothing for a retired sensor, which no longer counts.
             let is_trimmed = || log.gaps().first().is_some_and(|gap| gap.after < 0 && gap.holds(reading.logged_at));
-            let is_retired = plan.layout.sensors[usize::from(sensor)].retired.is_some();
+            let is_retired = stay.iter().all(|&no| plan.layout.sensors[usize::from(no)].retired.is_some());
             if before.is_none() && (go_on || needs_previous) && !(is_retired && is_trimmed()) {
                 *missing = Some(reading.logged_at);
             }
@@ -126,7 +139,8 @@ impl Latest {
         let is_same = |old: &Watch| {
             old.held_for == watch.held_for && plan.predicate(old.predicate) == new.predicate(watch.predicate)
         };
-        plan.watches_of(watch.sensor).find(|(_, old)| is_same(old)).map(|(index, _)| self.runs[index])
+        let mut watches = new.relabels.stay(&watch.sensor).iter().flat_map(|&no| plan.watches_of(no));
+        watches.find(|(_, old)| is_same(old)).map(|(index, _)| self.runs[index])
     }
 
     #[inline]
@@ -139,16 +153,48 @@ impl Latest {
         if let Some(kept) = self.previous.get_mut(number) {
             *kept = previous;
         }
-        for (index, watch) in plan.watches_of(sensor) {
+        for (index, watch) in plan.relabels.stay(&sensor).iter().flat_map(|&no| plan.watches_of(no)) {
             let passes = plan.predicate(watch.predicate).holds(reading.value, previous.map(|it| it.value));
             self.runs[index] = passes.then(|| previous.and(self.runs[index]).unwrap_or(reading.time));
         }
     }
 
-    /// Sets what a late reading may have changed: a sensor's `previous`, and the runs of its watches, by their places.
-    pub fn correct(&mut self, sensor: SensorNo, previous: Option<Logged>, runs: &[(usize, Option<Time>)]) {
-        self.previous.get_mut(usize::from(sensor)).into_iter().for_each(|kept| *kept = previous);
-        runs.iter().for_each(|&(place, run)| self.runs[place] = run);
+    /// Late readings may have changed a stay's `previous`, and the runs of its watches.
+    pub fn take_late(
+        &mut self,
+        plan: &Plan,
+        (sensor, series): (SensorNo, &Series),
+        changed: &Changed,
+    ) -> io::Result<()> {
+        let Some(newest) = plan.relabels.newest(sensor, &self.last) else { return Ok(()) };
+        if let Some(kept) = self.previous.get_mut(usize::from(newest.sensor))
+            && changed.0.contains_key(&newest.time)
+        {
+            *kept = series.before(newest.time)?.map(|it| it.logged);
+        }
+        for (index, watch) in plan.relabels.stay(&sensor).iter().flat_map(|&no| plan.watches_of(no)) {
+            let (since, predicate) = (&mut self.runs[index], plan.predicate(watch.predicate));
+            let is_proved = |since: Option<Time>| since.is_some_and(|time| proves(time, *newest, watch));
+            if !changed.may_move(*since, is_proved(*since), predicate) {
+                continue;
+            }
+            let mut next = Some(newest);
+            *since = None;
+            while let Some(reading) = next {
+                let needs_previous = predicate.reads_previous()
+                    || predicate.holds(reading.value, None) && !is_proved(Some(reading.time));
+                let previous = if needs_previous { series.before(reading.time)? } else { None };
+                let passes = predicate.holds(reading.value, previous.map(|it| it.value));
+                *since = passes.then_some(reading.time).or(*since);
+                next = previous.filter(|_| passes && !is_proved(*since));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether any reading has been logged under this number.
+    pub fn has_heard(&self, sensor: SensorNo) -> bool {
+        self.last(sensor).is_some() || self.late.contains_key(&sensor)
     }
 
     pub fn forget(&mut self, sensor: SensorNo) {

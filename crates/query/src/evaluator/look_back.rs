@@ -75,6 +75,7 @@ impl LookBack {
         let (queries, monitors) = layout.part(&versions);
         let plan = Arc::new(Plan::new(queries)?);
         let latest_search = LatestSearch::new(log, &plan, floor, time, &[present])?;
+        let run_search = RunSearch::of_new(log, (&monitors, &plan.relabels), floor, time)?;
         let (windows, finder) = (Windows::new(&plan), ExcursionFinder::default());
         Ok(LookBack {
             versions,
@@ -83,7 +84,7 @@ impl LookBack {
             queries: Evaluator { plan, windows, finder, ..present.clone() },
             latest_search: Some(latest_search),
             rules: ExcursionFinder::default(),
-            run_search: Some(RunSearch::of_new(log, &monitors, floor, time)?),
+            run_search: Some(run_search),
             events: Events::default(),
         })
     }
@@ -117,7 +118,8 @@ impl LookBack {
             // It has not passed the change, so a sensor that is new has no past to read.
             let (queries, monitors) = layout.part(&self.versions);
             self.queries = self.queries.under(log, &queries)?;
-            self.rules = ExcursionFinder::at(log, &monitors, self.floor, self.rules.time(), &[&self.rules])?;
+            let rules = (&monitors[..], &self.queries.plan.relabels);
+            self.rules = ExcursionFinder::at(log, rules, self.floor, self.rules.time(), &[&self.rules])?;
             self.layout = layout.clone();
         }
         if self.queries.plan.watches.is_empty() {

@@ -7,11 +7,11 @@
 
 mod chains;
 mod excursions;
-mod late;
 mod latest;
 mod look_back;
 mod plan;
 mod saved;
+mod series;
 mod trimming;
 mod windows;
 
@@ -20,15 +20,17 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub use self::chains::STRETCH;
-pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Stage};
-pub use self::late::{ByOwnTime, Finding, LateEvaluator, LateEvent, LateStep, RunEnd};
+use self::chains::last_late;
+pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
+pub use self::series::Numbered;
+use self::series::{LateNews, Series, replay_stays};
 use self::windows::Windows;
 use crate::{
-    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Reading, Replayed, SensorNo, Span, Spans, Time,
+    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Record, Replayed, SensorNo, Span, Spans, Time,
     Version, gone,
 };
 
@@ -44,8 +46,6 @@ pub struct Evaluator {
     latest: Latest,
     windows: Windows,
     finder: ExcursionFinder,
-    /// The log's [`Log::outdated_before`]. It is not saved, but read again whenever the log is at hand.
-    outdated_before: Vec<(SensorNo, Time)>,
 }
 
 /// What lies between two log times.
@@ -68,23 +68,15 @@ impl Evaluator {
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
         let latest = Latest::at(log, &plan, floor, time, &[])?;
-        let finder = ExcursionFinder::at(log, &plan.layout.monitors, floor, time, &[])?;
-        Ok(Evaluator {
-            plan: Arc::new(plan),
-            floor,
-            time,
-            latest,
-            windows,
-            finder,
-            outdated_before: log.outdated_before(),
-        })
+        let finder = ExcursionFinder::at(log, (&plan.layout.monitors, &plan.relabels), floor, time, &[])?;
+        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
 
     /// What [`Evaluator::at`] would give here under `layout`. It reads the log only for what this layout did not compute,
     /// so a new query does not send every depot back through the hour that its open windows cover.
     pub fn under(&self, log: &dyn Log, layout: &Arc<Layout>) -> io::Result<Evaluator> {
         if self.is_of(layout) {
-            return Ok(Evaluator { outdated_before: log.outdated_before(), ..self.clone() });
+            return Ok(self.clone());
         }
         self.under_with(log, layout, &[self])
     }
@@ -92,22 +84,14 @@ impl Evaluator {
     /// The same, with what is `known` here: this evaluator, and then any others.
     fn under_with(&self, log: &dyn Log, layout: &Arc<Layout>, known: &[&Evaluator]) -> io::Result<Evaluator> {
         let (plan, floor, time) = (Plan::new(layout.clone())?, self.floor, self.time);
-        let carried = self.windows.carried(&self.plan, &plan, |sensor| self.last(sensor).is_some());
+        let carried = self.windows.carried(&self.plan, &plan, |sensor| self.latest.has_heard(sensor));
         let firsts = first_open(&plan, time).into_iter().zip(&carried);
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
         let latest = Latest::at(log, &plan, floor, time, known)?;
         let finders = Vec::from_iter(known.iter().map(|it| &it.finder));
-        let finder = ExcursionFinder::at(log, &layout.monitors, floor, time, &finders)?;
-        Ok(Evaluator {
-            plan: Arc::new(plan),
-            floor,
-            time,
-            latest,
-            windows,
-            finder,
-            outdated_before: log.outdated_before(),
-        })
+        let finder = ExcursionFinder::at(log, (&layout.monitors, &plan.relabels), floor, time, &finders)?;
+        Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
 
     /// What [`Evaluator::at`] would give at `to` under `layout`, and how many readings lie between here and there.
@@ -148,20 +132,6 @@ impl Evaluator {
         Ok(entries)
     }
 
-    /// The totals up to `time` of measures born after `version`, in every window, whether or not it has ended.
-    pub fn all_windows(
-        log: &dyn Log,
-        layout: Arc<Layout>,
-        floor: Floor,
-        time: Time,
-        version: Version,
-    ) -> io::Result<Spans<MeasureNo>> {
-        let (plan, mut totals) = (Plan::new(layout)?, Spans::new());
-        gather(log, &plan, floor, &first_unsent(&plan, version), time)?.end(&plan, NEVER / 2, &mut totals);
-        totals.retain(|key, _| is_born_after(&plan, key.id, version));
-        Ok(totals)
-    }
-
     /// The events at [`Evaluator::time`] that no step under `fleet` could have had.
     pub fn events_of_new_fleet(&self, fleet: Version) -> Vec<ExcursionEvent> {
         let layout = &self.plan.layout;
@@ -169,43 +139,67 @@ impl Evaluator {
         if layout.fleet > fleet { self.finder.repeat_open(is_new) } else { Vec::new() }
     }
 
+    /// The number whose retirement ends an event's run, and when that sensor last logged a reading under any labels.
+    pub fn owner_of(&self, event: &ExcursionEvent) -> (SensorNo, Option<Time>) {
+        let newest = self.plan.relabels.newest(event.sensor, &self.latest.last).map(|it| it.logged_at);
+        let late = last_late(self.plan.relabels.stay(&event.sensor), &self.latest.late);
+        (self.finder.last_number(event.rule, event.sensor), newest.max(late))
+    }
+
     /// Moves on to `to`, which is later than [`Evaluator::time`]. It stops short, though always later than it was and
     /// never between batches of one log time, once it has about `max_entries` entries and events or has read `max_readings`.
     /// After an error the evaluator must be dropped.
     pub fn advance(&mut self, log: &dyn Log, to: Time, max_entries: usize, max_readings: u64) -> io::Result<Step> {
-        let Evaluator { plan, floor, time, latest, windows, finder, outdated_before } = self;
-        *outdated_before = log.outdated_before();
+        let Evaluator { plan, floor, time, latest, windows, finder } = self;
         if let Some(gap) = log.gaps().iter().find(|gap| gap.to > floor.logged_at.max(*time) && gap.after < to) {
             return Err(gone(gap.to));
         }
         let firsts: Vec<_> = plan.rhythms.iter().map(|rhythm| rhythm.since).collect();
-        let (mut step, mut read, mut reached) = (Step::default(), 0, to.max(*time));
-        let (mut events, overtaken) = (Events::default(), log.overtaken());
-        log.replay(*time, to, &mut |logged_at, batch| {
-            if read > 0
-                && logged_at > *time
-                && (step.entries.len() + events.len() >= max_entries || read >= max_readings)
-            {
-                reached = *time;
-                return ControlFlow::Break(());
+        let (mut step, mut events, mut read) = (Step::default(), Events::default(), 0);
+        let is_full = |items: usize, read: u64| read > 0 && (items >= max_entries || read >= max_readings);
+        // Late readings need searches of the log, so the replay stops after each log time that has some.
+        while *time < to && !is_full(step.entries.len() + events.len(), read) {
+            let (mut news, mut reached) = (LateNews::default(), to);
+            let lasts = if plan.relabels.is_empty() { Vec::new() } else { latest.last.clone() };
+            replay_stays(
+                log,
+                (&plan.relabels, *floor),
+                || Ok(lasts),
+                (*time, to),
+                &mut |logged_at, batch, records| {
+                    if logged_at > *time && (is_full(step.entries.len() + events.len(), read) || !news.0.is_empty()) {
+                        reached = *time;
+                        return ControlFlow::Break(());
+                    }
+                    finder.reach(logged_at - 1, &mut events);
+                    for replayed @ &Replayed { reading, previous } in batch {
+                        step.newest = step.newest.max(Some(reading.time));
+                        latest.add(plan, reading.sensor, *Numbered::new(reading, logged_at), previous);
+                        finder.add(logged_at, replayed, &mut events);
+                        windows.add(plan, &firsts, reading, previous);
+                    }
+                    windows.add_late(plan, &firsts, logged_at, records);
+                    for record in records {
+                        if let Record::Late { reading, .. } = record {
+                            latest.late.insert(reading.sensor, logged_at);
+                        }
+                    }
+                    windows.end(plan, logged_at, &mut step.entries);
+                    let counted = batch.len() as u64 + news.take(&plan.relabels, records);
+                    (step.counted, read, *time) = (step.counted + counted, read + counted, logged_at);
+                    ControlFlow::Continue(())
+                },
+            )?;
+            for (sensor, changed) in &news.0 {
+                let series = Series::new(log, plan.relabels.stay(sensor), *time);
+                latest.take_late(plan, (*sensor, &series), changed)?;
+                finder.take_late((*sensor, &series), changed, &mut events)?;
+                read += series.searches.get();
             }
-            finder.reach(logged_at - 1, &mut events);
-            for (reading, previous) in above(*floor, logged_at, batch) {
-                step.counted += 1;
-                step.newest = step.newest.max(Some(reading.time));
-                let logged = Logged { logged_at, time: reading.time, value: reading.value };
-                latest.add(plan, reading.sensor, logged, previous);
-                finder.add(reading.sensor, (logged, previous), &overtaken, &mut events);
-                windows.add(plan, &firsts, reading, previous);
-            }
-            windows.end(plan, logged_at, &mut step.entries);
-            read += batch.len() as u64;
-            *time = logged_at;
-            ControlFlow::Continue(())
-        })?;
-        windows.end(plan, reached, &mut step.entries);
-        finder.finish(reached, &mut events);
-        *time = reached;
+            *time = reached;
+        }
+        windows.end(plan, *time, &mut step.entries);
+        finder.finish(*time, &mut events);
         Ok(Step { excursions: events.into_list(), ..step })
     }
 
@@ -227,7 +221,7 @@ impl Evaluator {
     /// Such a sensor has readings already only if a restored root had forgotten it.
     pub fn opened_under(&self, log: &dyn Log, version: Version, fleet: Version) -> io::Result<Spans<MeasureNo>> {
         let sensors = &self.plan.layout.sensors;
-        if !sensors.iter().zip(0..=SensorNo::MAX).any(|(it, no)| it.added > version && self.last(no).is_some()) {
+        if !sensors.iter().zip(0..=SensorNo::MAX).any(|(it, no)| it.added > version && self.latest.has_heard(no)) {
             return Ok(self.open(fleet));
         }
         let mut layout = Layout::clone(&self.plan.layout);
@@ -244,10 +238,9 @@ impl Evaluator {
         self.latest.last(sensor)
     }
 
-    /// The same, unless a backup brought it back after a newer one had counted. Such a reading says nothing of the present, so it is not in `latest`.
+    /// The same, unless its stay has a newer one under other labels.
     pub fn current(&self, sensor: SensorNo) -> Option<Logged> {
-        let place = self.outdated_before.binary_search_by_key(&sensor, |it| it.0).ok();
-        self.last(sensor).filter(|last| place.is_none_or(|place| last.time >= self.outdated_before[place].1))
+        self.plan.relabels.newest(sensor, &self.latest.last).filter(|it| it.sensor == sensor).map(|it| it.logged)
     }
 
     /// The sensors whose last readings are now in a measure over `latest`.
@@ -287,29 +280,34 @@ fn gather(log: &dyn Log, plan: &Plan, floor: Floor, firsts: &[Time], time: Time)
     let first = firsts.iter().copied().min().unwrap_or(NEVER);
     let may_be_needed = |gap: &Gap| gap.after < time && gap.newest >= first && floor.admits(gap.to, gap.newest);
     for gap in log.gaps().into_iter().filter(may_be_needed) {
-        // A sensor's times rise, so its last reading in the gap shows whether it has any there for these windows.
-        let is_needed = |(sensor, last): (usize, Option<Logged>)| {
-            admitted(last, floor).filter(|last| last.logged_at > gap.after).is_some_and(|last| {
-                let mut rhythms = plan.rhythms.iter().zip(firsts).filter(|(_, first)| last.time >= **first);
-                rhythms.any(|(rhythm, _)| rhythm.taps.get(sensor).is_some_and(|taps| !taps.is_empty()))
+        // A stay's newest reading by the end of the gap is as new as any that it has there, late or not.
+        let tip = log.tip_at(gap.to)?;
+        let is_needed = |sensor: SensorNo| {
+            let stay = plan.relabels.stay(&sensor);
+            let newest = plan.relabels.newest(sensor, &tip.last).and_then(|it| admitted(Some(it.logged), floor));
+            let has_some = |it: &Logged| last_late(stay, &tip.facts.late).max(Some(it.logged_at)) > Some(gap.after);
+            newest.filter(has_some).is_some_and(|newest| {
+                let mut rhythms = plan.rhythms.iter().zip(firsts).filter(|(_, first)| newest.time >= **first);
+                rhythms.any(|(rhythm, _)| !rhythm.taps[usize::from(sensor)].is_empty())
             })
         };
-        if log.tip_at(gap.to)?.last.into_iter().enumerate().any(is_needed) {
+        if (0..=SensorNo::MAX).take(plan.layout.sensors.len()).any(is_needed) {
             return Err(gone(gap.to));
         }
     }
     let after = if first == NEVER { time } else { log.before(first).max(floor.logged_at) };
     if after < time {
-        log.replay(after, time, &mut |logged_at, batch| {
-            above(floor, logged_at, batch).for_each(|(reading, previous)| windows.add(plan, firsts, reading, previous));
+        let lasts = || Ok(log.tip_at(past_gap(log, after))?.last);
+        replay_stays(log, (&plan.relabels, floor), lasts, (after, time), &mut |logged_at, batch, records| {
+            batch.iter().for_each(|it| windows.add(plan, firsts, it.reading, it.previous));
+            windows.add_late(plan, firsts, logged_at, records);
             ControlFlow::Continue(())
         })?;
     }
     Ok(windows)
 }
 
-/// A batch's readings above the floor, each with its `previous`.
-fn above(floor: Floor, logged_at: Time, batch: &[Replayed]) -> impl Iterator<Item = (Reading, Option<Logged>)> {
-    let counted = batch.iter().filter(move |replayed| floor.admits(logged_at, replayed.reading.time));
-    counted.map(move |replayed| (replayed.reading, admitted(replayed.previous, floor)))
+/// The first log time, from `time` on, at which the log has a tip.
+fn past_gap(log: &dyn Log, time: Time) -> Time {
+    log.gaps().iter().filter(|gap| gap.after <= time.max(-1)).map(|gap| gap.to).fold(time, Time::max)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use crate::{Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, SensorNo, Time};
+use crate::{Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, Relabels, SensorNo, Time};
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
 const MOST_TAP_LISTS: usize = 1 << 24;
@@ -16,6 +16,7 @@ const LONGEST: Millis = 1 << 40;
 #[derive(Debug)]
 pub(super) struct Plan {
     pub layout: Arc<Layout>,
+    pub relabels: Relabels,
     pub rhythms: Vec<Rhythm>,
     /// In order, all different.
     pub watches: Vec<Watch>,
@@ -96,8 +97,8 @@ impl Plan {
             Fold::Count => !measure.filter.iter().any(|&predicate| has_nulls[predicate as usize]),
             fold => fold == Fold::Sum,
         });
-        let needs_zero = needs_zero.collect();
-        Ok(Plan { layout, rhythms: rhythms.into_values().collect(), watches, needs_previous, needs_zero })
+        let (needs_zero, relabels) = (needs_zero.collect(), Relabels::of(&layout.sensors));
+        Ok(Plan { layout, relabels, rhythms: rhythms.into_values().collect(), watches, needs_previous, needs_zero })
     }
 
     pub fn predicate(&self, number: PredicateNo) -> &Predicate {

@@ -21,21 +21,15 @@ pub struct SavedEvaluator {
 
 impl Evaluator {
     pub fn save(&self) -> SavedEvaluator {
-        let Evaluator { plan, floor, time, latest, windows, finder, outdated_before: _ } = self.clone();
+        let Evaluator { plan, floor, time, latest, windows, finder } = self.clone();
         SavedEvaluator { layout: plan.layout.clone(), floor, time, latest, windows, finder }
     }
 
     pub fn load(
         SavedEvaluator { layout, floor, time, latest, windows, finder }: SavedEvaluator,
     ) -> io::Result<Evaluator> {
-        Ok(Evaluator {
-            plan: Arc::new(Plan::new(layout)?),
-            floor,
-            time,
-            latest,
-            windows,
-            finder,
-            outdated_before: Vec::new(),
-        })
+        let plan = Arc::new(Plan::new(layout)?);
+        let finder = finder.with_relabels(&plan.relabels);
+        Ok(Evaluator { plan, floor, time, latest, windows, finder })
     }
 }

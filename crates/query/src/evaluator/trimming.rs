@@ -11,7 +11,7 @@ use super::chains::{Chains, STRETCH};
 use super::excursions::last_checkpoint;
 use super::latest::admitted;
 use super::{Evaluator, first_open, first_unsent};
-use crate::{Log, Logged, Millis, Remnant, SensorNo, Time, Version, is_gone};
+use crate::{Log, Logged, Millis, Numbered, Remnant, SensorNo, Time, Tip, Version, is_gone};
 
 impl Evaluator {
     /// The working sensors that logged nothing for `longest_for` up to `time`, with their last readings before that.
@@ -34,9 +34,15 @@ impl Evaluator {
     /// A sensor's readings from `last` back to one that is `longest_for` older, and that one's `previous`.
     pub fn remnant(&self, log: &dyn Log, sensor: SensorNo, last: Logged, longest_for: Millis) -> io::Result<Remnant> {
         let mut remnant = Remnant { readings: vec![last], is_whole: false };
-        let mut chains = Chains::new(self.floor, [(sensor, last)]);
+        let tip = log
+            .tip_at(last.logged_at)
+            .or_else(|error| if is_gone(&error) { Ok(Tip::default()) } else { Err(error) })?;
+        let mut lasts = tip.last;
+        lasts.resize(lasts.len().max(usize::from(sensor) + 1), None);
+        lasts[usize::from(sensor)] = Some(last);
+        let mut chains = Chains::new((&self.plan.relabels, self.floor), (&lasts, &tip.facts.late), [sensor]);
         while !chains.is_done() {
-            chains.follow(log, STRETCH, |_, reading, previous| {
+            chains.follow(log, STRETCH, |reading: Numbered, previous: Option<Option<Logged>>| {
                 remnant.readings.extend(previous.flatten());
                 remnant.is_whole = previous == Some(None);
                 last.time - reading.time < longest_for

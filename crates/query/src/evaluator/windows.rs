@@ -1,6 +1,8 @@
 //! The running totals of windows.
 //!
-//! A late reading needs no path of its own: it reopens its window, empty, and that window ends again at once.
+//! A late reading needs no path of its own: it reopens its window, empty, and that window ends again at once. For B between
+//! A and C, its record names all three. So B is added after A, and C is taken back after A and added after B, each in its own window and
+//! under its own labels. A minimum or maximum cannot take a term back, so that stays in, and is marked as superseded.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +10,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Plan, Rhythm, Tap};
-use crate::{Fold, Key, Logged, MeasureNo, Predicate, Reading, SensorNo, Span, Spans, Time};
+use crate::{Fold, Key, Logged, MeasureNo, Numbered, Predicate, Reading, Record, SensorNo, Span, Spans, Time};
 
 /// A [`Span`] that is exact, and knows whether anything is in it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -17,18 +19,37 @@ pub(super) struct Total {
     readings: i64,
     /// One of its sensors has read, whether or not the reading passed.
     is_heard: bool,
+    /// It is an extreme, and its value is a term that no longer holds.
+    #[serde(default)]
+    is_superseded: bool,
 }
 
 impl Total {
     #[inline]
     fn add(&mut self, fold: Fold, value: i64) {
         let part = fold.of(value).low;
+        self.is_superseded &= part <= self.value;
         self.value = if fold.is_extreme() && self.readings > 0 { self.value.max(part) } else { self.value + part };
         self.readings += 1;
     }
 
+    fn take_back(&mut self, fold: Fold, value: i64) {
+        let part = fold.of(value).low;
+        if fold.is_extreme() {
+            // If its window had ended, the term has gone up already, and is not here.
+            self.add(fold, value);
+            self.is_superseded |= part == self.value;
+        } else {
+            (self.value, self.readings) = (self.value - part, self.readings - 1);
+        }
+    }
+
     fn span(self, fold: Fold) -> Span {
-        Span { count: if fold == Fold::Mean { self.readings } else { 0 }, ..Span::exact(self.value) }
+        match fold {
+            Fold::Mean => Span { count: self.readings, ..Span::exact(self.value) },
+            _ if self.is_superseded => Span::superseded(self.value),
+            _ => Span::exact(self.value),
+        }
     }
 }
 
@@ -71,7 +92,7 @@ impl Windows {
     /// Adds a reading to its window in each rhythm, unless that window starts before the rhythm's entry in `firsts`.
     #[inline]
     pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Logged>) {
-        self.each_total(plan, firsts, reading, |_, tap, total| {
+        self.each_total(plan, firsts, reading, |tap, total| {
             total.is_heard = true;
             if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
                 total.add(tap.fold, term);
@@ -79,36 +100,25 @@ impl Windows {
         });
     }
 
-    /// Gives a reading that has been added a `new` reading before it. A term that an extreme cannot take back goes in `superseded`.
-    pub fn replace_previous(
-        &mut self,
-        plan: &Plan,
-        firsts: &[Time],
-        reading: Reading,
-        (old, new): (Option<Logged>, Logged),
-        superseded: &mut Spans<MeasureNo>,
-    ) {
-        self.each_total(plan, firsts, reading, |key, &Tap { predicate, fold, .. }, total| {
-            let [old, new] = [old, Some(new)].map(|it| plan.predicate(predicate).term(reading.time, reading.value, it));
-            match old.map(|term| fold.of(term)) {
-                _ if old == new => return,
-                Some(part) if fold.is_extreme() => merge_into(superseded, key(), fold, part),
-                Some(part) => (total.value, total.readings) = (total.value - part.low, total.readings - 1),
-                None => {}
-            }
-            new.into_iter().for_each(|term| total.add(fold, term));
-        });
+    /// The same for the late readings among some records, each of which also becomes the `previous` of the reading after it.
+    pub fn add_late(&mut self, plan: &Plan, firsts: &[Time], logged_at: Time, records: &[Record]) {
+        for record in records {
+            let &Record::Late { reading, before, after } = record else { continue };
+            let previous = [before, Some(reading)].map(|it| it.map(|it| Numbered::new(it, logged_at).logged));
+            self.add(plan, firsts, reading, previous[0]);
+            self.each_total(plan, firsts, after, |tap, total| {
+                let [old, new] = previous.map(|it| plan.predicate(tap.predicate).term(after.time, after.value, it));
+                if old != new && after != reading {
+                    old.into_iter().for_each(|term| total.take_back(tap.fold, term));
+                    new.into_iter().for_each(|term| total.add(tap.fold, term));
+                }
+            });
+        }
     }
 
-    /// Visits each total that a reading may go into, with a way to name it.
+    /// Visits each total that a reading may go into.
     #[inline]
-    fn each_total(
-        &mut self,
-        plan: &Plan,
-        firsts: &[Time],
-        reading: Reading,
-        mut visit: impl FnMut(&dyn Fn() -> Key<MeasureNo>, &Tap, &mut Total),
-    ) {
+    fn each_total(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, mut visit: impl FnMut(&Tap, &mut Total)) {
         for ((rhythm, windows), &first) in plan.rhythms.iter().zip(&mut self.0).zip(firsts) {
             let taps = rhythm.taps.get(usize::from(reading.sensor)).map_or(&[][..], Vec::as_slice);
             if taps.is_empty() || reading.time < first {
@@ -117,8 +127,7 @@ impl Windows {
             let start = reading.time - reading.time % rhythm.every;
             let totals = windows.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()]);
             for tap in taps {
-                let key = || Key { id: rhythm.measures[tap.slot as usize], window: Some(start) };
-                visit(&key, tap, &mut totals[tap.slot as usize]);
+                visit(tap, &mut totals[tap.slot as usize]);
             }
         }
     }

@@ -1,11 +1,12 @@
 //! Searches a log by its readings' own times. Each [`Log`] finds the nearest that it keeps, and this says whether a gap may hide another.
 //!
-//! A late reading is older than its sensor's newest. So a gap holds nothing newer than the sensor's last in the checkpoint that ends
+//! A late reading is older than its stay's newest, which may be under another number. So a gap holds nothing newer than the stay's last in the checkpoint that ends
 //! it, unless that was before a break, which says how new anything before it was. Nothing narrows the doubt further.
 
+use std::cmp::Reverse;
 use std::io;
 
-use crate::{Gap, Log, Logged, SensorNo, Time, gone};
+use crate::{Gap, Log, Logged, Numbered, SensorNo, Time, gone};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
@@ -60,21 +61,35 @@ impl Sought {
     }
 }
 
-pub(super) fn find(log: &(impl Log + ?Sized), sensor: SensorNo, time: Time) -> io::Result<Found> {
-    let (last, broke) = (log.tip().last_of(sensor), log.tip().facts.broke);
+/// The reading that `of` gives for one of a stay's numbers, and that has the least `key`.
+fn best_of<K: Ord>(
+    stay: &[SensorNo],
+    of: impl Fn(SensorNo) -> io::Result<Option<Logged>>,
+    key: impl Fn(Time) -> K,
+) -> io::Result<Option<Numbered>> {
+    stay.iter().try_fold(None, |best: Option<Numbered>, &sensor| {
+        let own = of(sensor)?.map(|logged| Numbered { sensor, logged });
+        Ok(best.into_iter().chain(own).min_by_key(|it| key(it.time)))
+    })
+}
+
+pub(super) fn find(log: &(impl Log + ?Sized), stay: &[SensorNo], time: Time) -> io::Result<Found> {
+    let (last, broke) = (best_of(stay, |no| Ok(log.tip().last_of(no)), Reverse)?, log.tip().facts.broke);
     let may_precede_break = broke.is_some_and(|it| time <= it.newest);
     match last {
-        Some(last) if last.time == time => return Ok(Found::There(last)),
+        Some(last) if last.time == time => return Ok(Found::There(*last)),
         _ if last.is_none_or(|last| last.time < time) && !may_precede_break => return Ok(Found::Absent),
         _ => {}
     }
-    if let Some(kept) = log.nearest_kept(Sought { sensor, time, side: Side::At, after: -1, to: Time::MAX })? {
-        return Ok(Found::There(kept));
+    for &sensor in stay {
+        if let Some(kept) = log.nearest_kept(Sought { sensor, time, side: Side::At, after: -1, to: Time::MAX })? {
+            return Ok(Found::There(kept));
+        }
     }
     let broke_at = broke.map_or(-1, |it| it.logged_at);
     for gap in log.gaps().into_iter().rev().filter(|gap| time <= gap.newest) {
-        match if gap.to >= broke_at { log.last_before_end_of(gap, sensor)? } else { None } {
-            Some(last) if last.time == time => return Ok(Found::There(last)),
+        match if gap.to >= broke_at { best_of(stay, |no| log.last_before_end_of(gap, no), Reverse)? } else { None } {
+            Some(last) if last.time == time => return Ok(Found::There(*last)),
             Some(last) if last.time > time => return Ok(Found::Lacks(gap)),
             _ if may_precede_break && gap.after < broke_at => return Ok(Found::Lacks(gap)),
             _ => {}
@@ -85,33 +100,35 @@ pub(super) fn find(log: &(impl Log + ?Sized), sensor: SensorNo, time: Time) -> i
 
 pub(super) fn neighbour(
     log: &(impl Log + ?Sized),
-    sensor: SensorNo,
+    stay: &[SensorNo],
     time: Time,
     side: Side,
     logged_by: Time,
-) -> io::Result<Option<Logged>> {
+) -> io::Result<Option<Numbered>> {
     let earlier;
     let mut tip = log.tip();
     if tip.facts.broke.is_some_and(|it| it.logged_at > logged_by) {
         earlier = log.tip_at(logged_by)?;
         tip = &earlier;
     }
-    let sought = Sought { sensor, time, side, after: tip.facts.broke.map_or(-1, |it| it.logged_at - 1), to: logged_by };
-    match tip.last_of(sensor) {
+    match best_of(stay, |no| Ok(tip.last_of(no)), Reverse)? {
         None => return Ok(None),
         Some(last) if side == Side::After && last.time <= time => return Ok(None),
         Some(last) if side == Side::Before && last.time < time && last.logged_at <= logged_by => return Ok(Some(last)),
         Some(_) => {}
     }
-    let kept = log.nearest_kept(sought)?;
-    let Some(gap) = log.gaps().into_iter().rfind(|gap| gap.after < logged_by && gap.to > sought.after) else {
+    let after = tip.facts.broke.map_or(-1, |it| it.logged_at - 1);
+    let sought = |sensor| Sought { sensor, time, side, after, to: logged_by };
+    let kept = best_of(stay, |no| log.nearest_kept(sought(no)), |found| found.abs_diff(time))?;
+    let Some(gap) = log.gaps().into_iter().rfind(|gap| gap.after < logged_by && gap.to > after) else {
         return Ok(kept);
     };
     if gap.to > logged_by {
         return Err(gone(gap.to));
     }
-    let Some(last) = log.last_before_end_of(gap, sensor)? else { return Ok(kept) };
-    let nearest = sought.nearer(kept, Some(last));
+    let Some(last) = best_of(stay, |no| log.last_before_end_of(gap, no), Reverse)? else { return Ok(kept) };
+    let distance = |it: &Numbered| sought(it.sensor).distance(it.time, it.time);
+    let nearest = kept.into_iter().chain([last]).filter(|it| distance(it).is_some()).min_by_key(distance);
     let lower_end = if side == Side::Before { nearest.map(|it| it.time) } else { Some(time) };
     if lower_end >= Some(last.time) { Ok(nearest) } else { Err(gone(gap.to)) }
 }

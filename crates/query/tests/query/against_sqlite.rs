@@ -102,15 +102,16 @@ pub fn add_parts(cells: &mut Cells, layout: &Layout, parts: Spans<MeasureNo>) {
     }
 }
 
+fn span_of(cells: &Cells, cell: Cell, query: &Query, times: &Option<Range<Time>>) -> Option<Span> {
+    let panes =
+        cells.range((cell, times.as_ref().map(|it| it.start))..(cell, Some(times.as_ref().map_or(0, |it| it.end))));
+    panes.map(|(_, &span)| span).reduce(|a, b| query.rule.fold.merge(a, b))
+}
+
 /// By group number, over `latest` or over the windows that start at these `times`. Null rows are left out.
 fn estimates(cells: &Cells, id: QueryId, query: &Query, times: Option<Range<Time>>) -> Vec<(u32, Estimate)> {
     let size = query.cells_per_group() as u32;
-    let span = |group| {
-        let cell = Cell { query: id, group };
-        let panes =
-            cells.range((cell, times.as_ref().map(|it| it.start))..(cell, Some(times.as_ref().map_or(0, |it| it.end))));
-        panes.map(|(_, &span)| span).reduce(|a, b| query.rule.fold.merge(a, b))
-    };
+    let span = |group| span_of(cells, Cell { query: id, group }, query, &times);
     let estimate = |group: u32| query.estimate(&(group * size..(group + 1) * size).map(span).collect::<Vec<_>>());
     (0..query.groups.len() as u32).filter_map(|group| Some((group, estimate(group)?))).collect()
 }
@@ -137,17 +138,11 @@ proptest! {
         let catalog: Catalog = postcard::from_bytes(&postcard::to_stdvec(&catalog)?)?;
         let cells = cells(&catalog, &histories, floor, time);
         let db = database(&fleet, &histories, floor, time)?;
-        compare(&catalog, &asked, &db, &cells, &Cells::new())?;
+        compare(&catalog, &asked, &db, &cells)?;
     }
 }
 
-pub fn compare(
-    catalog: &Catalog,
-    asked: &[Asked],
-    db: &Connection,
-    cells: &Cells,
-    superseded: &Cells,
-) -> Result<(), TestCaseError> {
+pub fn compare(catalog: &Catalog, asked: &[Asked], db: &Connection, cells: &Cells) -> Result<(), TestCaseError> {
     for (&id, query) in &catalog.queries {
         let asked = &asked[query.name.parse::<usize>()?];
         let over_nothing = matches!(query.row_fold(), Fold::Count | Fold::Sum).then_some(0.0);
@@ -157,10 +152,11 @@ pub fn compare(
             let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
             let truth_of = |group: &Vec<String>| truth.get(group).copied().or(over_nothing);
             // A superseded term is at the row's extreme. The truth may then be anything that is no further out.
-            let is_at_extreme =
-                |(group, it): &(u32, Estimate)| query.rule.fold.is_extreme() && ours[name(*group)].value == it.value;
-            let in_doubt = self::estimates(superseded, id, query, times.clone()).into_iter().filter(is_at_extreme);
-            let in_doubt: BTreeSet<_> = in_doubt.map(|(group, _)| name(group)).collect();
+            let is_superseded = |&group: &u32| {
+                query.rule.fold.is_extreme()
+                    && span_of(cells, Cell { query: id, group }, query, &times).is_some_and(Span::is_superseded)
+            };
+            let in_doubt: BTreeSet<_> = estimates.iter().map(|it| it.0).filter(is_superseded).map(name).collect();
             for &group in &in_doubt {
                 let sign = if query.rule.fold == Fold::Max { 1.0 } else { -1.0 };
                 prop_assert!(truth_of(group).is_none_or(|it| sign * it <= sign * ours[group].value));

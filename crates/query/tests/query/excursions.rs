@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use tiertrack_query::{
     Catalog, Evaluator, Events, ExcursionEvent, ExcursionFinder, Extremes, Floor, Layout, Log, Logged, LookBack,
-    MemoryLog, Monitor, Queries, Reading, RuleText, STRETCH, Sensor, SensorNo, Stage, Time,
+    MemoryLog, Monitor, Queries, Reading, Relabels, RuleText, STRETCH, Sensor, SensorNo, Stage, Time,
 };
 
 use crate::random::{self, History, SENSORS_EACH};
@@ -124,12 +124,12 @@ proptest! {
         let (log, monitors, mut found) = (history.log(), [monitor], Found::new());
         let first = if monitors[0].terms.since.is_some() { steps[0].0 } else { floor.logged_at };
         record(&mut found, backfill(&log, &monitors, floor, first, aim), false);
-        let mut finder = ExcursionFinder::at(&log, &monitors, floor, first, &[])?;
+        let mut finder = ExcursionFinder::at(&log, (&monitors, &Relabels::default()), floor, first, &[])?;
         for (time, forgets) in steps {
             let mut events = Events::default();
             finder.advance(&log, floor, time, u64::MAX, &mut events)?;
             record(&mut found, events.into_list(), monitors[0].uploads_every.is_some());
-            finder = ExcursionFinder::at(&log, &monitors, floor, time, Some(&finder).filter(|_| !forgets).as_slice())?;
+            finder = ExcursionFinder::at(&log, (&monitors, &Relabels::default()), floor, time, Some(&finder).filter(|_| !forgets).as_slice())?;
 
             let truth = by_definition(&history, &monitors[0], floor, time);
             prop_assert_eq!(found.keys().collect::<Vec<_>>(), truth.keys().collect::<Vec<_>>());
@@ -152,8 +152,10 @@ fn warm_between(seconds: std::ops::Range<Time>) -> (MemoryLog, Vec<Monitor>) {
 }
 
 fn stages(log: &MemoryLog, monitors: &[Monitor], from: Time, to: Time) -> Vec<Stage> {
-    let (mut finder, mut events) =
-        (ExcursionFinder::at(log, monitors, Floor::NONE, from, &[]).unwrap(), Events::default());
+    let (mut finder, mut events) = (
+        ExcursionFinder::at(log, (monitors, &Relabels::default()), Floor::NONE, from, &[]).unwrap(),
+        Events::default(),
+    );
     finder.advance(log, Floor::NONE, to, u64::MAX, &mut events).unwrap();
     events.into_list().iter().map(|event| event.stage).collect()
 }
@@ -209,7 +211,8 @@ fn a_new_rules_extremes_are_of_no_reading_before_the_start_that_it_found() {
     log.append(48 * HOUR + 3000, 1, &[reading(48)]).unwrap();
     monitors[0].terms.since = Some(48 * HOUR + 2000);
     let mut found = backfill(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, STRETCH);
-    let mut finder = ExcursionFinder::at(&log, &monitors, Floor::NONE, 48 * HOUR + 4000, &[]).unwrap();
+    let mut finder =
+        ExcursionFinder::at(&log, (&monitors, &Relabels::default()), Floor::NONE, 48 * HOUR + 4000, &[]).unwrap();
     let mut later = Events::default();
     finder.advance(&log, Floor::NONE, 49 * HOUR, u64::MAX, &mut later).unwrap();
     found.extend(later.into_list());

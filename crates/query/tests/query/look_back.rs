@@ -107,10 +107,6 @@ impl Log for Metered {
         self.log.before(reading_time)
     }
 
-    fn contains(&self, reading: Reading) -> io::Result<bool> {
-        self.log.contains(reading)
-    }
-
     fn trim(&mut self, time: Time) -> io::Result<()> {
         self.log.trim(time)
     }

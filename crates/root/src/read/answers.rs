@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Estimate, Key, Query, QueryId, SensorNo, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Estimate, Fold, Key, Query, QueryId, SensorNo, Span, Time, Version};
 
 use super::snapshot::ReadSnapshot;
 use crate::state::derived::index::{Group, SensorVersions};
@@ -391,7 +391,9 @@ impl<'a> View<'a> {
             Time::MAX => snapshot.time > end,
             covered_to => covered_to > end && end <= snapshot.latest_end,
         };
-        let is_exact = || cells.iter().flatten().all(|span| span.width() == 0);
+        let fold = query.rule.fold;
+        let superseded = fold.is_extreme() && cells.iter().flatten().any(|span| span.is_superseded());
+        let is_exact = || !superseded && cells.iter().flatten().all(|span| span.width() == 0);
         // A restore may have undone the return of a retired sensor, and only its depot can tell.
         let may_return = |&id: &DepotId| {
             let depot = &snapshot.depots[id as usize];
@@ -406,9 +408,10 @@ impl<'a> View<'a> {
             group: group.labels.clone(),
             window: key.window,
             value,
-            low,
-            high,
+            low: low.filter(|_| !superseded || fold == Fold::Min),
+            high: high.filter(|_| !superseded || fold == Fold::Max),
             settled,
+            superseded,
             no_readings: no_readings && !is_in_doubt && settled && value.is_some(),
             certain: None,
             held: held.is_some(),

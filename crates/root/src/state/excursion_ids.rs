@@ -1,7 +1,7 @@
 //! The ids of excursions as users see them.
 //!
 //! Every backup has the sensors that the network was founded with, so their ids have the catalog's numbers. Restored roots may give
-//! a later sensor another number, so its ids have a digest of its name and its depot's instead. A name's times rise at one depot,
+//! a later sensor another number, so its ids have a digest of its name and its depot's instead. A name has one reading for each time,
 //! and so the start tells apart the sensors that have had it. Ids that release 0.2.0 has given stay as they are.
 //!
 //! So it is with rules. A name that the network was founded with keeps that rule's number through every change, and another name

@@ -5,18 +5,23 @@
 //! depot may have no log left to tell of it: a change of rule, a retirement, or a lost disk.
 
 mod acknowledgements;
+#[cfg(test)]
+mod any_order_tests;
+mod merging;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, RuleId, RuleTerms, Sensor, SensorNo,
-    Shared, Stage, Time, Version,
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, Relabels, RuleId, RuleTerms, RunEnd,
+    Sensor, SensorNo, Shared, Stage, Time, Version,
 };
 
 pub use self::acknowledgements::Acknowledgement;
+use self::merging::{BySensor, Run};
 use super::fair_shares::Excess;
 use super::overlaps::{EndedRepeat, Repeat};
 use super::paging::Outbox;
@@ -37,7 +42,10 @@ pub struct ExcursionId {
     pub rule: RuleId,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Where an excursion comes in the list: its id with the start that it has now, and then the start that its id has.
+pub type ListPlace = (ExcursionId, Time);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Excursion {
     pub end: Option<Time>,
     pub is_cut: bool,
@@ -50,6 +58,9 @@ pub struct Excursion {
     pub acknowledgements: Box<[Arc<Acknowledgement>]>,
     /// How often its run had been listed before, under rules of the same name.
     pub(super) ordinal: u32,
+    /// Its [start](Excursion::start), if late readings have moved that.
+    #[serde(default)]
+    widened_to: Option<Time>,
 }
 
 /// What is shown of a rule, for as long as its excursions are.
@@ -85,6 +96,12 @@ pub struct ExcursionRecord {
     pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
     /// The first covered time at which each retired sensor's depot had the change.
     retired_at: Shared<BTreeMap<(DepotId, SensorNo), Time>>,
+    /// Of those whose starts have moved.
+    #[serde(default)]
+    widened: Shared<BTreeSet<ListPlace>>,
+    /// It is made when it is first needed.
+    #[serde(skip)]
+    by_sensor: Option<BySensor>,
 }
 
 impl ExcursionRecord {
@@ -96,16 +113,25 @@ impl ExcursionRecord {
         &self.rules[&id]
     }
 
+    pub fn place_of(&self, id: ExcursionId) -> ListPlace {
+        (ExcursionId { start: self.get(id).map_or(id.start, |it| it.start(id)), ..id }, id.start)
+    }
+
     /// Those before `before`, newest first. With `only_unacknowledged`, pages that have none are not read.
     pub fn newest_first(
         &self,
-        before: Option<ExcursionId>,
+        before: Option<ListPlace>,
         only_unacknowledged: bool,
     ) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
-        let pages = self.pages.range(..=before.map_or(i64::MAX, |id| id.start.div_euclid(PAGE))).rev();
+        let pages = self.pages.range(..=before.map_or(i64::MAX, |it| it.0.start.div_euclid(PAGE))).rev();
         let pages = pages.filter(move |(_, page)| !only_unacknowledged || page.unacknowledged > 0);
-        let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded));
-        let all = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev()).map(|(&id, it)| (id, it));
+        let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, |it| Bound::Included(it.0)));
+        let unmoved = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev());
+        let unmoved = unmoved.filter(|(_, it)| it.widened_to.is_none()).map(|(&id, it)| ((id, id.start), id, it));
+        let moved = self.widened.range((Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded))).rev();
+        let moved = moved.map(|&place| (place, ExcursionId { start: place.1, ..place.0 }));
+        let all = unmoved.merge_by(moved.filter_map(|(place, id)| Some((place, id, self.get(id)?))), |a, b| a.0 > b.0);
+        let all = all.filter(move |it| Some(it.0) != before).map(|(_, id, it)| (id, it));
         all.filter(move |(_, it)| !only_unacknowledged || it.acknowledgements.is_empty())
     }
 
@@ -148,6 +174,7 @@ impl ExcursionRecord {
         page.excursions.insert(id, excursion);
         page.unacknowledged += 1;
         self.open.insert((id.depot, id.sensor, id.rule), id.start);
+        self.by_sensor.iter_mut().for_each(|index| index.insert(id));
         self.count += 1;
     }
 
@@ -164,6 +191,9 @@ impl ExcursionRecord {
         let mut excess = Excess::by_depot(all().map(|(id, _)| id.depot), most);
         let oldest = all().take(self.count.saturating_sub(most)).filter(|(id, _)| excess.take_one(id.depot));
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
+            let place = self.place_of(id);
+            self.widened.remove(&place);
+            self.by_sensor.iter_mut().for_each(|index| index.remove(id));
             let page = self.page(id);
             page.unacknowledged -=
                 usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledgements.is_empty()));
@@ -174,6 +204,15 @@ impl ExcursionRecord {
     }
 }
 
+/// The report that some events came in.
+#[derive(Clone, Copy)]
+struct Report<'a> {
+    depot: DepotId,
+    /// The depot's cursor before it.
+    before: Cursor,
+    relabels: &'a Relabels,
+}
+
 impl State {
     /// Cheap to take, so that it can be read at length while commands are applied.
     pub fn excursions(&self) -> impl Deref<Target = ExcursionRecord> + Send + Sync + use<> {
@@ -182,23 +221,42 @@ impl State {
 
     /// Applies the events of a report that has just moved a depot's cursor on from `before`.
     pub(super) fn take_excursions(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
-        let mut ended_repeats = Vec::new();
-        events.iter().for_each(|&event| self.take_event(depot, before, event, &mut ended_repeats));
-        self.cut_as_of_report(depot, before, events);
+        let own = (depot, 0, 0)..=(depot, SensorNo::MAX, RuleId::MAX);
+        let sensors = &self.catalog.depots[depot as usize].sensors;
+        let followed = self.excursions.open.range(own.clone()).map(|it| it.0.1);
+        let mut followed = followed.chain(self.excursions.repeats.range(own).map(|it| it.0.1));
+        let is_needed = !events.is_empty() || followed.any(|no| sensors[usize::from(no)].retired.is_some());
+        let relabels = if is_needed { Relabels::of(sensors) } else { Relabels::default() };
+        let (report, mut ended_repeats) = (Report { depot, before, relabels: &relabels }, Vec::new());
+        events.iter().for_each(|&event| self.take_event(report, event, &mut ended_repeats));
+        self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
-            self.review_repeats(depot, ended_repeats);
-            self.cut_as_of_report(depot, before, events);
+            self.review_repeats((depot, &relabels), ended_repeats);
+            self.cut_as_of_report(report, events);
         }
         self.note_retirements_shown(depot, before);
     }
 
-    fn cut_as_of_report(&mut self, depot: DepotId, before: Cursor, events: &[ExcursionEvent]) {
-        let cut_at = |id: ExcursionId| Some((id, self.retirement_under_new_rule(id, before)?));
+    fn cut_as_of_report(&mut self, report @ Report { depot, before, relabels }: Report, events: &[ExcursionEvent]) {
+        let cut_at = |id| Some((id, self.retirement_under_new_rule(self.under_last_number(id, relabels), before)?));
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
-        self.cut_outlasting(depot, events);
-        self.cut_overtaken(depot);
+        self.cut_outlasting(report, events);
+        self.cut_overtaken(depot, relabels);
+    }
+
+    /// The numbers that a sensor's runs under a rule go on through.
+    fn run_numbers<'a>(&self, id: &'a ExcursionId, relabels: &'a Relabels) -> &'a [SensorNo] {
+        let rule = self.catalog.rules.get(id.rule);
+        rule.map_or(std::slice::from_ref(&id.sensor), |it| {
+            self.catalog.run_numbers(it, (id.depot, relabels), &id.sensor)
+        })
+    }
+
+    /// A run lasts for as long as the last of those.
+    fn under_last_number(&self, id: ExcursionId, relabels: &Relabels) -> ExcursionId {
+        ExcursionId { sensor: *self.run_numbers(&id, relabels).last().unwrap_or(&id.sensor), ..id }
     }
 
     fn note_retirements_shown(&mut self, depot: DepotId, before: Cursor) {
@@ -229,7 +287,8 @@ impl State {
     }
 
     /// Where a run ends, if its depot is covered past the end of its rule or of its sensor.
-    pub(super) fn cut_at(&self, id: ExcursionId) -> Option<Time> {
+    pub(super) fn cut_at(&self, id: ExcursionId, relabels: &Relabels) -> Option<Time> {
+        let id = self.under_last_number(id, relabels);
         let (cursor, entry) = (self.cursor(id.depot), &self.catalog.depots[id.depot as usize]);
         let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
         let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
@@ -238,58 +297,82 @@ impl State {
 
     /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
     /// any retirement, and not where another disk heard of that.
-    fn cut_outlasting(&mut self, depot: DepotId, events: &[ExcursionEvent]) {
+    fn cut_outlasting(&mut self, Report { depot, relabels, .. }: Report, events: &[ExcursionEvent]) {
         let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
         for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
             let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
             let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
+            if self.under_last_number(id, relabels) != id {
+                continue;
+            }
             let end = self.cut_by_rule(id).map_or(time, |end| end.min(time));
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
     }
 
-    fn cut_overtaken(&mut self, depot: DepotId) {
-        let cut_at = |id: ExcursionId| Some((id, self.cut_at(id)?));
+    fn cut_overtaken(&mut self, depot: DepotId, relabels: &Relabels) {
+        let cut_at = |id: ExcursionId| Some((id, self.cut_at(id, relabels)?));
         for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
             self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
         }
     }
 
-    fn take_event(
-        &mut self,
-        depot: DepotId,
-        before: Cursor,
-        event: ExcursionEvent,
-        ended_repeats: &mut Vec<EndedRepeat>,
-    ) {
+    fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
+        let Report { depot, before, relabels } = report;
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
         let was_over = before.is_past_end_of(rule.terms);
         let entry = &self.catalog.depots[depot as usize];
-        let has_ended = entry.ended.get(&sensor).is_some_and(|&ended| ended < at);
+        let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
+        let (numbers, last) = (self.run_numbers(&id, relabels), self.under_last_number(id, relabels));
+        let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
         // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
         let is_news = at > before.time;
-        let id = |start| ExcursionId { start, depot, sensor, rule: rule_id };
-        let is_looked_back_to = self.retirement_under_new_rule(id(at), before) >= Some(at);
-        let is_retired = entry.sensors[usize::from(sensor)].is_retired_by(before.fleet);
+        let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
+        let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
         if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
             return;
         }
-        if self.follow_repeat(depot, event, ended_repeats) {
+        let found = match stage {
+            Stage::Confirmed(start) => Some((start, RunEnd::Open)),
+            Stage::Found { start, end: RunEnd::Open } if is_retired => {
+                Some((start, RunEnd::Cut(self.excursions.retired_at.get(&(depot, last.sensor)).map_or(at, |&it| it))))
+            }
+            Stage::Found { start, end } => Some((start, end)),
+            _ => None,
+        };
+        let run = found.zip(extremes).map(|((start, end), extremes)| Run {
+            id: ExcursionId { start, ..id },
+            numbers,
+            end,
+            extremes,
+        });
+        if self.follow_repeat((depot, numbers), event, run.map_or(Time::MAX, Run::limit), ended_repeats) {
             return;
         }
-        let (now, record) = (self.ticked_at.unwrap_or(at), &mut *self.excursions);
-        match (record.open.get(&(depot, sensor, rule_id)).copied().map(id), stage, extremes) {
-            (Some(id), _, _) => {
-                let excursion = record.amend(id);
-                excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
-                if let Stage::Ended(end) | Stage::Cut(end) = stage {
-                    record.end(id, end, stage == Stage::Cut(end), now);
-                }
+        let open_as = |&sensor: &SensorNo| {
+            Some(ExcursionId { start: *self.excursions.open.get(&(depot, sensor, rule_id))?, sensor, ..id })
+        };
+        let open = numbers.iter().find_map(open_as);
+        if let Some(run) = run {
+            // A run that readings in order confirm has only just become long enough, so it holds no other excursion.
+            let is_found = matches!(stage, Stage::Found { .. });
+            let mut overlapped =
+                self.excursions.overlapping(run, if is_found { run.limit() } else { run.id.start + 1 });
+            overlapped.extend(open.filter(|id| !is_found && !overlapped.contains(id)));
+            self.excursions.cut_around(run, relabels.stay(&sensor));
+            match (self.merge_run(run, &overlapped), run.ending()) {
+                (true, _) => {}
+                (false, None) => self.list_or_hold(run.id, run.extremes),
+                (false, Some((end, is_cut))) => self.list_unless_repeat((run.id, run.extremes, end, is_cut)),
             }
-            (None, Stage::Confirmed(start), Some(extremes)) => self.list_or_hold(id(start), extremes),
-            (None, _, _) => {}
+        } else if let Some(id) = open {
+            let excursion = self.excursions.amend(id);
+            excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
+            if let Stage::Ended(end) | Stage::Cut(end) = stage {
+                self.excursions.end(id, end, stage == Stage::Cut(end), self.ticked_at.unwrap_or(at));
+            }
         }
     }
 
@@ -307,14 +390,15 @@ impl State {
     /// Lists a run, unless it is listed already.
     pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes) {
         let Some(rule) = self.catalog.rules.get(id.rule).filter(|_| self.excursions.get(id).is_none()) else { return };
+        let namesakes = Vec::from_iter(self.namesakes(id));
         let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
         let stem = record.stem_for(rule);
         let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
         record.rules.entry(id.rule).or_insert_with(caption);
-        let (end, acknowledgements, ordinal) = (None, Box::default(), record.next_ordinal(id));
-        record.begin(id, Excursion { end, is_cut: false, extremes, limit, listed_at, acknowledgements, ordinal });
+        let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
+        record.begin(id, Excursion { extremes, limit, listed_at, ordinal, ..Excursion::default() });
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
     }
 
@@ -384,18 +468,7 @@ mod tests {
         let mut record = ExcursionRecord::default();
         for (depot, start) in starts {
             let (id, extremes) = (ExcursionId { start, depot, sensor: 0, rule: 0 }, Extremes::of(9));
-            record.begin(
-                id,
-                Excursion {
-                    end: None,
-                    is_cut: false,
-                    extremes,
-                    limit: None,
-                    listed_at: 0,
-                    acknowledgements: Box::default(),
-                    ordinal: 0,
-                },
-            );
+            record.begin(id, Excursion { extremes, ..Excursion::default() });
             record.end(id, start, false, 0);
         }
         record.keep_newest(10);
@@ -411,19 +484,8 @@ mod tests {
             rule: 3,
         });
         for no in 0..6 {
-            let (extremes, acknowledgements) = (Extremes::of(9), Box::default());
-            record.begin(
-                id(no),
-                Excursion {
-                    end: None,
-                    is_cut: false,
-                    extremes,
-                    limit: None,
-                    listed_at: 0,
-                    acknowledgements,
-                    ordinal: 0,
-                },
-            );
+            let extremes = Extremes::of(9);
+            record.begin(id(no), Excursion { extremes, ..Excursion::default() });
         }
         (1..6).for_each(|no| record.end(id(no), no * PAGE, false, 0));
         let note = Arc::new(Acknowledgement { by: "ann".into(), at: 0, note: "seen".into() });
@@ -431,7 +493,7 @@ mod tests {
         record.keep_newest(3);
         let listed = |before, only| Vec::from_iter(record.newest_first(before, only).map(|(id, _)| id.sensor));
         assert_eq!((listed(None, false), listed(None, true)), (vec![5, 4, 3, 0], vec![5, 3, 0]));
-        assert_eq!((listed(Some(id(5)), false), record.unacknowledged()), (vec![4, 3, 0], 3));
+        assert_eq!((listed(Some(record.place_of(id(5))), false), record.unacknowledged()), (vec![4, 3, 0], 3));
         let catalog = Default::default();
         assert_eq!(record.ids_of(&catalog, &[record.text_of(&catalog, id(4))]), Ok(vec![id(4)]));
     }

@@ -5,7 +5,7 @@
 //! another run: if it ends elsewhere, or outlasts the listed one, as it does when a change of rule has cut that.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, RuleId, SensorNo, Stage, Time};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Relabels, RuleId, SensorNo, Stage, Time};
 
 use super::State;
 use super::excursions::{ExcursionId, ExcursionRecord};
@@ -38,11 +38,23 @@ impl ExcursionRecord {
 }
 
 impl State {
+    /// A run's id under each number of its stay up to its own, since the sensor may have been relabelled between two listings.
+    pub(super) fn namesakes(&self, id: ExcursionId) -> impl Iterator<Item = ExcursionId> {
+        let sensors = &self.catalog.depots[id.depot as usize].sensors;
+        std::iter::successors(Some(id), |id| {
+            let (own, earlier) = sensors[..=usize::from(id.sensor)].split_last().filter(|it| it.0.added > 0)?;
+            let sensor = earlier.iter().rposition(|it| it.retired == Some(own.added) && it.name == own.name)?;
+            Some(ExcursionId { sensor: sensor as SensorNo, ..*id })
+        })
+    }
+
     /// How the excursions have ended that begin as this run does, under other rules of the same name.
     fn ends_of_twins(&self, id: ExcursionId) -> Vec<Option<(Time, bool)>> {
         let name = self.catalog.rules.get(id.rule).map(|rule| &rule.name);
-        let twins =
-            self.excursions.of_same_run(id).filter(|(other, _)| Some(&self.excursions.rule(other.rule).name) == name);
+        let twins = self
+            .namesakes(id)
+            .flat_map(|id| self.excursions.of_same_run(id))
+            .filter(|(other, _)| Some(&self.excursions.rule(other.rule).name) == name);
         twins.map(|(_, twin)| twin.end.map(|end| (end, twin.is_cut))).collect()
     }
 
@@ -55,15 +67,17 @@ impl State {
         }
     }
 
-    /// Returns whether the event is of a repeat.
+    /// Returns whether the event is of a repeat. It tells of no reading from `limit` on.
     pub(super) fn follow_repeat(
         &mut self,
-        depot: DepotId,
+        (depot, numbers): (DepotId, &[SensorNo]),
         event: ExcursionEvent,
+        limit: Time,
         ended: &mut Vec<EndedRepeat>,
     ) -> bool {
-        let ExcursionEvent { rule, sensor, stage, extremes, .. } = event;
-        let Some(&repeat) = self.excursions.repeats.get(&(depot, sensor, rule)) else { return false };
+        let ExcursionEvent { rule, stage, extremes, .. } = event;
+        let repeat = numbers.iter().find_map(|&no| Some((no, *self.excursions.repeats.get(&(depot, no, rule))?)));
+        let Some((sensor, repeat)) = repeat.filter(|it| it.1.start < limit) else { return false };
         let id = ExcursionId { start: repeat.start, depot, sensor, rule };
         let extremes = extremes.into_iter().fold(repeat.extremes, Extremes::merge);
         if let Stage::Ended(end) | Stage::Cut(end) = stage {
@@ -75,16 +89,19 @@ impl State {
         true
     }
 
-    /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
-    pub(super) fn review_repeats(&mut self, depot: DepotId, ended: Vec<EndedRepeat>) {
-        for (id, extremes, end, is_cut) in ended {
-            if !self.ends_of_twins(id).contains(&Some((end, is_cut))) {
-                self.list_ended_excursion(id, extremes, end, is_cut);
-            }
+    /// Lists a run that is over, unless it is listed just so under another rule of its name.
+    pub(super) fn list_unless_repeat(&mut self, (id, extremes, end, is_cut): EndedRepeat) {
+        if !self.ends_of_twins(id).contains(&Some((end, is_cut))) {
+            self.list_ended_excursion(id, extremes, end, is_cut);
         }
+    }
+
+    /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
+    pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
+        ended.into_iter().for_each(|repeat| self.list_unless_repeat(repeat));
         for (id, extremes) in self.excursions.take_repeats(depot) {
             let twins = self.ends_of_twins(id);
-            match self.cut_at(id) {
+            match self.cut_at(id, relabels) {
                 None if twins.contains(&None) => self.excursions.hold(id, extremes),
                 None => self.list_excursion(id, extremes),
                 // As far as it was followed, it was the listed run.

@@ -131,7 +131,12 @@ impl State {
         let total = self.totals.get(key);
         let updated = if fold.is_extreme() {
             let lowered = |end: fn(Span) -> i128| old.map(end) == total.map(end) && new.map(end) < old.map(end);
-            if lowered(|span| span.low) || lowered(|span| span.high) || self.is_of_moved_sensor(key.id, terms) {
+            let was_superseded = old.is_some_and(Span::is_superseded);
+            if was_superseded
+                || lowered(|span| span.low)
+                || lowered(|span| span.high)
+                || self.is_of_moved_sensor(key.id, terms)
+            {
                 self.touch_row(key, fold);
                 self.edit.rescan.insert(key);
             }

@@ -51,9 +51,10 @@ export function Reach({ row, noun = "" }) {
 }
 
 /** Whether the whole of a row's interval is past its query's alarm limit, or only some of it. */
-function breach(answer, { low, high, partialSince }) {
+function breach(answer, { value, low, high, partialSince }) {
   const { above = Infinity, below = -Infinity } = store.texts.get(answer.name)?.alarm ?? {};
-  if (low === null || !(high > above || low < below)) return null;
+  [low, high] = [low ?? -Infinity, high ?? Infinity];
+  if (value === null || !(high > above || low < below)) return null;
   return low > above || (high < below && !partialSince) ? ["bad", "past limit"] : ["warn", "maybe past limit"];
 }
 
@@ -77,7 +78,8 @@ export function RowState({ answer, row }) {
     limit,
     row.held && badge("warn", "held", "Newer data cannot yet be proved within bound, so this is an older value"),
     row.stale_sources > 0 && html`<${Reach} row=${row} noun="depots" />`,
-    row.window !== null && badge("open", "unsettled", "The window is still being counted"),
+    row.superseded && badge("warn", "superseded", "A late reading may have replaced the one that this value came from"),
+    row.window !== null && !row.superseded && badge("open", "unsettled", "The window is still being counted"),
     row.window === null && isCurrent(row) && !past && badge("good", "current"),
     row.slidesFrom && !row.partialSince && badge("open", "sliding", `It covers readings from ${moment(row.slidesFrom)} UTC`),
     row.partialSince && badge("warn", partial(row.partialSince), "Its query is too new for it to cover its whole length"),

@@ -59,22 +59,25 @@ function Windows({ answer, group, draw }) {
   const points = starts.flatMap((start, at) => {
     const row = byWindow.get(start);
     const end = Math.max(start + 1, Math.min(start + every, store.time) - 1);
-    const level = row.no_readings ? { value: null } : { ...row, isCurrent: row.settled && !row.lacks };
+    const level = row.no_readings ? { value: null } : { ...drawn(row), isCurrent: row.settled && !row.lacks };
     const gap = starts[at + 1] > start + every ? [{ time: end + 1, value: null }] : [];
     return [{ ...level, time: start }, { ...level, time: end }, ...gap];
   });
   return draw(points);
 }
 
+/** A superseded row lacks one end of its interval, and is drawn only to its value on that side. */
+const drawn = (row) => ({ ...row, low: row.low ?? row.value, high: row.high ?? row.value });
+
 /** Draws a row's interval, on a scale that holds all of `rows` and `marks`. */
 export function rangeBar(rows, marks) {
-  const levels = [...rows.flatMap(({ low, high }) => (low === null ? [] : [low, high])), ...marks];
+  const levels = [...rows.map(drawn).flatMap(({ low, high }) => (low === null ? [] : [low, high])), ...marks];
   const [least, most] = [Math.min(...levels), Math.max(...levels)];
   const place = (level) => `${(100 * (level - least)) / (most - least || 1)}%`;
   return ({ low, value, high }) => html`
     <div class="range">
       ${marks.map((mark) => html`<u style=${{ left: place(mark) }}></u>`)}
-      <i style=${{ left: place(low), width: place(least + high - low) }}></i>
+      <i style=${{ left: place(low ?? value), width: place(least + (high ?? value) - (low ?? value)) }}></i>
       <b style=${{ left: place(value) }}></b>
     </div>
   `;

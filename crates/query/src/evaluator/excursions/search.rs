@@ -3,9 +3,8 @@
 use std::io;
 
 use super::{ExcursionFinder, Extremes, Run, Track, last_checkpoint};
-use crate::evaluator::chains::Chains;
-use crate::evaluator::latest::admitted;
-use crate::{Floor, LONGEST_FOR, Log, Logged, Monitor, SensorNo, Time, is_gone};
+use crate::evaluator::chains::{Chains, last_late};
+use crate::{Floor, LONGEST_FOR, Log, Logged, Monitor, Numbered, Relabels, Time, Tip, is_gone};
 
 #[derive(Clone, Debug)]
 pub(in crate::evaluator) struct RunSearch {
@@ -22,13 +21,25 @@ struct Progress {
     is_done: bool,
     /// The time of the last reading that was logged before the rule began.
     before_rule: Option<Time>,
+    /// When its stay's last late reading was logged, and whether that was no sooner than some reading that has been seen.
+    late_at: Option<Time>,
+    has_late: bool,
 }
 
 impl RunSearch {
     /// For monitors that the root has had no events from. It looks back from where the first of them began, or from `time`.
-    pub fn of_new(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time) -> io::Result<RunSearch> {
+    pub fn of_new(
+        log: &dyn Log,
+        (monitors, relabels): (&[Monitor], &Relabels),
+        floor: Floor,
+        time: Time,
+    ) -> io::Result<RunSearch> {
         let since = monitors.iter().map(|monitor| monitor.terms.since.unwrap_or(-1)).min();
-        let finder = ExcursionFinder::blank(monitors, since.map_or(time, |since| since.max(floor.logged_at).min(time)));
+        let finder = ExcursionFinder::blank(
+            monitors,
+            relabels,
+            since.map_or(time, |since| since.max(floor.logged_at).min(time)),
+        );
         RunSearch::of_places(log, floor, (0..finder.tracks.len()).collect(), finder, true)
     }
 
@@ -39,21 +50,21 @@ impl RunSearch {
         mut finder: ExcursionFinder,
         is_new: bool,
     ) -> io::Result<RunSearch> {
-        let lasts = match (!places.is_empty()).then(|| log.tip_at(finder.time)).transpose() {
+        let tip = match (!places.is_empty()).then(|| log.tip_at(finder.time)).transpose() {
             Err(error) if is_gone(&error) => {
                 places.iter().for_each(|&place| finder.tracks[place].is_in_doubt = !is_new);
-                Vec::new()
+                Tip::default()
             }
-            tip => tip?.unwrap_or_default().last,
+            tip => tip?.unwrap_or_default(),
         };
-        let overtaken = log.overtaken();
-        let last_of = |sensor: SensorNo| {
-            let last = admitted(*lasts.get(usize::from(sensor))?, floor)?;
-            overtaken.binary_search(&(sensor, last.time)).is_err().then_some((sensor, last))
-        };
-        let chains = Chains::new(floor, places.iter().filter_map(|&place| last_of(finder.tracks[place].sensor)));
-        let mut progress = vec![None; finder.tracks.len()];
-        places.iter().for_each(|&place| progress[place] = Some(Progress::default()));
+        let (relabels, mut progress, mut wanted) = (&finder.relabels, vec![None; finder.tracks.len()], Vec::new());
+        for place in places {
+            let track = &finder.tracks[place];
+            let late_at = last_late(relabels.stay(&track.sensor), &tip.facts.late);
+            progress[place] = Some(Progress { late_at, ..Progress::default() });
+            wanted.extend(relabels.newest(track.sensor, &tip.last).map(|it| it.sensor).filter(|&no| track.follows(no)));
+        }
+        let chains = Chains::new((relabels, floor), (&tip.last, &tip.facts.late), wanted);
         Ok(RunSearch { finder, is_new, progress, chains })
     }
 
@@ -65,12 +76,13 @@ impl RunSearch {
     pub fn step(&mut self, log: &dyn Log, aim: u64) -> io::Result<u64> {
         let RunSearch { finder, is_new, progress, chains } = self;
         let checkpoint = last_checkpoint(finder.time);
-        chains.follow(log, aim, |sensor, reading, before| {
+        chains.follow(log, aim, |reading: Numbered, before| {
             let mut go_on = false;
-            for place in finder.places_of(sensor) {
+            for place in finder.places_in_stay(reading.sensor) {
                 let Some(progress) = progress[place].as_mut().filter(|it| !it.is_done) else { continue };
                 let track = &mut finder.tracks[place];
                 let monitor = &finder.monitors[track.monitor];
+                progress.has_late |= progress.late_at >= Some(reading.logged_at);
                 progress.is_done = !track.extend_back(monitor, reading, before, checkpoint, *is_new);
                 // An excursion starts at most a day before the rule, and its extremes must be of no earlier reading.
                 if Some(reading.logged_at) <= monitor.terms.since
@@ -88,8 +100,9 @@ impl RunSearch {
     /// Call once it is done.
     pub fn finish(self) -> ExcursionFinder {
         let RunSearch { mut finder, is_new, progress, .. } = self;
-        for (track, _) in finder.tracks.iter_mut().zip(progress).filter(|(_, it)| it.is_some() && !is_new) {
+        for (track, progress) in finder.tracks.iter_mut().zip(progress).filter(|(_, it)| it.is_some() && !is_new) {
             if let Some(run) = &mut track.run {
+                track.is_in_doubt |= progress.is_some_and(|it| it.has_late);
                 run.is_confirmed =
                     run.confirmed_at(&finder.monitors[track.monitor], track.sensor, finder.time).is_some();
             }
@@ -101,23 +114,27 @@ impl RunSearch {
 impl Track {
     /// Adds the reading before those that have been seen, and returns whether the one before that is needed too.
     /// `before` is its `previous`, or `None` if the log no longer has that.
-    fn extend_back(
+    pub(super) fn extend_back(
         &mut self,
         monitor: &Monitor,
-        reading: Logged,
+        Numbered { sensor, logged: reading }: Numbered,
         before: Option<Option<Logged>>,
         checkpoint: Time,
         new: bool,
     ) -> bool {
-        if before.is_none() && monitor.predicate.reads_previous() {
+        if !self.follows(sensor) {
+            return false;
+        } else if before.is_none() && monitor.predicate.reads_previous() {
             self.is_in_doubt = !new;
             return false;
         }
         if !monitor.predicate.holds(reading.value, before.flatten().map(|it| it.value)) {
             return false;
         }
+        self.logged_as = self.run.and(self.logged_as).or(Some(sensor));
         let run = self.run.get_or_insert(Run::of(reading));
-        (run.first, run.extremes) = (reading, run.extremes.merge(Extremes::of(reading.value)));
+        let first = Logged { logged_at: run.first.logged_at.min(reading.logged_at), ..reading };
+        (run.first, run.extremes) = (first, run.extremes.merge(Extremes::of(reading.value)));
         let length = run.last.time - reading.time;
         let is_enough = if new || !run.is_covered(monitor) {
             length >= LONGEST_FOR

@@ -9,29 +9,29 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use tiertrack_query::{Cell, Key, QueryId, Span};
 
-/// For each row, how many parts have each low and high. There are no more entries than parts.
+/// For each row, how many parts have each span. There are no more entries than parts.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Extremes(HashMap<Key<Cell>, HashMap<(i128, i128), u32>>);
+pub(crate) struct Extremes(HashMap<Key<Cell>, HashMap<Span, u32>>);
 
 impl Extremes {
     /// `old` is a part that this has been told of.
     pub fn part_moved(&mut self, key: Key<Cell>, old: Option<Span>, new: Option<Span>) {
         let parts = self.0.entry(key).or_default();
-        if let Some(Entry::Occupied(mut count)) = old.map(|old| parts.entry((old.low, old.high))) {
+        if let Some(Entry::Occupied(mut count)) = old.map(|old| parts.entry(old)) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
             }
         }
         match new {
-            Some(new) => *parts.entry((new.low, new.high)).or_default() += 1,
+            Some(new) => *parts.entry(new).or_default() += 1,
             None if parts.is_empty() => _ = self.0.remove(&key),
             None => {}
         }
     }
 
     pub fn parts(&self, key: Key<Cell>) -> impl Iterator<Item = Span> {
-        self.0.get(&key).into_iter().flat_map(HashMap::keys).map(|&(low, high)| Span { low, high, count: 0 })
+        self.0.get(&key).into_iter().flat_map(HashMap::keys).copied()
     }
 
     pub fn forget(&mut self, query: QueryId) {

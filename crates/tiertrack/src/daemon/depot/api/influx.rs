@@ -72,7 +72,7 @@ async fn log_lines(api: Api, precision: Precision, request: Request) -> Result<R
     let message = format!("partial write: reading {}: {reason} dropped={}", index + 1, receipt.rejected.len());
     let refusal = json!({ "error": message, "code": "invalid", "message": message });
     // A 4xx promises that nothing changed. InfluxDB Cloud also answers a partial write with 201.
-    let has_counted = receipt.accepted > 0 || has_key && receipt.duplicate > 0;
+    let has_counted = receipt.logged_at.is_some() || has_key && receipt.duplicate + receipt.pending > 0;
     let status = if has_counted { StatusCode::CREATED } else { StatusCode::BAD_REQUEST };
     Ok((status, Json(refusal)).into_response())
 }

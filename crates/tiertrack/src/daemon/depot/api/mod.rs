@@ -82,9 +82,11 @@ async fn openapi() -> Json<utoipa::openapi::OpenApi> {
 impl From<IntakeError> for ApiError {
     fn from(error: IntakeError) -> ApiError {
         match &error {
-            IntakeError::NotAdmitted | IntakeError::Fetching | IntakeError::ClockNotSet | IntakeError::ClockInDoubt => {
-                ApiError::unavailable(error)
-            }
+            IntakeError::NotAdmitted
+            | IntakeError::Fetching
+            | IntakeError::ClockNotSet
+            | IntakeError::ClockInDoubt
+            | IntakeError::TooManyPending => ApiError::unavailable(error),
             IntakeError::Retired => ApiError::forbidden(error),
             IntakeError::Log(cause) if cause.kind() == ErrorKind::StorageFull => {
                 ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "the depot's disk is full; nothing was logged")

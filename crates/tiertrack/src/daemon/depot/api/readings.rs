@@ -53,6 +53,8 @@ pub struct Receipt {
     fleet: u32,
     accepted: usize,
     duplicate: usize,
+    /// How many are kept, but cannot be judged yet. There is no need to send them again.
+    pending: usize,
     rejected: Vec<Rejection>,
     /// What a mapping passed over, if anything.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
@@ -105,6 +107,7 @@ pub async fn log_batch(api: &Api, batch: Batch, mut account: Account) -> Result<
         fleet: receipt.fleet,
         accepted: receipt.accepted,
         duplicate: receipt.duplicate,
+        pending: receipt.pending,
         rejected: receipt.rejected.into_iter().map(|(index, reason)| Rejection { index, reason }).collect(),
         unused,
     };

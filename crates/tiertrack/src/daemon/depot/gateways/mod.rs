@@ -83,7 +83,7 @@ impl Gateways {
         let receipt = ingest_all_but(depot, now, &batch, &sorting.refused)?;
         // A request that is refused must leave no trace.
         self.measurements.take_back(sorting, &batch, &receipt.rejected);
-        match receipt.accepted + receipt.duplicate {
+        match receipt.accepted + receipt.duplicate + receipt.pending {
             0 => self.keys.settle(None, mark)?,
             _ => self.keys.confirm(),
         }

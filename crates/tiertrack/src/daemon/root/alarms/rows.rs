@@ -257,7 +257,9 @@ impl Test<'_> {
         let was_there = row.window.is_none_or(|start| times.start.saturating_add(WARM_UP) <= start)
             && self.end(row).is_none_or(|end| end <= times.end);
         [("above", above), ("below", below)].into_iter().filter_map(move |(side, limit)| {
-            let (limit, (low, high)) = limit.zip(row.low.zip(row.high))?;
+            // A superseded row has only one end.
+            let (limit, _) = limit.zip(row.value)?;
+            let (low, high) = (row.low.unwrap_or(f64::NEG_INFINITY), row.high.unwrap_or(f64::INFINITY));
             let (least, most) = if self.certainly { (low, high) } else { (high, low) };
             let (is_past, is_final, is_zero_past) = match side {
                 "above" => (least > limit, matches!(fold, Fold::Count | Fold::Max), limit < 0.0),
@@ -265,7 +267,12 @@ impl Test<'_> {
             };
             let is_shortfall = is_zero_past && matches!(fold, Fold::Count | Fold::Sum);
             (is_past && (was_there || !is_shortfall)).then(|| {
-                let seen = if low == high { plain(low) } else { format!("{} to {}", plain(low), plain(high)) };
+                let seen = match (row.low, row.high) {
+                    (None, _) => format!("at most {}", plain(high)),
+                    (_, None) => format!("at least {}", plain(low)),
+                    _ if low == high => plain(low),
+                    _ => format!("{} to {}", plain(low), plain(high)),
+                };
                 Crossing { reason: format!("it was {seen}, with an alarm {side} {limit}"), is_final, is_shortfall }
             })
         })

@@ -93,7 +93,7 @@ impl ListedExcursion {
             rule: rule.name.clone(),
             sensor: depot.sensors[usize::from(id.sensor)].name.clone(),
             depot: depot.name.clone(),
-            start: id.start,
+            start: it.start(id),
             end: it.end,
             cut: it.is_cut,
             min: units(it.extremes.min),
@@ -132,13 +132,14 @@ pub(super) fn units(thousandths: i64) -> f64 {
 fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Result<ExcursionList, ApiError> {
     let after = record.ids_of(catalog, filter.after.as_slice()).map_err(ApiError::bad_request)?;
     let to = filter.to.map(|to| ExcursionId { start: to.saturating_add(1), depot: 0, sensor: 0, rule: 0 });
-    let before = after.into_iter().chain(to).min();
+    let before = after.into_iter().map(|id| record.place_of(id)).chain(to.map(|id| (id, id.start))).min();
+    let is_before = |&id: &ExcursionId| before.is_none_or(|before| record.place_of(id) < before);
     let candidates: Box<dyn Iterator<Item = _>> = if filter.id.is_some() {
         let ids = record.ids_of(catalog, filter.id.as_slice()).unwrap_or_default().into_iter();
-        Box::new(ids.filter(|&id| before.is_none_or(|before| id < before)).filter_map(|id| Some((id, record.get(id)?))))
+        Box::new(ids.filter(is_before).filter_map(|id| Some((id, record.get(id)?))))
     } else if filter.open == Some(true) {
-        let mut open: Vec<_> = record.open().filter(|&id| before.is_none_or(|before| id < before)).collect();
-        open.sort_unstable_by_key(|&id| Reverse(id));
+        let mut open: Vec<_> = record.open().filter(is_before).collect();
+        open.sort_by_cached_key(|&id| Reverse(record.place_of(id)));
         Box::new(open.into_iter().filter_map(|id| Some((id, record.get(id)?))))
     } else {
         Box::new(record.newest_first(before, filter.acknowledged == Some(false)))

@@ -1,0 +1,229 @@
+//! What becomes of each reading that is brought to the log, whoever brings it.
+//!
+//! A reading is its sensor's name and its time, and the first value stands. So one that is no newer than all that its name has here is
+//! searched for. If it is absent it is **late**, and is logged with its neighbours in time. If a gap of the log may have it, it is
+//! pending, and nothing is guessed.
+
+use std::collections::HashMap;
+use std::io;
+
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::timing::READING_AHEAD;
+use tiertrack_protocol::{Now, YEAR_2000};
+use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Reading, Record, SensorNo, Time, gap_in};
+
+use super::intake::{EARLY, Incoming, IntakeError, decimal};
+use super::spread::Spread;
+use super::{Depot, Origin, Place};
+
+pub(super) enum Verdict {
+    Accepted,
+    Duplicate,
+    Pending,
+    Rejected(Reason, String),
+}
+
+/// One batch, as far as it has been judged. Each name's readings must be brought in order of time.
+pub(super) struct Judge<'a, L> {
+    depot: &'a Depot<L>,
+    now: Now,
+    origin: Origin,
+    spread: Spread<'a>,
+    /// By name, the last that the batch has added.
+    added: HashMap<&'a str, Added>,
+    /// By the first number of each stay, the last late reading that it has added, and the one after that.
+    late: HashMap<SensorNo, (Reading, Reading)>,
+    pub draft: Draft,
+}
+
+/// What a batch adds to the log.
+#[derive(Default)]
+pub(super) struct Draft {
+    pub readings: Vec<Reading>,
+    pub others: Vec<Record>,
+    /// How many of those are pending.
+    pub pending: usize,
+    /// The last gap that some of those wait for.
+    pub lacks: Option<Gap>,
+}
+
+impl Draft {
+    pub fn is_empty(&self) -> bool {
+        self.readings.is_empty() && self.others.is_empty()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Added {
+    reading: Reading,
+    position: Position,
+}
+
+#[derive(Clone, Copy)]
+enum Position {
+    Newest,
+    Between(Option<Reading>, Reading),
+    Unknown(Doubt),
+}
+
+fn rejected(reason: Reason, why: impl Into<String>) -> Verdict {
+    Verdict::Rejected(reason, why.into())
+}
+
+impl<'a, L: Log> Judge<'a, L> {
+    pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin) -> Self {
+        let spread = Spread::new(&depot.numbering.layout);
+        Judge { depot, now, origin, spread, added: HashMap::new(), late: HashMap::new(), draft: Draft::default() }
+    }
+
+    /// Without a `number`, it goes under its sensor's present one.
+    pub fn judge(&mut self, incoming: Incoming<'a>, number: Option<SensorNo>) -> Result<Verdict, IntakeError> {
+        let Incoming { sensor: name, time, value } = incoming;
+        let numbers = self.depot.numbering.all_of_name(name);
+        if numbers.is_empty() {
+            return Ok(rejected(Reason::UnknownSensor, "this depot has no such sensor"));
+        } else if value.unsigned_abs() > MAX_VALUE as u64 {
+            return Ok(rejected(Reason::InvalidValue, "the value is outside ±1e9"));
+        } else if time < YEAR_2000 {
+            return Ok(rejected(Reason::WrongClock, "the time is before 2000; set the sensor's clock"));
+        }
+        let last = self.added.get(name).copied();
+        if let Some(Added { reading, position }) = last.filter(|last| last.reading.time == time) {
+            let again = if let Position::Unknown(_) = position { Verdict::Pending } else { Verdict::Duplicate };
+            return Ok(conflict(reading.value, value).unwrap_or(again));
+        }
+        let lacks = match self.depot.log.find(numbers, time)? {
+            Found::There(first) => return Ok(conflict(first.value, value).unwrap_or(Verdict::Duplicate)),
+            Found::Lacks(gap) if self.origin != Origin::Accepted => Some(gap),
+            Found::Lacks(_) | Found::Absent => None,
+        };
+        let pending = self.depot.pending_value(name, time);
+        let (sensor, doubt) =
+            match pending.and_then(|first| conflict(first, value)).map_or_else(|| self.number(incoming, number), Err) {
+                Ok(found) => found,
+                Err(verdict) => return Ok(verdict),
+            };
+        let reading = Reading { sensor, time, value };
+        if let Some(verdict) = self.refusal(reading, lacks).filter(|_| pending.is_none()) {
+            return Ok(verdict);
+        }
+        self.draft.lacks = self.draft.lacks.max(lacks);
+        let position = match self.clock_doubt(time).or(doubt).or(lacks.map(|_| Doubt::Hole)) {
+            Some(doubt) => Position::Unknown(doubt),
+            None => self.position(reading)?,
+        };
+        if let (Position::Unknown(_), Some(_)) = (position, pending) {
+            return Ok(Verdict::Pending);
+        }
+        self.add(name, Added { reading, position })
+    }
+
+    /// Nobody has acknowledged its readings yet, so they may still be refused.
+    fn is_first_hand(&self) -> bool {
+        matches!(self.origin, Origin::Gateway | Origin::Broker)
+    }
+
+    /// The number to log a new reading under, and any doubt that a move casts on it.
+    fn number(&self, incoming: Incoming, own: Option<SensorNo>) -> Result<(SensorNo, Option<Doubt>), Verdict> {
+        let numbering = &self.depot.numbering;
+        let stay_of = |no: SensorNo| numbering.relabels.stay(&no)[0];
+        let has_left = |no| numbering.layout.stays.get(&stay_of(no)).is_some_and(|stay| stay.left.is_some());
+        match self.depot.place(incoming.sensor, incoming.time, self.origin) {
+            Place::Here => {
+                let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor)).or(own);
+                number.map(|no| (no, None)).ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
+            }
+            Place::Under(last) => Ok((own.filter(|&own| stay_of(own) == stay_of(last)).unwrap_or(last), None)),
+            Place::Pending(no, doubt) => Ok((no, Some(doubt))),
+            Place::Gone(depot) => {
+                Err(rejected(Reason::RetiredSensor, format!("this sensor has moved to depot {depot}")))
+            }
+        }
+    }
+
+    fn refusal(&self, Reading { sensor, time, value }: Reading, lacks: Option<Gap>) -> Option<Verdict> {
+        let Depot { numbering, clock, retention, .. } = self.depot;
+        let profile = numbering.layout.sensors[usize::from(sensor)].profile();
+        if !self.is_first_hand() {
+            None
+        } else if !profile.admits(value) {
+            let [min, max] =
+                [profile.valid_min.unwrap_or(-MAX_VALUE), profile.valid_max.unwrap_or(MAX_VALUE)].map(decimal);
+            let why = format!("the value is outside this sensor's valid range, {min} to {max}");
+            Some(rejected(Reason::InvalidValue, why))
+        } else if time > clock.doubtful(self.now).end + READING_AHEAD {
+            Some(rejected(Reason::WrongClock, EARLY))
+        } else if lacks.is_some() && time < clock.at(self.now).saturating_sub(*retention) {
+            Some(rejected(Reason::WrongClock, "older than this depot keeps readings, so it may have counted already"))
+        } else {
+            None
+        }
+    }
+
+    fn clock_doubt(&self, time: Time) -> Option<Doubt> {
+        (self.is_first_hand() && time > self.depot.clock.doubtful(self.now).start + READING_AHEAD)
+            .then_some(Doubt::Clock)
+    }
+
+    /// Where a reading that the log lacks falls in its stay.
+    fn position(&mut self, reading: Reading) -> io::Result<Position> {
+        let (log, relabels) = (&self.depot.log, &self.depot.numbering.relabels);
+        if relabels.newest(reading.sensor, &log.tip().last).is_none_or(|newest| newest.time < reading.time) {
+            return Ok(Position::Newest);
+        }
+        let stay = relabels.stay(&reading.sensor);
+        if let Some(&(before, after)) = self.late.get(&stay[0])
+            && reading.time < after.time
+        {
+            return Ok(Position::Between(Some(before), after));
+        }
+        let before = log.reading_before(stay, reading.time, Time::MAX);
+        match before.and_then(|before| Ok((before, log.reading_after(stay, reading.time, Time::MAX)?))) {
+            Ok((before, after)) => {
+                Ok(Position::Between(before.map(|it| it.reading()), after.map_or(reading, |it| it.reading())))
+            }
+            Err(error) => {
+                let gap = gap_in(&error, log).ok_or(error)?;
+                if self.origin == Origin::Accepted {
+                    return Ok(Position::Between(None, reading));
+                }
+                self.draft.lacks = self.draft.lacks.max(Some(gap));
+                Ok(Position::Unknown(Doubt::Hole))
+            }
+        }
+    }
+
+    fn add(&mut self, name: &'a str, added @ Added { reading, position }: Added) -> Result<Verdict, IntakeError> {
+        let fits = match position {
+            _ if !self.is_first_hand() => true,
+            Position::Newest => self.spread.admits(reading),
+            Position::Between(before, after) => self.spread.admits_late(reading, before, after),
+            Position::Unknown(doubt) if self.depot.has_room_for_pending(doubt, self.draft.pending + 1) => true,
+            Position::Unknown(Doubt::Clock) => return Err(IntakeError::ClockInDoubt),
+            Position::Unknown(_) => return Err(IntakeError::TooManyPending),
+        };
+        if !fits {
+            let why = "the batch spans too many windows or excursions; send the rest of it again";
+            return Ok(rejected(Reason::BatchTooWide, why));
+        }
+        self.added.insert(name, added);
+        match position {
+            Position::Newest => self.draft.readings.push(reading),
+            Position::Between(before, after) => {
+                self.late.insert(self.depot.numbering.relabels.stay(&reading.sensor)[0], (reading, after));
+                self.draft.others.push(Record::Late { reading, before, after });
+            }
+            Position::Unknown(doubt) => {
+                self.draft.others.push(Record::Pending { reading, doubt });
+                self.draft.pending += 1;
+                return Ok(Verdict::Pending);
+            }
+        }
+        Ok(Verdict::Accepted)
+    }
+}
+
+fn conflict(first: i64, value: i64) -> Option<Verdict> {
+    let why = || format!("this sensor already has another value at this time, {}", decimal(first));
+    (first != value).then(|| rejected(Reason::Conflict, why()))
+}

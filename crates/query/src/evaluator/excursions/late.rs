@@ -1,0 +1,184 @@
+//! What late readings do to excursions.
+//!
+//! An excursion may have paged, so late readings add or widen one, and never split or remove it. They keep one invariant: **after each
+//! log time, all of each true run that has lasted its `for` lies within one listed excursion.**
+//!
+//! That also bounds the search. Reading outward from what is new can stop once readings that have not changed span `for` by
+//! themselves, since those lie in a listed excursion already. To stop at `for` from the new reading would give one run two ids.
+
+use std::io;
+
+use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track};
+use crate::evaluator::series::{Changed, Numbered, Series};
+use crate::{LONGEST_FOR, Monitor, SensorNo, Time, is_gone};
+
+impl ExcursionFinder {
+    /// Call once all else that was logged at the series' log time has been added.
+    pub(in crate::evaluator) fn take_late(
+        &mut self,
+        (sensor, series): (SensorNo, &Series),
+        changed: &Changed,
+        events: &mut Events,
+    ) -> io::Result<()> {
+        for place in self.places_in_stay(sensor) {
+            let track = &mut self.tracks[place];
+            track.take_late(&self.monitors[track.monitor], series, changed, events)?;
+        }
+        Ok(())
+    }
+}
+
+impl Track {
+    fn take_late(
+        &mut self,
+        monitor: &Monitor,
+        series: &Series,
+        changed: &Changed,
+        events: &mut Events,
+    ) -> io::Result<()> {
+        let now = series.logged_by;
+        self.wait_until(monitor, now - 1, events);
+        let since = self.run.map(|run| run.first.time);
+        let is_long =
+            self.run.is_some_and(|it| it.is_confirmed && it.last.time - it.first.time >= monitor.terms.held_for);
+        let is_mixed = since.is_some_and(|since| changed.0.range(since..).any(|(_, it)| !self.follows(it.0.sensor)));
+        if is_mixed || changed.may_move(since, is_long, &monitor.predicate) {
+            self.find_again(monitor, series, events)?;
+        }
+        Search { track: self, monitor, series }.report(changed, events)?;
+        if self.run.is_some_and(|run| !run.is_confirmed && run.confirmed_at(monitor, self.sensor, now).is_some()) {
+            self.confirm(monitor, now, events);
+        }
+        // A listed excursion may take in more than the true run that it ends with.
+        self.is_in_doubt |= self.run.is_some();
+        Ok(())
+    }
+
+    /// Finds the run that ends at the newest reading, and leaves it to be confirmed again.
+    fn find_again(&mut self, monitor: &Monitor, series: &Series, events: &mut Events) -> io::Result<()> {
+        let (old, now) = (self.clone(), series.logged_by);
+        let Some(newest) = unless_gone(series.before(Time::MAX))?.flatten() else { return Ok(()) };
+        let mut next = Some(newest);
+        self.run = None;
+        while let Some(reading) = next {
+            let before = unless_gone(series.before(reading.time))?;
+            let goes_on = self.extend_back(monitor, reading, before.map(|it| it.map(|it| it.logged)), now, false);
+            next = before.flatten().filter(|_| goes_on);
+        }
+        if old.may_be_open(monitor, now) {
+            old.emit(
+                monitor,
+                now,
+                if self.run.is_some() { Stage::Continuing } else { Stage::Ended(newest.time) },
+                events,
+            );
+            // The next event will not have the extremes of what has been left behind.
+            events.keep_last(monitor.rule, old.number());
+        }
+        Ok(())
+    }
+}
+
+/// A reading, and the one before it.
+type Pair = (Numbered, Option<Numbered>);
+
+struct Search<'a> {
+    track: &'a Track,
+    monitor: &'a Monitor,
+    series: &'a Series<'a>,
+}
+
+impl Search<'_> {
+    /// Reports each run that has changed, and is long enough.
+    fn report(&self, changed: &Changed, events: &mut Events) -> io::Result<()> {
+        let mut read_to = Time::MIN;
+        for &(reading, previous) in changed.0.values() {
+            let passes = self.passes(reading.sensor, reading.value, previous);
+            // With a period, the reading that ends a run can be what makes it long enough.
+            if (passes || self.has_period())
+                && reading.time > read_to
+                && let Some(seed @ (it, previous)) =
+                    unless_gone(self.before(reading.time + Time::from(passes)))?.flatten()
+                && it.time > read_to
+                && self.passes(it.sensor, it.value, previous.map(|it| it.value))
+            {
+                read_to = self.report_run_through(seed, events)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the time of the last of the run's readings that was seen.
+    fn report_run_through(&self, seed: Pair, events: &mut Events) -> io::Result<Time> {
+        let (mut extremes, at) = (Extremes::of(seed.0.value), self.series.logged_by);
+        let (start, _) = self.walk(seed, &mut extremes, |(_, previous)| self.with_previous(previous))?;
+        let later = |(reading, _): Pair| Ok(self.series.after(reading.time)?.map(|next| (next, Some(reading))));
+        let (last, end) = self.walk(seed, &mut extremes, later)?;
+        let lasts_to = match end {
+            RunEnd::At(time) if self.has_period() => time,
+            _ => last,
+        };
+        if lasts_to - start >= self.monitor.terms.held_for {
+            let (rule, sensor, stage) = (self.monitor.rule, seed.0.sensor, Stage::Found { start, end });
+            events.keep_last(rule, self.track.number());
+            events.push(ExcursionEvent { rule, sensor, at, stage, extremes: Some(extremes) });
+        }
+        Ok(last)
+    }
+
+    /// Reads one way from `pair`. Returns the time of the furthest passing reading, and what stopped it there.
+    fn walk(
+        &self,
+        mut pair: Pair,
+        extremes: &mut Extremes,
+        next: impl Fn(Pair) -> io::Result<Option<Pair>>,
+    ) -> io::Result<(Time, RunEnd)> {
+        // From when no reading has changed, and whether the rule covers any of those.
+        let mut unchanged: Option<(Time, bool)> = None;
+        loop {
+            let reached = pair.0.time;
+            pair = match unless_gone(next(pair))? {
+                None => return Ok((reached, RunEnd::After(reached))),
+                Some(None) => return Ok((reached, RunEnd::Open)),
+                Some(Some(beyond)) => beyond,
+            };
+            let (reading, previous) = pair;
+            if !self.track.follows(reading.sensor) {
+                return Ok((reached, RunEnd::Cut(reading.time)));
+            } else if !self.monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
+                return Ok((reached, RunEnd::At(reading.time)));
+            }
+            *extremes = extremes.merge(Extremes::of(reading.value));
+            if previous.iter().chain([&reading]).any(|it| it.logged_at == self.series.logged_by) {
+                unchanged = None;
+                continue;
+            }
+            let (from, is_covered) = unchanged.get_or_insert((reading.time, false));
+            *is_covered |= Some(reading.logged_at) > self.monitor.terms.since;
+            if (reading.time - *from).abs() >= if *is_covered { self.monitor.terms.held_for } else { LONGEST_FOR } {
+                return Ok((reading.time, RunEnd::After(reading.time)));
+            }
+        }
+    }
+
+    fn passes(&self, sensor: SensorNo, value: i64, previous: Option<i64>) -> bool {
+        self.track.follows(sensor) && self.monitor.predicate.holds(value, previous)
+    }
+
+    fn has_period(&self) -> bool {
+        self.monitor.has_period(self.track.sensor, self.series.logged_by, self.series.logged_by)
+    }
+
+    fn before(&self, time: Time) -> io::Result<Option<Pair>> {
+        self.with_previous(self.series.before(time)?)
+    }
+
+    fn with_previous(&self, reading: Option<Numbered>) -> io::Result<Option<Pair>> {
+        reading.map(|reading| Ok((reading, self.series.before(reading.time)?))).transpose()
+    }
+}
+
+/// No value depends on a run, so one that reaches into a gap of the log is followed only that far.
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    outcome.map(Some).or_else(|error| if is_gone(&error) { Ok(None) } else { Err(error) })
+}

@@ -1,0 +1,124 @@
+//! One stay's readings in the order of their own times, whenever they came and under whichever labels.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Deref;
+
+use super::latest::admitted;
+use crate::{Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, SensorNo, Time};
+
+/// A reading, and the number that it was logged under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Numbered {
+    pub sensor: SensorNo,
+    pub logged: Logged,
+}
+
+impl Numbered {
+    pub fn new(Reading { sensor, time, value }: Reading, logged_at: Time) -> Numbered {
+        Numbered { sensor, logged: Logged { logged_at, time, value } }
+    }
+
+    pub fn reading(self) -> Reading {
+        Reading { sensor: self.sensor, time: self.time, value: self.value }
+    }
+}
+
+impl Deref for Numbered {
+    type Target = Logged;
+
+    fn deref(&self) -> &Logged {
+        &self.logged
+    }
+}
+
+/// A stay's readings as they stood at one log time.
+pub(super) struct Series<'a> {
+    log: &'a dyn Log,
+    stay: &'a [SensorNo],
+    pub(super) logged_by: Time,
+    pub(super) searches: Cell<u64>,
+}
+
+impl<'a> Series<'a> {
+    pub fn new(log: &'a dyn Log, stay: &'a [SensorNo], logged_by: Time) -> Series<'a> {
+        Series { log, stay, logged_by, searches: Cell::new(0) }
+    }
+
+    /// The newest that is older than `time`.
+    pub fn before(&self, time: Time) -> io::Result<Option<Numbered>> {
+        self.searches.update(|count| count + 1);
+        self.log.reading_before(self.stay, time, self.logged_by)
+    }
+
+    /// The oldest that is newer than `time`.
+    pub fn after(&self, time: Time) -> io::Result<Option<Numbered>> {
+        self.searches.update(|count| count + 1);
+        self.log.reading_after(self.stay, time, self.logged_by)
+    }
+}
+
+/// What the late readings of one log time have changed, by the first number of each stay.
+#[derive(Debug, Default)]
+pub(super) struct LateNews(pub BTreeMap<SensorNo, Changed>);
+
+/// By time, each reading that is new or has a new `previous`, with the value of that.
+#[derive(Debug, Default)]
+pub(super) struct Changed(pub BTreeMap<Time, (Reading, Option<i64>)>);
+
+impl LateNews {
+    /// Returns how many of the records are late readings.
+    pub fn take(&mut self, relabels: &Relabels, records: &[Record]) -> u64 {
+        let mut count = 0;
+        for record in records {
+            let &Record::Late { reading, before, after } = record else { continue };
+            let Changed(changed) = self.0.entry(relabels.stay(&reading.sensor)[0]).or_default();
+            changed.insert(after.time, (after, Some(reading.value)));
+            changed.insert(reading.time, (reading, before.map(|it| it.value)));
+            count += 1;
+        }
+        count
+    }
+}
+
+impl Changed {
+    /// Whether the run that ends at the stay's newest reading may now begin elsewhere. It is known to reach back to `since`, and if
+    /// that makes it `is_long` enough, nothing earlier matters.
+    pub fn may_move(&self, since: Option<Time>, is_long: bool, predicate: &Predicate) -> bool {
+        let mut within = self.0.range(since.unwrap_or(Time::MAX)..).map(|it| it.1);
+        match is_long {
+            true => within.any(|&(reading, previous)| !predicate.holds(reading.value, previous)),
+            false => within.next().is_some() || predicate.reads_previous(),
+        }
+    }
+}
+
+/// [`Log::replay_all`] above a floor, where a reading's `previous` is its stay's, even across a relabel. `last` gives each number's
+/// last reading at `after`.
+pub(super) fn replay_stays(
+    log: &dyn Log,
+    (relabels, floor): (&Relabels, Floor),
+    last: impl FnOnce() -> io::Result<Vec<Option<Logged>>>,
+    (after, to): (Time, Time),
+    visit: &mut RecordVisitor,
+) -> io::Result<()> {
+    if relabels.is_empty() && floor == Floor::NONE {
+        return log.replay_all(after, to, visit);
+    }
+    let (mut last, mut joined) = (if relabels.is_empty() { Vec::new() } else { last()? }, Vec::new());
+    log.replay_all(after.max(floor.logged_at).min(to), to, &mut |logged_at, batch, records| {
+        joined.clear();
+        for &Replayed { reading, mut previous } in batch.iter().filter(|it| floor.admits(logged_at, it.reading.time)) {
+            if relabels.stay(&reading.sensor).len() > 1 {
+                let no = usize::from(reading.sensor);
+                last.resize(last.len().max(no + 1), None);
+                last[no] = previous;
+                previous = relabels.newest(reading.sensor, &last).map(|it| it.logged);
+                last[no] = Some(Numbered::new(reading, logged_at).logged);
+            }
+            joined.push(Replayed { reading, previous: admitted(previous, floor) });
+        }
+        visit(logged_at, &joined, records)
+    })
+}
