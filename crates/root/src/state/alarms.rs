@@ -35,7 +35,7 @@ pub enum Trouble {
     Stale(String),
     /// The named depot has silent sensors.
     Silent(String),
-    /// A second process is running under the named depot's key, and is being refused.
+    /// A second process is running under the named depot's key.
     Copied(String),
     /// The named hub has no link to the roots.
     HubDown(String),
@@ -59,7 +59,7 @@ pub enum Trouble {
     ArchiveBehind(String),
     /// The named depot has lately lost readings of which there is no other copy.
     ReadingsLost(String),
-    /// The named depot needs a reset, and cannot have it until other depots are back or retired.
+    /// The named depot must break or be let go, and cannot until other depots are back or retired.
     Waiting(String),
     /// The named node's system clock is over 5 s from the network's time.
     DepotClock(String),
@@ -73,6 +73,8 @@ pub enum Trouble {
     Held(String),
     /// No change can be made until the named hub has given restored roots what it has of the catalog's history.
     HistoryAwaited(String),
+    /// The named depot lacks some of its covered log, and nobody in reach holds it.
+    Hole(String),
     /// The named depot has long had readings that it cannot judge.
     Pending(String),
 }
@@ -180,6 +182,7 @@ impl Trouble {
             Self::CopyBehind(hub) => {
                 ("copy_behind", "TiertrackCopyBehind", "warning", "is behind with its copy", Hub(hub))
             }
+            Self::Hole(depot) => ("hole", "TiertrackHole", "critical", "has a hole in its log", Depot(depot)),
             Self::ReadingsLost(depot) => {
                 ("readings_lost", "TiertrackReadingsLost", "critical", "has lost readings", Depot(depot))
             }

@@ -15,6 +15,7 @@ mod health;
 mod history;
 mod judge;
 mod leftovers;
+mod losses;
 mod pager;
 mod round;
 mod rows;

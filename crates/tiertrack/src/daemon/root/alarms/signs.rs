@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::time::Duration;
 
-use tiertrack_protocol::answers::{Answers, HubStatus, Source, Unarchived};
-use tiertrack_protocol::timing::LOSS_STANDS_FOR;
+use tiertrack_protocol::answers::{Answers, HubStatus, Source};
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::{Cause, Trouble};
 
+use super::losses::{damage, hole, loss, stranding};
 use crate::daemon::root::api::nodes::ListedNode;
 use crate::pki::Role;
 use crate::utc::rfc3339;
@@ -29,16 +29,14 @@ pub const STARTING_FOR: Millis = 60_000;
 /// Longer than a root takes to restart.
 const ROOT_FAULT_FOR: Millis = 15_000;
 /// What promise 8 allows.
-const ARCHIVE_LAG: Millis = 120_000;
+pub(super) const ARCHIVE_LAG: Millis = 120_000;
 /// Longer than a depot that is back from an outage usually takes to send its backlog.
-const ARCHIVE_BEHIND_FOR: Millis = 30_000;
+pub(super) const ARCHIVE_BEHIND_FOR: Millis = 30_000;
 /// Longer than the depots of a failed hub take to move.
 const WAITING_FOR: Millis = 30_000;
 /// Several times as long as a moved sensor's readings wait while both depots are current.
 const PENDING_FOR: Millis = 60_000;
 const SENSORS_NAMED: usize = 10;
-/// The count is the depot's own word, and must not take all the room for causes in a round. Past this, only a loss is news.
-const MOST_DAMAGED_FILES: u16 = 200;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sign {
@@ -79,10 +77,11 @@ impl Signs {
         let silent = sources.clone().map(|it| (Trouble::Silent(it.depot.as_str().into()), silence(it, time)));
         let rejecting = sources.clone().map(|it| (Trouble::Rejecting(it.depot.as_str().into()), rejection(it)));
         let lost = sources.clone().map(|it| (Trouble::ReadingsLost(it.depot.as_str().into()), loss(it)));
+        let holes = sources.clone().map(|it| (Trouble::Hole(it.depot.as_str().into()), hole(it)));
         let damaged = sources.map(|it| (Trouble::Damaged(it.depot.as_str().into()), damage(it)));
         let mut signs = Self {
             time,
-            of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).collect(),
+            of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).chain(holes).collect(),
             waiting: Vec::new(),
         };
         signs.of.extend(answers.sources.iter().map(|it| (Trouble::Pending(it.depot.as_str().into()), pending(it))));
@@ -116,18 +115,18 @@ impl Signs {
 
     /// Adds the depots of which a copy is running. The state has already waited to be sure of that.
     pub fn with_copies(mut self, depots: Vec<String>) -> Self {
-        let reason = "two processes are running with its key; the one that was reporting first keeps its place";
+        let reason = "two processes are running with its key; they take turns, so the readings of each are late";
         let sign = Sign::Present { reason: reason.into(), patience: 0 };
         self.of.extend(depots.into_iter().map(|depot| (Trouble::Copied(depot), sign.clone())));
         self
     }
 
-    /// Adds the depots that some rows leave behind since a reset, each with those that it is waiting for.
+    /// Adds the depots that can neither break nor be let go, each with those that it is waiting for.
     pub fn with_waits(mut self, waits: Vec<(String, String)>) -> Self {
         for (depot, others) in waits {
             let reason = format!(
-                "rows over `latest` that it shares with these keep its values from before its reset or retirement, until they \
-                 are back or are retired from the fleet: {others}. Its old values are known only in a sum with theirs"
+                "nobody in reach has its log, so its last values are known only in a sum with those of these depots. It stays \
+                 stale until they are back or are retired from the fleet: {others}"
             );
             self.of.insert(Trouble::Waiting(depot), Sign::Present { reason, patience: WAITING_FOR });
         }
@@ -173,17 +172,6 @@ fn staleness(source: &Source, now: Time) -> Sign {
     }
 }
 
-fn damage(source: &Source) -> Sign {
-    if source.damaged_files == 0 {
-        return source.covered_to.map_or(Sign::Unknown, Sign::Absent);
-    }
-    let lost = source.lost.last().map(|(from, to)| format!(", and last lost the readings logged from {from} to {to}"));
-    let reason = format!("it has set aside {} of its files{}", source.damaged_files, lost.unwrap_or_default());
-    let files = 0..source.damaged_files.min(MOST_DAMAGED_FILES);
-    let causes = files.map(Cause::from).chain(source.lost.last().map(cause));
-    Sign::Several { reason, causes: causes.map(|it| (it, 0)).collect() }
-}
-
 fn pending(source: &Source) -> Sign {
     if source.pending == 0 {
         return source.covered_to.map_or(Sign::Unknown, Sign::Absent);
@@ -202,71 +190,6 @@ fn rejection(source: &Source) -> Sign {
     let reasons = Vec::from_iter(source.rejecting.iter().map(|reason| reason.describe())).join("; ");
     let causes = source.rejecting.iter().map(|reason| (cause(reason), 0)).collect();
     Sign::Several { reason: format!("it refused {reasons}"), causes }
-}
-
-fn loss(source: &Source) -> Sign {
-    let Some(covered_to) = source.covered_to else { return Sign::Unknown };
-    let unarchived = source.unarchived.filter(|it| covered_to - it.noticed_at < LOSS_STANDS_FOR);
-    // A disk may be lost when all that it had reported is in the archive, and then no stretch is named. The new disk's
-    // first report tells. Until then it is covered just past the reset.
-    if source.reset_at == Some(covered_to - 1) && (!source.stale || source.was_brought_back) {
-        return Sign::Unknown;
-    }
-    let is_recent = |at: Time| covered_to - source.resumed_at.unwrap_or(at) < LOSS_STANDS_FOR;
-    // Or it names only the moment after the reset, at which nothing counted.
-    let is_nominal = |at: Time| unarchived.is_some_and(|it| (it.from, it.to) == (at + 1, at + 1));
-    let is_bare = |at: Time| unarchived.is_none_or(|it| it.to < at) && !source.was_brought_back || is_nominal(at);
-    // One that is brought back is reset whatever its disk has. If that lacks anything, a stretch is named.
-    if let Some(reset_at) = source.reset_at.filter(|&at| is_recent(at) && is_bare(at)) {
-        let rest = if source.archiving { "" } else { ". So is any older reading that it lacks: there is no archive" };
-        let reason = format!(
-            "its disk was lost or replaced. Anything that only the old disk had, and logged after {}, is gone{rest}",
-            rfc3339(reset_at)
-        );
-        return Sign::Several { reason, causes: [(cause(reset_at), 0)].into() };
-    }
-    let Some(Unarchived { from, to, .. }) = unarchived else { return Sign::Absent(covered_to) };
-    let stretch = match from {
-        0 => format!("up to {}", rfc3339(to)),
-        _ => format!("from {} to {}", rfc3339(from), rfc3339(to)),
-    };
-    let copy = if source.archiving {
-        "is not known to be in the archive"
-    } else {
-        "has no other copy, since there is no archive"
-    };
-    let reason = match source.reset_at.filter(|reset_at| (from - 1..=to).contains(reset_at)) {
-        Some(reset_at) if source.lost.iter().any(|range| (reset_at..=to).contains(&range.0)) => format!(
-            "its disk was lost or replaced, and some of what it logged {stretch} {copy}. What is listed as `lost` does not \
-             count: it was damaged, or the old disk may have counted it already. The depot's log has what is left of it"
-        ),
-        Some(_) => format!(
-            "its disk was lost or replaced. What it logged {stretch} counts in the answers, but {copy}. Anything that \
-             the old disk logged after that is gone"
-        ),
-        None => format!("what it logged {stretch} was damaged, or trimmed from a full disk, and {copy}"),
-    };
-    Sign::Several { reason, causes: [(cause(to), 0)].into() }
-}
-
-/// A depot that has left the fleet, and has not handed over the last of its readings.
-fn stranding(source: &Source, now: Time) -> Option<Sign> {
-    let is_recent = source.found_uncounted_at.is_some_and(|at| now - at < LOSS_STANDS_FOR);
-    if let Some(&(from, to)) = source.lost.last().filter(|_| is_recent) {
-        let reason = format!(
-            "it was retired before it had reported what it logged from {} to {}. That counts, and is archived, only if it is \
-             brought back until it has caught up",
-            rfc3339(from),
-            rfc3339(to)
-        );
-        return Some(Sign::Several { reason, causes: [(cause(to), 0)].into() });
-    }
-    let is_due = |to: &Time| (ARCHIVE_LAG + ARCHIVE_BEHIND_FOR..LOSS_STANDS_FOR).contains(&(now - to));
-    let to = source.covered_to.filter(|to| source.archiving && source.archived_to < Some(*to) && is_due(to))?;
-    let from = source.archived_to.map_or(String::new(), |from| format!("from {} ", rfc3339(from)));
-    let reason =
-        format!("it was retired, and what it logged {from}up to {} is not known to be in the archive", rfc3339(to));
-    Some(Sign::Several { reason, causes: [(cause(to), 0)].into() })
 }
 
 /// If the network `has_archive`, a hub that has none is a mistake.
@@ -339,6 +262,9 @@ fn throttling(hub: &HubStatus, answers: &Answers) -> Sign {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_protocol::answers::Unarchived;
+    use tiertrack_protocol::timing::LOSS_STANDS_FOR;
+
     use super::*;
 
     #[test]
@@ -433,11 +359,11 @@ mod tests {
     #[test]
     fn a_lost_disks_alarm_waits_for_the_first_report_to_say_what_is_gone_unless_that_does_not_come() {
         let sign = |stale| {
-            let mut signs = signs_of(serde_json::json!({"reset_at": 199_999, "stale": stale, "archiving": false}));
+            let mut signs = signs_of(serde_json::json!({"reset_at": 199_999, "broke_at": 200_000, "stale": stale}));
             signs.remove(&Trouble::ReadingsLost("d".into())).unwrap()
         };
         assert_eq!(sign(false), Sign::Unknown);
-        assert!(matches!(sign(true), Sign::Several { reason, .. } if reason.contains("there is no archive")));
+        assert!(matches!(sign(true), Sign::Several { reason, .. } if reason.contains("its disk was lost")));
     }
 
     #[test]
