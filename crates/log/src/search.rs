@@ -84,13 +84,18 @@ impl Reader {
         }
         let distance =
             |found: Option<Logged>| found.and_then(|it| sought.distance(it.time, it.time)).unwrap_or(u64::MAX);
-        let (mut candidates, limit) = (Vec::new(), distance(nearest));
+        let mut candidates = Vec::new();
         for place in older.unwrap_or(0).max(first)..self.len().saturating_sub(1) {
-            if self.start(place)?.logged_at > sought.to {
+            if distance(nearest) == 0 || self.start(place)?.logged_at > sought.to {
                 break;
             }
-            candidates.extend(self.summary(place)?.distance(sought).filter(|&it| it < limit).map(|it| (it, place)));
+            match self.summary(place)?.distance(sought).filter(|&it| it < distance(nearest)) {
+                // None can be more promising than one that spans the time.
+                Some(..=1) => nearest = sought.nearer(nearest, sought.among(&self.readings_of(place, sought.sensor)?)),
+                further => candidates.extend(further.map(|it| (it, place))),
+            }
         }
+        candidates.retain(|other| other.0 < distance(nearest));
         while let Some(&(_, place)) = candidates.iter().min() {
             nearest = sought.nearer(nearest, sought.among(&self.readings_of(place, sought.sensor)?));
             let limit = distance(nearest);

@@ -7,7 +7,7 @@
 pub mod fetch;
 mod model;
 
-use tiertrack_query::{Batch, MAX_BATCH, Reading, Record, Time};
+use tiertrack_query::{Batch, Doubt, MAX_BATCH, Reading, Record, Time};
 use tiertrack_range::RangeCoder;
 use tiertrack_range::adaptive::{Integers, Odds};
 
@@ -83,11 +83,14 @@ fn spend(allowance: &mut usize, count: i64, most: usize) -> Result<usize, Malfor
     Ok(count)
 }
 
-/// Late readings come by the thousand, in order of sensor and time, so they have a model. The other kinds are in postcard.
+/// Late and pending readings come by the thousand, in order of sensor and time, so they share a model. The other kinds are in postcard.
 #[derive(Default)]
 struct Others {
     count: Field,
     is_late: Odds,
+    is_pending: Odds,
+    /// That of the last pending reading. One with another is in postcard.
+    doubt: Option<Doubt>,
     length: Integers,
     bytes: Integers,
     late: Model,
@@ -118,10 +121,26 @@ impl Others {
             self.last = Some((reading, after));
             return Ok(Record::Late { reading, before, after });
         }
+        if let Some(doubt) = self.doubt {
+            let pending = match given {
+                Some(&Record::Pending { reading, doubt: own }) if own == doubt => Some(reading),
+                _ => None,
+            };
+            if self.is_pending.code(coder, pending.is_some()) {
+                let (last, after) = self.last.unwrap_or((BLANK, BLANK));
+                let reading = self.late.code(coder, last.time, pending.unwrap_or(BLANK));
+                self.last = Some((reading, after));
+                return Ok(Record::Pending { reading, doubt });
+            }
+        }
         let mut bytes = given.map_or(Vec::new(), |it| postcard::to_stdvec(it).expect("records can be serialised"));
         bytes.resize(spend(allowance, self.length.code(coder, bytes.len() as i64), LONGEST_RECORD)?, 0);
         bytes.iter_mut().for_each(|byte| *byte = self.bytes.code(coder, (*byte).into()) as u8);
-        postcard::from_bytes(&bytes).map_err(|_| Malformed)
+        let record = postcard::from_bytes(&bytes).map_err(|_| Malformed)?;
+        if let Record::Pending { doubt, .. } = record {
+            self.doubt = Some(doubt);
+        }
+        Ok(record)
     }
 
     fn neighbour(&mut self, coder: &mut RangeCoder, side: usize, of: Reading, given: Reading) -> Reading {
@@ -192,12 +211,25 @@ pub fn unpack(bytes: &[u8]) -> Result<Vec<Batch>, Malformed> {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_query::{Doubt, Facts, Heard};
+    use tiertrack_query::{Facts, Heard};
 
     use super::*;
 
     fn reading(sensor: u16, time: Time, value: i64) -> Reading {
         Reading { sensor, time, value }
+    }
+
+    #[test]
+    fn pending_readings_cost_little_more_than_any_others() {
+        let readings = Vec::from_iter((0..40_000).map(|no| reading(3, 60_000 * no, 100 * (no * no % 7))));
+        let pending = |&reading: &Reading| Record::Pending {
+            reading,
+            doubt: [Doubt::Move, Doubt::Hole][usize::from(reading.time > 1 << 30)],
+        };
+        let batch = Batch { others: readings.iter().map(pending).collect(), ..Batch::default() };
+        let (bytes, in_order) = (pack([&batch]), pack([&Batch::of_readings(0, 0, readings)]).len());
+        assert!(bytes.len() < in_order * 11 / 10, "{} against {in_order}", bytes.len());
+        assert!(unpack(&bytes) == Ok(vec![batch]));
     }
 
     #[test]
