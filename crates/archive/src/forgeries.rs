@@ -11,7 +11,7 @@ use tiertrack_series::LONGEST_RUN;
 use crate::builder::{Blocks, Builder};
 use crate::names::{ASIDE, HOURS, INCOMING, folder};
 use crate::section::Order;
-use crate::{Archive, Compactor, Coverage, Piece, Point, Problem, Ranges, Records, Upload, Wanted};
+use crate::{Archive, Compactor, Coverage, Piece, Point, Problem, Ranges, Upload, Wanted};
 
 const END: i64 = 10_000_000;
 const HONEST: [Point; 1] = [Point { time: 5, value: 4000 }];
@@ -26,9 +26,8 @@ fn at_one_time(count: usize) -> Vec<Point> {
 
 fn upload(lost: Ranges, points: &[Point]) -> Upload {
     let readings = points.iter().map(|&Point { time, value }| Reading { sensor: 0, time, value }).collect();
-    let records =
-        Records::Plain(Vec::from_iter(Some(Batch::of_readings(END, 1, readings)).filter(|it| !it.is_empty())));
-    let piece = Piece { after: -1, to: END, lost, records, ..Piece::default() };
+    let batches = Vec::from_iter(Some(Batch::of_readings(END, 1, readings)).filter(|it| !it.is_empty()));
+    let piece = Piece { after: -1, to: END, lost, batches, ..Piece::default() };
     Upload { depot: "stolen".into(), sensors: ["x".into()].into(), piece }
 }
 

@@ -42,7 +42,7 @@ mod totals;
 mod verify;
 mod write;
 
-pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Records, Upload};
+pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Upload};
 
 pub use self::compact::Compactor;
 pub use self::doubts::Doubts;

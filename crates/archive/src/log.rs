@@ -43,7 +43,7 @@ impl Run {
 }
 
 impl Archive {
-    /// What is damaged is lacking. A search by own time may pass over readings that are only pending.
+    /// What is damaged is lacking.
     pub async fn fetch(&self, depot: &str, ask: Ask) -> Result<Answer> {
         self.check_folder()?;
         match ask {
@@ -102,7 +102,9 @@ impl Archive {
     /// Takes the tracer back over a run that holds the record which it is `at`.
     async fn follow(&self, tracer: &mut Tracer, at: End, filter: Filter, run: Run) -> Result<()> {
         let start = End { mark: run.marks()[0], time: run.after.min(at.time) };
-        let has_own_times = |(least, most)| run.section.blocks.iter().any(|it| it.first <= most && least <= it.last);
+        let pending = run.section.order.as_ref().and_then(|order| order.pending);
+        let spans = run.section.blocks.iter().map(|block| (block.first, block.last)).chain(pending);
+        let has_own_times = |(least, most)| spans.clone().any(|it| it.0 <= most && least <= it.1);
         if run.to <= filter.after {
             tracer.skip_to(End { time: run.to, ..at });
         } else if run.after >= filter.to || !filter.own_times.is_none_or(has_own_times) {

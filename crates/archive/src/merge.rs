@@ -96,6 +96,7 @@ fn join<'a>(chain: Chain<'a>, builder: &mut Builder) -> Result<(), (Input<'a>, E
         read.map_err(|error| (input, error))?;
         own.marks.iter().skip(order.marks.len().min(1)).for_each(|&mark| order.note_mark(mark));
         order.fleets.extend(section.coverage.all().span().unwrap_or_default().0, &own.fleets);
+        own.pending.into_iter().for_each(|times| order.note_pending(times));
         own.rejected.iter().for_each(|it| widen(&mut rejected, it.clone()));
     }
     order.rejected = rejected.into_values().collect();

@@ -164,6 +164,8 @@ pub(crate) struct Order {
     /// One for each block.
     pub keys: Vec<Keys>,
     pub rejected: Vec<Rejected>,
+    /// The least and greatest own time of a pending reading. Those are in no block.
+    pub pending: Option<(Time, Time)>,
     /// Its batches' [`Outline`]s.
     pub part: Part,
 }
@@ -174,6 +176,10 @@ impl Order {
         let has_records = self.marks.len() > 1;
         self.marks.pop_if(|last| has_records && last.boot == mark.boot);
         self.marks.push(mark);
+    }
+
+    pub fn note_pending(&mut self, (first, last): (Time, Time)) {
+        self.pending = Some(self.pending.map_or((first, last), |known| (known.0.min(first), known.1.max(last))));
     }
 
     /// Whether this is the mark of one of its records.

@@ -109,7 +109,7 @@ impl Archive {
 
 /// Checks the whole piece before it adds any, so that nothing is stored that could not be read back.
 fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors, piece }: &Upload) -> Option<()> {
-    let (whole, batches) = (Ranges::of(piece.after, piece.to), piece.records.batches().ok()?);
+    let (whole, batches) = (Ranges::of(piece.after, piece.to), &piece.batches);
     let is_placed = piece.after >= -1 && piece.to < END_OF_TIME && !whole.is_empty();
     let is_within = |time: &Time| piece.after < *time && *time <= piece.to;
     let mut log_times = batches.iter().map(|batch| &batch.logged_at);
@@ -132,6 +132,9 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
             series.get_mut(usize::from(sensor))?.push(Point { time, value });
         }
         for record in &batch.others {
+            if let Record::Pending { reading, .. } = record {
+                order.note_pending((reading.time, reading.time));
+            }
             if let Record::Rejected { sensor: number, first, last, .. } = *record
                 && let Some(name) = name(number).cloned()
             {

@@ -18,6 +18,7 @@ use tiertrack_query::{Base, Batch, Facts, Gap, Log, LogNumbers, Mark, Millis, Re
 use super::fetch::{FetchId, Want};
 use super::offering::without_resolved;
 use super::rebase::Switch;
+use super::rebase::replayable;
 use super::{Depot, IntakeError};
 
 /// What hubs keep. With no archive, a depot that waited for a miss would by then be too late to become the last copy.
@@ -89,7 +90,7 @@ impl<L: Log> Depot<L> {
         for (end, fetch) in self.holes.fetching.clone() {
             let Some(fetched) = self.fetcher.take(fetch) else { continue };
             self.holes.fetching.remove(&end);
-            match self.replayable(fetched).and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1))) {
+            match replayable(&self.log, fetched).and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1))) {
                 Ok(true) => continue,
                 Ok(false) => tracing::warn!(?end, "nobody in reach has a part of the log"),
                 Err(error) => {

@@ -6,6 +6,7 @@
 mod archive;
 mod drill_down;
 pub mod fetch;
+mod from_copy;
 mod full_disk;
 mod hearing;
 mod held;
@@ -53,6 +54,7 @@ use tiertrack_query::{Cut, Gap, Layout, Log, Millis, Time};
 
 use self::archive::Archiver;
 use self::fetch::Fetcher;
+pub use self::from_copy::values_from_copy;
 use self::full_disk::Unsaved;
 use self::holes::Holes;
 pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
@@ -303,7 +305,6 @@ impl<L: Log> Depot<L> {
         let fetch_at =
             self.fetcher.tend(now.mono, (&self.log, self.session.is_some()), &mut self.parents, &mut self.out);
         let supply_at = self.supply_if_due(now.mono);
-        let archive_at = self.archive_if_due(now.mono);
         self.follow_cuts(now);
         if let Err(error) = self.snapshots.save_if_due(&mut self.log, self.confirmed) {
             tracing::warn!(%error, "cannot save the totals of open windows");
@@ -325,7 +326,6 @@ impl<L: Log> Depot<L> {
                 .min(fetch_at)
                 .min(offer_at)
                 .min(supply_at)
-                .min(archive_at)
                 .min(report_at.unwrap_or(Mono::NEVER))
                 .max(now.mono + Duration::from_millis(1)),
         )

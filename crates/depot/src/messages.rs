@@ -9,6 +9,7 @@ use tiertrack_query::Log;
 
 use super::Depot;
 use super::standing::Standing;
+use super::supply::Purpose;
 
 impl<L: Log> Depot<L> {
     pub(super) fn handle(&mut self, now: Now, event: Event) -> io::Result<()> {
@@ -93,14 +94,14 @@ impl<L: Log> Depot<L> {
             HubToDepot::Released if self.parents.active() == Some(conn) => self.seek_again(now.mono, conn),
             HubToDepot::Released => {}
             HubToDepot::Challenge(at) => self.parents.send(now.mono, conn, DepotToHub::Echo(at), &mut self.out),
-            HubToDepot::Drain { cursor, restore_id, sensors } => self.drain(conn, (*cursor, restore_id), &sensors)?,
+            HubToDepot::Drain { cursor, sensors } => self.drain(now.mono, conn, *cursor, &sensors)?,
             HubToDepot::NextPiece => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.piece_taken(now.mono))
             }
             HubToDepot::Taken(to) => {
                 self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.report_taken(to))
             }
-            HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, conn, wanted),
+            HubToDepot::WantRecords(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Copy), wanted),
             HubToDepot::WantTotals(rest) => self.supplier.ask_for_totals(now.mono, conn, rest),
             HubToDepot::Fetched { id, answer } => {
                 if let Err(why) = self.fetcher.hear(now.mono, conn, id, answer, &self.log) {
@@ -108,8 +109,7 @@ impl<L: Log> Depot<L> {
                 }
             }
             HubToDepot::MoreCopies => self.fetcher.more_in_reach(conn),
-            HubToDepot::NextChunk => self.archiver.chunk_taken(conn),
-            HubToDepot::WantPiece { after, to } => self.hear_piece_wanted(conn, (after, to)),
+            HubToDepot::WantForArchive(wanted) => self.supplier.ask(now.mono, (conn, Purpose::Archive), wanted),
             HubToDepot::Archived(archived) => self.hear_archived(conn, archived),
         }
         Ok(())

@@ -93,6 +93,8 @@ pub(super) struct Parents {
     served_at: Mono,
     /// It is fetching from hubs that it has no other use for, and keeps those links until then.
     fetches_until: Mono,
+    /// The hub that its covered data last came through, if that is another than welcomed it.
+    came_through: Option<String>,
     /// It has yet to answer its last welcome, as while it fetches. It says often that it is alive, so that it is left where it is.
     owes_answer: bool,
 }
@@ -112,6 +114,7 @@ impl Parents {
             turn_at: fall_back_at,
             served_at: Mono::LONG_AGO,
             fetches_until: Mono::LONG_AGO,
+            came_through: None,
             owes_answer: false,
         }
     }
@@ -150,7 +153,8 @@ impl Parents {
         };
         let is_untried =
             |&hub: &usize| self.hubs[hub].dialled_at < since && self.links.values().all(|link| link.hub != hub);
-        if let Some(hub) = (0..self.hubs.len().min(NEAREST)).find(is_untried)
+        let last = self.hubs.iter().position(|hub| Some(&hub.route.name) == self.came_through.as_ref());
+        if let Some(hub) = last.into_iter().chain(0..self.hubs.len().min(NEAREST)).find(is_untried)
             && !self.links.values().any(|link| link.hub > 0 && is_connecting(link))
         {
             self.dial(mono, hub, out);
@@ -198,9 +202,10 @@ impl Parents {
             DepotToHub::Relayed(_) | DepotToHub::Pending { .. } => false,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
             DepotToHub::Fetch(_) | DepotToHub::Totals(_) => false,
-            DepotToHub::Tell { .. } | DepotToHub::Rejections { .. } | DepotToHub::Archive(_) | DepotToHub::Echo(_) => {
-                false
-            }
+            DepotToHub::Tell { .. }
+            | DepotToHub::Rejections { .. }
+            | DepotToHub::ForArchive(_)
+            | DepotToHub::Echo(_) => false,
         };
         self.owes_answer &= !matches!(message, DepotToHub::Opening { .. } | DepotToHub::Lost { .. });
         // These come after much reading of the log, so they leave later than `mono` by an unknown time.
@@ -342,6 +347,7 @@ impl Parents {
     /// Makes a link the active one. The hub of the last is told that its session is over.
     pub fn welcomed(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, out: &mut Outbox) {
         (self.tuning, self.owes_answer) = (welcome.tuning, true);
+        self.came_through = welcome.came_through.clone().or(self.came_through.take());
         self.learn_home(&welcome.home, Some(conn));
         let last = self.active.replace(conn);
         self.links.entry(conn).and_modify(|link| link.told = Need::Standby);

@@ -68,7 +68,7 @@ impl<L: Log> Depot<L> {
         };
         let Some(fetched) = self.fetcher.take(fetch) else { return Ok(Rebuilding::Fetching) };
         self.enter(Standing::Unchecked);
-        let Some((base, batches)) = self.replayable(fetched)? else {
+        let Some((base, batches)) = replayable(&self.log, fetched)? else {
             self.holes.add(now.mono, mark);
             return self.rebuild(now, cursor);
         };
@@ -92,22 +92,6 @@ impl<L: Log> Depot<L> {
             ControlFlow::Break(())
         })?;
         Ok(has_had)
-    }
-
-    /// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.
-    pub(super) fn replayable(&self, fetched: Fetched) -> io::Result<Option<(Base, Vec<Batch>)>> {
-        let Fetched { shared, totals, stretches, holes } = fetched;
-        let base = match (shared, totals) {
-            (Some(time), _) => Some(self.log.base_at(time)?),
-            (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
-            _ => holes.is_empty().then(Base::default),
-        };
-        let found = match base {
-            Some(base) => Some((base, stretches.into_iter().flat_map(|stretch| stretch.batches).collect())),
-            None => from_first_break(stretches),
-        };
-        // Only a false copy does not add up, and that is as good as none.
-        Ok(found.filter(|(base, batches): &(Base, Vec<Batch>)| base.clone().advance(batches).is_ok()))
     }
 
     pub(super) fn rebase(&mut self, switch: Switch) -> io::Result<()> {
@@ -144,6 +128,22 @@ impl<L: Log> Depot<L> {
         (self.dead_end, self.has_logged_heard) = (None, false);
         self.begin_offering(promised);
     }
+}
+
+/// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.
+pub(super) fn replayable(log: &dyn Log, fetched: Fetched) -> io::Result<Option<(Base, Vec<Batch>)>> {
+    let Fetched { shared, totals, stretches, holes } = fetched;
+    let base = match (shared, totals) {
+        (Some(time), _) => Some(log.base_at(time)?),
+        (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
+        _ => holes.is_empty().then(Base::default),
+    };
+    let found = match base {
+        Some(base) => Some((base, stretches.into_iter().flat_map(|stretch| stretch.batches).collect())),
+        None => from_first_break(stretches),
+    };
+    // Only a false copy does not add up, and that is as good as none.
+    Ok(found.filter(|(base, batches): &(Base, Vec<Batch>)| base.clone().advance(batches).is_ok()))
 }
 
 /// Nothing after a break depends on what came before.

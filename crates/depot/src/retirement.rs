@@ -13,6 +13,7 @@ use tiertrack_query::{Log, Sensor, SensorNo};
 
 use super::Depot;
 use tiertrack_protocol::message::{DepotToHub, Need};
+use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor, DepotConfig, Now};
 
 impl<L: Log> Depot<L> {
@@ -45,12 +46,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// Only the disk that the cursor was made from knows which readings counted.
-    pub(super) fn drain(
-        &mut self,
-        conn: Conn,
-        (cursor, restore_id): (Cursor, u64),
-        sensors: &[String],
-    ) -> io::Result<()> {
+    pub(super) fn drain(&mut self, mono: Mono, conn: Conn, cursor: Cursor, sensors: &[String]) -> io::Result<()> {
         if self.session.is_some() || self.note.is_none() || cursor.time < 0 || !self.has_place(cursor).unwrap_or(false)
         {
             return Ok(());
@@ -62,8 +58,8 @@ impl<L: Log> Depot<L> {
             self.numbering.at_root(no).filter(is_same).or_else(|| by_name.get(&sensor.name).copied())
         };
         let keys = self.numbering.layout.sensors.iter().zip(0..=SensorNo::MAX).map(key).collect();
-        self.archiver.follow_roots(restore_id);
         self.archiver.drain(conn, cursor, keys);
+        self.send_legend(mono);
         Ok(())
     }
 }

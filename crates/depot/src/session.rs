@@ -316,7 +316,7 @@ impl Session {
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             ..old
         };
-        self.cursor.archival = archiver.archival(log, self.cursor);
+        self.cursor.archival = archiver.archival(self.cursor);
 
         // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
         // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.

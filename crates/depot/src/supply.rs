@@ -8,16 +8,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
+use tiertrack_protocol::archival::Supplied;
 use tiertrack_protocol::message::{DepotToHub, Wanted};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{BACKLOG_DELAYS_REPORT, CHUNK_EVERY, PIECE_RETRY, PIECE_TAKES, STALE_AFTER};
 use tiertrack_protocol::{Conn, Cursor};
-use tiertrack_query::{Batch, Extract, Log, Mark, Stretch, Time};
+use tiertrack_query::{Base, Batch, Extract, Log, Mark, Stretch, Time};
 use tiertrack_records::Packer;
 use tiertrack_records::fetch::{Totals, TotalsId, TotalsPart};
 
 use super::Depot;
 use super::pace::Pace;
+use super::snapshots::totals_to_bytes;
 
 /// A current depot's report carries about a second of its link. With a beat, and a piece ahead of it, that is half of the time for which the
 /// depot stays fresh.
@@ -27,9 +29,16 @@ const MEASURED_TOGETHER: usize = 64;
 /// A reading takes less than this even with a cold model, so a few need not be measured.
 const MOST_READING_BYTES: usize = 16;
 
+/// What a hub wants records for. The first goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    Archive,
+    Copy,
+}
+
 #[derive(Default)]
 pub(super) struct Supplier {
-    asked: BTreeMap<Conn, Wanted>,
+    asked: BTreeMap<(Conn, Purpose), Wanted>,
     next_at: Mono,
     /// The link that `pace` was measured on.
     measured: Conn,
@@ -46,7 +55,7 @@ pub(super) struct Supplier {
 
 impl Supplier {
     pub fn welcomed(&mut self, conn: Conn) {
-        self.asked.remove(&conn);
+        self.asked.retain(|asker, _| asker.0 != conn);
         self.measure(conn);
     }
 
@@ -56,11 +65,11 @@ impl Supplier {
         }
     }
 
-    pub fn ask(&mut self, mono: Mono, conn: Conn, wanted: Wanted) {
+    pub fn ask(&mut self, mono: Mono, asker @ (conn, _): (Conn, Purpose), wanted: Wanted) {
         if let Some((sent_at, _)) = self.piece.take_if(|piece| conn == self.measured && piece.1 == wanted.after) {
             self.pace.took(mono - sent_at);
         }
-        self.asked.insert(conn, wanted);
+        self.asked.insert(asker, wanted);
     }
 
     pub fn ask_for_totals(&mut self, mono: Mono, conn: Conn, rest: Option<(TotalsId, u32)>) {
@@ -92,23 +101,31 @@ impl Supplier {
 impl<L: Log> Depot<L> {
     /// Answers a hub that has asked for records. Returns when to call again.
     pub(super) fn supply_if_due(&mut self, mono: Mono) -> Mono {
+        let archived_on = self.archive_link();
         let Depot { supplier, parents, session, .. } = self;
-        supplier.asked.retain(|&conn, _| parents.has(conn));
+        supplier.asked.retain(|asker, _| parents.has(asker.0));
         // The uplink is for the hub that it reports to, and there for a backlog's entries first.
-        let may_answer = |conn: Conn| session.as_ref().is_none_or(|it| it.conn == conn && !it.is_uploading());
-        let Some((&conn, &wanted)) = supplier.asked.iter().find(|(conn, _)| may_answer(**conn)) else {
+        let may_answer = |(conn, purpose): (Conn, Purpose)| {
+            session.as_ref().is_none_or(|it| it.conn == conn && !it.is_uploading())
+                && (purpose == Purpose::Copy || Some(conn) == archived_on)
+        };
+        let Some((&(conn, purpose), &wanted)) = supplier.asked.iter().find(|(asker, _)| may_answer(**asker)) else {
             return self.supply_totals_if_due(mono);
         };
         if mono < supplier.next_at {
             return supplier.next_at;
         }
         supplier.measure(conn);
-        match extract(&self.log, wanted, Some(supplier.pace.bytes)) {
-            Ok(extract) => {
-                supplier.asked.remove(&conn);
-                supplier.piece = (extract.to < wanted.to).then_some((mono, extract.to));
+        match answer(&self.log, purpose, wanted, supplier.pace.bytes) {
+            Ok(supplied) => {
+                supplier.asked.remove(&(conn, purpose));
+                supplier.piece = (supplied.records.to < wanted.to).then_some((mono, supplied.records.to));
                 supplier.next_at = mono + CHUNK_EVERY;
-                parents.send(mono, conn, DepotToHub::Records(extract), &mut self.out);
+                let message = match purpose {
+                    Purpose::Archive => DepotToHub::ForArchive(supplied),
+                    Purpose::Copy => DepotToHub::Records(supplied.records),
+                };
+                parents.send(mono, conn, message, &mut self.out);
             }
             Err(error) => {
                 supplier.next_at = mono + PIECE_RETRY;
@@ -139,8 +156,30 @@ impl<L: Log> Depot<L> {
     }
 
     fn confirmed_totals(&self) -> Option<Totals> {
-        None
+        let (evaluator, cursor) = self.snapshots.at_or_before(self.confirmed)?;
+        let totals = Some(totals_to_bytes(*cursor, &evaluator.save()));
+        let base = Base { totals, ..self.log.base_at(cursor.time).ok().filter(|base| base.tip.mark == cursor.mark())? };
+        (base.tip.mark.count > 0 && !base.tip.is_of_hole()).then(|| Totals {
+            time: base.time,
+            mark: base.tip.mark,
+            bytes: base.to_bytes(),
+        })
     }
+}
+
+/// The archive must know just where the log has gaps, so an answer for that ends at the start or the end of one.
+fn answer(log: &dyn Log, purpose: Purpose, wanted: Wanted, most_bytes: usize) -> io::Result<Supplied> {
+    let Wanted { after, to, .. } = wanted;
+    let gap = log.gaps().into_iter().find(|gap| purpose == Purpose::Archive && gap.to > after);
+    Ok(match gap {
+        Some(gap) if gap.after <= after => {
+            Supplied { records: Extract { after, to: to.min(gap.to), stretches: Vec::new() }, is_gone: true }
+        }
+        _ => {
+            let wanted = Wanted { to: gap.map_or(to, |gap| to.min(gap.after)), ..wanted };
+            Supplied { records: extract(log, wanted, Some(most_bytes))?, is_gone: false }
+        }
+    })
 }
 
 /// As much of what is wanted as packs into about `most_bytes`, and one message holds. It always has some, if there is any.

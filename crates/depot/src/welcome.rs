@@ -51,7 +51,7 @@ impl<L: Log> Depot<L> {
         }
         let config = self.with_known_branches(config);
         self.supplier.welcomed(conn);
-        self.archiver.welcomed(conn, &welcome);
+        self.archiver.welcomed(&welcome);
         let cursor = welcome.cursor;
         if self.is_copy() {
             self.enter(Standing::Unchecked);

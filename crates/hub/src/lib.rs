@@ -42,6 +42,7 @@ use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
 pub use self::enrolment::least_certificate_life;
 use self::fetch::Fetching;
+pub use self::fetch::{LookedUp, Rebuild, WalkId};
 use self::history::KeptHistory;
 use self::inquiries::PendingInquiry;
 use self::relay::Relay;
@@ -310,6 +311,7 @@ impl Hub {
         self.resume_members();
         self.send_enrolment();
         self.send_archive_news();
+        self.send_values();
         self.send_last_words();
         let relay_at = self.relay_if_due();
         let (suspects, watch_at) = self.watch.tend(self.clock, &mut self.out);
@@ -343,7 +345,7 @@ impl Hub {
     fn hear_root(&mut self, conn: Conn, message: RootToHub) {
         match message {
             RootToHub::Refused => {}
-            RootToHub::WantValues(_) => {}
+            RootToHub::WantValues(want) => self.hear_values_wanted(want),
             RootToHub::Enrolled(replies) => self.enrolment.hear_replies(replies),
             RootToHub::FactsTaken => self.enrolment.facts_taken(),
             RootToHub::Drain(drain) => self.drain(*drain),

@@ -5,8 +5,8 @@
 //! carry on. At worst it stores a piece again, which the archive keeps twice and reads once.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{SensorNo, Time};
-use tiertrack_series::{Fleets, Piece};
+use tiertrack_query::{Extract, SensorNo, Time};
+use tiertrack_series::Fleets;
 
 use crate::answers::Unarchived;
 
@@ -16,30 +16,28 @@ pub type SensorKeys = Option<Vec<Option<SensorNo>>>;
 /// What a hub needs to know to archive a depot's log from its own copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Legend {
-    /// Up to this log time, a reset may have made what counts differ from what was logged. The hub must ask for that.
-    pub differs_to: Option<Time>,
-    /// The depot has readings from just after this log time that the archive has passed over. Any ask will bring those first.
-    pub owes_after: Option<Time>,
     pub fleets: Fleets,
     pub keys: SensorKeys,
 }
 
-/// A piece that a hub has asked a depot for. It may end sooner, or be an earlier one that the depot owes the archive.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The log times that are later than the first, up to and including the second.
+pub type Times = (Time, Time);
+
+/// The start of what a hub has asked a depot for, since its own copy lacks that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Supplied {
-    pub piece: Piece,
-    pub keys: SensorKeys,
-    /// From the first to the last of the log times at which it lacks readings that are known to have been logged.
-    pub missed: Option<(Time, Time)>,
+    /// They are an unbroken run of the log.
+    pub records: Extract,
+    /// Or else the depot does not have those log times either.
+    pub is_gone: bool,
 }
 
 /// The archive accounts for every log time up to `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Archived {
     pub to: Time,
-    /// The log times of the piece that has just been stored, if the depot supplied that, and its [`Supplied::missed`].
-    pub supplied: Option<(Time, Time)>,
-    pub missed: Option<(Time, Time)>,
+    /// The last that it has had to do without, unless that has turned up.
+    pub missed: Option<Times>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +52,20 @@ pub struct Archival {
 
 impl Archival {
     pub const NONE: Archival = Archival { to: -1, is_on: false, missed: None };
+
+    pub fn archived(self) -> Archived {
+        Archived { to: self.to, missed: self.missed.map(|it| (it.from - 1, it.to)) }
+    }
+
+    /// Takes a hub's word, for a cursor at `time`. A loss that has only narrowed is no news.
+    pub fn hear(&mut self, Archived { to, missed }: Archived, time: Time) {
+        let shown = |(after, to): Times| {
+            let (from, to) = (after.saturating_add(1).max(0), to.min(time));
+            let known = self.missed.filter(|known| known.from <= from && to <= known.to);
+            (from <= to).then(|| Unarchived { from, to, noticed_at: known.map_or(time, |known| known.noticed_at) })
+        };
+        (self.to, self.missed) = (self.to.max(to.min(time)), missed.and_then(shown));
+    }
 
     /// Whether it can be part of a cursor at `time`.
     pub fn fits(self, time: Time) -> bool {

@@ -19,6 +19,7 @@ pub mod credit;
 pub mod cursor;
 pub mod depot_config;
 pub mod enrolment;
+pub mod fetch;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
 pub mod history;

@@ -10,7 +10,7 @@ use tiertrack_query::{
 use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
 
-use crate::archival::{Archived, Legend};
+use crate::archival::{Archived, Legend, Supplied};
 use crate::cursor::LostRange;
 use crate::enrolment::{self, NodeFacts, RequestId};
 use crate::history::{Block, Head};
@@ -74,8 +74,8 @@ pub enum DepotToHub {
         id: u64,
         rejections: Rejections,
     },
-    /// Answers [`HubToDepot::WantPiece`]. Unless it is the last, it is answered with [`HubToDepot::NextChunk`].
-    Archive(Chunk),
+    /// Answers [`HubToDepot::WantForArchive`].
+    ForArchive(Supplied),
     /// Part of the next report, which is a backlog that the hub should stage. It comes `after` so many of its entries and
     /// events. Answered with [`HubToDepot::NextPiece`] and a heartbeat.
     Piece {
@@ -123,14 +123,6 @@ pub struct Wanted {
     pub to: Time,
     /// Those whose marks count no more than this are left out. It carries on from an extract that ended within a log time.
     pub skip: u64,
-}
-
-/// Part of a [`crate::archival::Supplied`], in postcard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Chunk {
-    pub is_first: bool,
-    pub is_last: bool,
-    pub bytes: Vec<u8>,
 }
 
 /// What a depot wants of the hub at the other end of an idle link. The digest is of the config that it has.
@@ -196,12 +188,10 @@ pub enum HubToDepot {
     Copy,
     /// In place of a welcome: the root says that this depot has been retired from the fleet.
     Retired,
-    NextChunk,
     Archived(Archived),
     /// Follows [`HubToDepot::Retired`]: pieces will be asked for, up to the root's last cursor.
     Drain {
         cursor: Box<Cursor>,
-        restore_id: u64,
         /// As in the root's [`Drain`].
         sensors: Arc<[String]>,
     },
@@ -212,6 +202,8 @@ pub enum HubToDepot {
     Challenge(Mono),
     /// Answered with one [`DepotToHub::Records`], on any link. It replaces any that has yet to be, and a welcome cancels it.
     WantRecords(Wanted),
+    /// The same for the archive, which does not wait for the copy's asks.
+    WantForArchive(Wanted),
     /// For new totals, or for those with this id from this offset.
     WantTotals(Option<(TotalsId, u32)>),
     Fetched {
@@ -220,11 +212,6 @@ pub enum HubToDepot {
     },
     /// More may be within this hub's reach than when the depot last fetched from it.
     MoreCopies,
-    /// For the archive, the readings that count with `after < logged_at <= to`. It replaces any earlier ask.
-    WantPiece {
-        after: Time,
-        to: Time,
-    },
     Relayed(Relayed),
 }
 

@@ -1,66 +1,28 @@
 //! What is handed to the archive: a stretch of one depot's log that the root has confirmed.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Batch, Facts, Mark, Reading, Record, Time, Version};
-use tiertrack_range::adaptive::Coder;
-use tiertrack_records::BatchCoder;
 
-use crate::{Malformed, Ranges};
+use crate::Ranges;
 
 /// The most lost stretches in one piece, which bounds the memory of whoever merges or reads it.
 pub const MOST_STRETCHES: usize = 1024;
 /// A piece ends at the first new log time after this many records: 40 minutes of a Coldway depot.
 pub const PIECE_RECORDS: usize = 100_000;
-/// Several times that, with the largest batch that a depot can log.
-const MOST_RECORDS: usize = 2 << 20;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Piece {
     /// It accounts for the log times that are later than `after`, up to and including `to`.
     pub after: Time,
     pub to: Time,
     /// The parts of that stretch that nobody in reach has.
     pub lost: Ranges,
-    /// The marks before and after its records. `None` if those are not simply a run of the log, but the readings that count after
-    /// a reset or damage.
+    /// The marks before and after its records. `None` if it has none, and they are not known.
     pub marks: Option<(Mark, Mark)>,
     pub fleets: Fleets,
-    pub records: Records,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Records {
-    /// By [`tiertrack_records::pack`], as a depot sends them. Nothing vouches for the bytes.
-    Packed(Vec<u8>),
-    #[serde(skip)]
-    Plain(Vec<Batch>),
-}
-
-impl Default for Records {
-    fn default() -> Records {
-        Records::Plain(Vec::new())
-    }
-}
-
-impl Records {
-    pub fn batches(&self) -> Result<Cow<'_, [Batch]>, Malformed> {
-        let bytes = match self {
-            Records::Plain(batches) => return Ok(batches.into()),
-            Records::Packed(bytes) => bytes,
-        };
-        let (mut coder, mut model) = (Coder::reader(bytes.clone()), BatchCoder::default());
-        let (mut batches, mut allowance) = (Vec::new(), MOST_RECORDS);
-        loop {
-            match model.code(&mut coder, &Batch::default(), &mut allowance).ok().filter(|_| !coder.overran()) {
-                None => return Err(Malformed),
-                Some(batch) if batch.is_empty() => return Ok(batches.into()),
-                Some(batch) => batches.push(batch),
-            }
-        }
-    }
+    pub batches: Vec<Batch>,
 }
 
 /// The readings that count in a batch: those in order, and then the late ones.

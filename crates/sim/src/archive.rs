@@ -13,7 +13,7 @@ use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Batch, DepotId, Mark, Millis, Reading, Stretch, Time, Version};
 use tiertrack_records::fetch::{Answer, End, Totals, by_boot};
-use tiertrack_series::{Ranges, Records, Upload, readings_in};
+use tiertrack_series::{Ranges, Upload, readings_in};
 use tiertrack_store::{Limits, MemoryDisk, Origins};
 
 use super::action::Action;
@@ -72,7 +72,7 @@ pub struct Store {
     /// Readings that were checked to be stored, and that were excused.
     pub found: u64,
     pub excused: u64,
-    /// Readings that a hub had to ask their depot for.
+    /// Records that a hub had to ask their depot for.
     pub supplied: u64,
     /// The depot, sensor and time of each reading that was stored, in a world with a checker of its own.
     pub named: HashSet<(usize, String, Time)>,
@@ -201,7 +201,7 @@ impl World {
     fn shelve(&mut self, Upload { depot, sensors, piece }: &Upload) -> Result<()> {
         self.note(format_args!("{depot} is stored from {} to {}, less {:?}", piece.after, piece.to, piece.lost));
         let number: usize = depot[1..].parse()?;
-        let batches = piece.records.batches()?;
+        let batches = &piece.batches;
         let name_of = |reading: Reading| {
             let name = sensors.get(usize::from(reading.sensor)).filter(|name| !name.is_empty());
             name.context("the archive has a sensor with no name")
@@ -236,10 +236,9 @@ impl World {
                 batch.logged_at
             );
             shelf.stored.insert(reading);
-            self.store.supplied += u64::from(matches!(piece.records, Records::Packed(_)));
         }
         if let Some((parent, end)) = piece.marks.filter(|_| is_judged) {
-            let lines = Vec::from_iter(lines_from(parent, &batches));
+            let lines = Vec::from_iter(lines_from(parent, batches));
             ensure!(
                 batches.iter().fold(parent, Mark::after) == end,
                 "a piece does not end at its mark: {depot} {end:?}"

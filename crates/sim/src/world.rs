@@ -458,7 +458,11 @@ impl World {
         let verdict = self.ingress.count(self.now, hub, metered, &effects.actions).and(saved);
         self.unless_lied_to(verdict)?;
         self.start_writes(hub);
-        self.perform(Node::Hub(hub), effects)
+        self.perform(Node::Hub(hub), effects)?;
+        let Relay { process: Some(process), clock, .. } = &mut self.relays[hub] else { return Ok(()) };
+        let Some(hub::Rebuild { want, fetched }) = process.next_rebuild() else { return Ok(()) };
+        let effects = process.rebuilt(clock.now(self.now), &want, tiertrack_depot::values_from_copy(&want, fetched));
+        self.perform_at_hub(hub, &Arrival::Tick, effects)
     }
 
     pub fn survives_its_write(&mut self, depot: usize) -> bool {
@@ -481,6 +485,7 @@ impl World {
                 for message in self.reports.read(node, &effect) {
                     match message {
                         DepotToHub::Report(report) => self.note_report(node, depot, &report)?,
+                        DepotToHub::ForArchive(it) => self.store.supplied += it.records.len() as u64,
                         DepotToHub::Lost { .. } => self.note_giving_up(node)?,
                         _ => {}
                     }

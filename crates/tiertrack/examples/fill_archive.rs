@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
-use tiertrack_archive::{Archive, Compactor, Piece, Records, Upload};
+use tiertrack_archive::{Archive, Compactor, Piece, Upload};
 use tiertrack_query::{Batch, Mark, Reading};
 
 const MINUTE: i64 = 60_000;
@@ -68,7 +68,6 @@ fn upload(trace: &mut DepotTrace, depot: &str, after: i64, to: i64) -> Upload {
         batches.push(Batch::of_readings(time + rand::random_range(1..30), 1, readings.collect()));
     }
     let mark = |time: i64| Mark { count: time as u64 / 1000 * names.len() as u64, boot: 1 };
-    let piece =
-        Piece { after, to, marks: Some((mark(after), mark(to))), records: Records::Plain(batches), ..Piece::default() };
+    let piece = Piece { after, to, marks: Some((mark(after), mark(to))), batches, ..Piece::default() };
     Upload { depot: depot.into(), sensors: Arc::from(names), piece }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::SystemTime;
 
-use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Moves, Ranges, Records, Upload, Wanted};
+use tiertrack_archive::{Archive, Arrival, Compactor, Doubts, Moves, Ranges, Upload, Wanted};
 use tiertrack_query::Record;
 
 use crate::{HOUR, START, in_folder, readings, upload};
@@ -111,7 +111,7 @@ async fn store_departure(archive: &Archive, depot: &str, hour: i64) {
 
 /// The same upload, whose first batch releases the stays that had ended by that hour.
 fn releasing(hour: u32, mut upload: Upload) -> Upload {
-    let Records::Plain(batches) = &mut upload.piece.records else { panic!("it is packed") };
+    let batches = &mut upload.piece.batches;
     batches[0].others.push(Record::Release(hour));
     upload.piece.marks.iter_mut().for_each(|marks| marks.1.count += 1);
     upload

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use fastrand::Rng;
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
-use tiertrack_archive::{Archive, Compactor, Fleets, Piece, Records, Row, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Fleets, Piece, Row, Upload, Wanted};
 use tiertrack_query::{Batch, Doubt, Heard, Mark, Reading, Record, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, Totals, TotalsPart};
 use tiertrack_series::readings_in;
@@ -59,8 +59,7 @@ impl Log {
 
     pub fn upload(&self, after: Time, to: Time) -> Upload {
         let (marks, fleets) = (Some((self.mark_at(after), self.mark_at(to))), Fleets(vec![(0, 1), (RELABELLED, 8)]));
-        let piece =
-            Piece { after, to, marks, fleets, records: Records::Plain(self.between(after, to)), ..Piece::default() };
+        let piece = Piece { after, to, marks, fleets, batches: self.between(after, to), ..Piece::default() };
         Upload { depot: "d1".into(), sensors: SENSORS.map(String::from).into(), piece }
     }
 

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Archive, Location, Piece, Point, Records, Result, Upload, Wanted};
+use tiertrack_archive::{Archive, Location, Piece, Point, Result, Upload, Wanted};
 use tiertrack_query::{Batch, Mark, Reading, SensorNo};
 
 const HOUR: i64 = 3_600_000;
@@ -41,8 +41,8 @@ fn upload(depot: &str, sensors: &[&str], hours: Range<i64>) -> Upload {
     let batches = (0..series.first().map_or(0, Vec::len)).map(batch).collect();
     let mark = |hour: i64| Mark { count: hour as u64 * 60 * sensors.len() as u64, boot: 1 };
     let (after, to) = (if hours.start == 0 { -1 } else { START + hours.start * HOUR }, START + hours.end * HOUR);
-    let (marks, records) = (Some((mark(hours.start), mark(hours.end))), Records::Plain(batches));
-    let piece = Piece { after, to, marks, records, ..Piece::default() };
+    let marks = Some((mark(hours.start), mark(hours.end)));
+    let piece = Piece { after, to, marks, batches, ..Piece::default() };
     Upload { depot: depot.into(), sensors: sensors.iter().map(|&name| name.into()).collect(), piece }
 }
 

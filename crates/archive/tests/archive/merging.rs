@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tiertrack_archive::{Archive, Compactor, Ranges, Records, Wanted};
+use tiertrack_archive::{Archive, Compactor, Ranges, Wanted};
 
 use crate::{HOUR, START, expected, files, in_folder, problems, record, upload};
 
@@ -155,7 +155,7 @@ async fn a_malformed_piece_is_refused_and_spoils_no_other() {
     let archive = in_folder(folder.path());
     let (mut unknown_sensor, mut cut) = (upload("d2", &["b", "c"], 0..1), upload("d3", &["d"], 0..1));
     unknown_sensor.sensors = ["b".into()].into();
-    cut.piece.records = Records::Packed(tiertrack_records::pack(&*cut.piece.records.batches().unwrap())[..10].into());
+    cut.piece.batches.pop();
     let (mut wrong_mark, mut outside) = (upload("d4", &["e"], 0..1), upload("d5", &["f"], 0..2));
     wrong_mark.piece.marks.iter_mut().for_each(|marks| marks.1.count += 1);
     outside.piece.to -= HOUR;

@@ -1,70 +1,34 @@
 //! Fetching the log back from the copies that hubs and the archive hold.
 //!
-//! Any hub answers a depot about its own log, on any link and with no session. `walk` knows what one fetch must ask next, and
+//! Any hub answers a depot about its own log, on any link and with no session. A [`Walk`] knows what one fetch must ask next, and
 //! `tries` whom to ask, and when nobody in reach has it. `strays` looks for what those copies hold off the log.
 //!
 //! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead.
 
-mod overlap;
 mod strays;
 mod tries;
-mod walk;
 
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::fetch::Walk;
+pub use tiertrack_protocol::fetch::{Fetched, Hole, Want};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{DepotToHub, Fetch};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, REDIAL_EVERY};
 use tiertrack_protocol::validate::{Fault, check_answer};
-use tiertrack_query::{Log, Mark, Stretch, Time};
+use tiertrack_query::{Log, Stretch, Time};
+use tiertrack_records::fetch::Answer;
 pub use tiertrack_records::fetch::Totals;
-use tiertrack_records::fetch::{Answer, End};
 
 use self::strays::Strays;
 use self::tries::Tries;
-use self::walk::Walk;
 use super::pace::Pace;
 use super::parents::Parents;
 
 /// A depot that can report dials other hubs for what it lacks no more often. Those handshakes come to about 25 kB.
 const LOOK_FURTHER_EVERY: Duration = Duration::from_secs(3600);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Want {
-    /// The log that had this mark at this time, back to where it meets this disk's, or else to its newest totals, or to its start.
-    /// It stops at a hole.
-    Rebuild { end: Mark, time: Time },
-    /// The same from the end of a gap in this disk's log, so any totals are from before `time`.
-    Gap { end: Mark, time: Time },
-    /// Of the log that ends at a mark, the batches with `after < logged_at <= to`. With `own_times`, only those that have a reading
-    /// from the first of those to the second. It goes on past a hole where it can.
-    Records { end: Mark, after: Time, to: Time, own_times: Option<(Time, Time)> },
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Fetched {
-    /// The stretches carry on from this disk's log at this log time.
-    pub shared: Option<Time>,
-    /// Or from these.
-    pub totals: Option<Totals>,
-    /// In log order. What was logged together may come as several batches.
-    pub stretches: Vec<Stretch>,
-    /// In log order.
-    pub holes: Vec<Hole>,
-}
-
-/// Records that nobody in reach holds. They have `after < logged_at <= to`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hole {
-    /// The mark of the last.
-    pub end: Mark,
-    pub after: Time,
-    pub to: Time,
-    /// Where the same log can be fetched from again, if anywhere.
-    pub earlier: Option<End>,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FetchId(u32);
@@ -147,7 +111,7 @@ impl Fetcher {
         };
         check_answer(ask, &answer)?;
         let is_piece = !matches!(&answer, Answer::Records(traced) if traced.is_empty());
-        if walk.take(answer, log) {
+        if walk.take(answer, Some(log)) {
             tries.note_progress();
             if self.source.replace(conn) != Some(conn) {
                 self.pace = Pace::default();

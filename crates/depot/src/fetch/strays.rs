@@ -7,13 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::fetch::Walk;
+use tiertrack_protocol::fetch::overlap::{Marks, drop_shared, marks_in, marks_in_log};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{FETCH_ELSEWHERE, LONGEST_SEARCH};
 use tiertrack_query::{Log, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, End};
 
-use super::overlap::{Marks, drop_shared, marks_in, marks_in_log};
-use super::walk::Walk;
 use super::{FetchId, Fetched, Fetcher, Want};
 
 /// A longer stray is offered in parts of about so many records, newest first.
@@ -96,10 +96,7 @@ impl Strays {
     }
 
     fn is_settled(&self, End { mark, time }: End, log: &dyn Log) -> bool {
-        let is_past = |it: &tiertrack_query::Mark| it.boot == mark.boot && it.count >= mark.count;
-        mark.count <= self.settled.get(&mark.boot).copied().unwrap_or(0)
-            || is_past(&log.tip().mark)
-            || marks_in_log(log, time, time).values().any(is_past)
+        mark.count <= self.settled.get(&mark.boot).copied().unwrap_or(0) || log.holds(mark, time).unwrap_or(false)
     }
 
     fn settle(&mut self, End { mark, .. }: End) {

@@ -1,13 +1,15 @@
-//! A hub's side of the archive. `pieces` gathers what is to be stored, and `progress` has how far each depot has got.
+//! A hub's side of the archive. `pieces` gathers what is to be stored, `sources` gets each piece, and `progress` has how far each depot has got.
 //!
 //! The roots say which archive is the network's. The driver stores in no other, so a hub that has the wrong one, or was
 //! given none by mistake, is to its depots one whose archive is down.
 
 mod pieces;
 mod progress;
+mod sources;
 
 use std::collections::BTreeMap;
 
+use tiertrack_protocol::archival::Archived;
 use tiertrack_protocol::inquiry::{Sample, Stretches};
 use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::timing::ARCHIVE_EVERY;
@@ -16,9 +18,7 @@ use tiertrack_query::{DepotId, Time, Version};
 use tiertrack_records::fetch::{Answer, Ask, Totals};
 use tiertrack_series::{Moves, Upload};
 
-pub(crate) use self::pieces::Inbox;
 use self::pieces::Pieces;
-use self::progress::Times;
 use super::Hub;
 use crate::fetch::Holder;
 
@@ -76,8 +76,8 @@ pub struct Recorded {
 pub(super) struct Archiving {
     pub requests: Vec<ArchiveRequest>,
     pieces: Pieces,
-    /// What the root has yet to hear of retired depots: how far each is stored, and from its first loss to its last.
-    drained: BTreeMap<DepotId, (Time, Option<Times>)>,
+    /// What the root has yet to hear of retired depots.
+    drained: BTreeMap<DepotId, Archived>,
     /// The restore id and fleet of the moves that are being stored, and of those that the root has yet to hear are.
     storing_moves: Option<(u64, Version)>,
     stored_moves: Option<((u64, Version), bool)>,
@@ -126,7 +126,7 @@ impl Hub {
             self.uplink.send(&HubToRoot::OfferArchive(id), &mut self.out);
         }
         let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());
-        if let Some((depot, (to, lost))) = archive.and_then(|archive| archive.drained.pop_first()) {
+        if let Some((depot, Archived { to, missed: lost })) = archive.and_then(|archive| archive.drained.pop_first()) {
             self.uplink.send(&HubToRoot::Drained { depot, to, lost }, &mut self.out);
         }
         let archive = self.archive.as_mut().filter(|_| self.stream.is_some() && self.uplink.is_free());

@@ -32,7 +32,7 @@ pub(crate) use self::watched::{Ack, Want};
 pub(crate) use self::watchers::Push;
 use self::watchers::{Tip, Watcher};
 use crate::Hub;
-use crate::fetch::{Holder, SearchId};
+use crate::fetch::{Holder, SearchId, WalkId};
 use crate::watch::Heard;
 
 /// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms.
@@ -91,7 +91,7 @@ enum Purpose {
     Archive(RequestId),
     KeepTotals,
     /// To keep a piece of the refill with this number.
-    KeepRefilled(u64),
+    KeepRefilled(WalkId),
     /// For a search of this hub's own, or of the hub at this link.
     Fetch(Option<Conn>, SearchId),
 }
@@ -171,7 +171,7 @@ impl Hub {
         }
         match purpose {
             Purpose::Tips | Purpose::KeepTotals => {}
-            Purpose::KeepRefilled(id) => self.refill_on(id, is_written),
+            Purpose::KeepRefilled(id) => self.walk_on(id, is_written),
             Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::NOTHING)),
             Purpose::Fetch(Some(conn), id) => self.answer_peer(conn, id, answer.unwrap_or(Answer::NOTHING)),
             Purpose::Keep(id) => self.hear_kept(id, None, is_written),
@@ -210,7 +210,7 @@ impl Hub {
         self.copy.name.is_some()
     }
 
-    pub(crate) fn keep_refilled(&mut self, id: u64, depot: String, stretches: Vec<Stretch>) {
+    pub(crate) fn keep_refilled(&mut self, id: WalkId, depot: String, stretches: Vec<Stretch>) {
         let write = Write { depot, origin: None, stretches, totals: None };
         self.copy.request(self.clock, Purpose::KeepRefilled(id), Request::Write(write));
     }

@@ -212,6 +212,11 @@ impl Hub {
         member.is_some_and(|member| Some(&member.home().name) == self.copy.name.as_ref())
     }
 
+    /// Call when another hub has come within reach. It may have what no depot could give.
+    pub(crate) fn survey_again(&mut self) {
+        self.copy.turns.values_mut().flat_map(|turn| &mut turn.session).for_each(Session::survey_again);
+    }
+
     /// Other hubs have given what they have of what a survey found to be lacking.
     pub(crate) fn hear_refilled(&mut self, conn: Conn, number: u32) {
         if let Some(session) = self.session(conn).filter(|session| session.number == number) {
@@ -219,6 +224,7 @@ impl Hub {
             self.survey_if_due(conn);
             let depot = self.links[&conn].name().to_owned();
             self.have_watchers_check(&depot);
+            self.mend_archive(&depot);
         }
     }
 

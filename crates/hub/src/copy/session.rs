@@ -36,6 +36,8 @@ pub(super) struct Session {
     /// Not on this hub's disk. Each is asked for once.
     lacking: Ranges,
     survey: Survey,
+    /// The last one found something lacking.
+    was_lacking: bool,
     refill: Refill,
     /// The depot has been asked, and its answer is not yet on a disk.
     asked: Option<Wanted>,
@@ -68,7 +70,7 @@ enum Refill {
 /// When the depot will be asked for some records that the copy lacks.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Fetch {
-    /// It is sending those, or later ones that the copy needs in order to trace them.
+    /// It is sending those, or later ones that the copy needs in order to trace them. Or this hub's watchers are about to dial it.
     Now,
     /// After older ones, or once a disk works.
     Later,
@@ -111,6 +113,7 @@ impl Session {
             writing: Ranges::default(),
             lacking: Ranges::default(),
             survey: Survey::Due,
+            was_lacking: false,
             refill: Refill::None,
             asked: None,
             is_answered: false,
@@ -125,6 +128,7 @@ impl Session {
         let is_wanted = |times: &Ranges| times.span().is_some_and(|span| span.1 > after);
         match self.asked {
             Some(asked) if asked.after >= after => Fetch::Now,
+            _ if matches!(self.refill, Refill::Due(_)) => Fetch::Now,
             _ if is_wanted(&self.uncopied) || is_wanted(&self.lacking) => Fetch::Later,
             _ if matches!(self.survey, Survey::Done { .. }) => Fetch::None,
             _ => Fetch::Later,
@@ -204,13 +208,19 @@ impl Session {
         self.uncopied = self.uncopied.without(&Ranges::of(after, to).without(&lacks));
         // What was dropped for room would only be dropped again.
         self.lacking = lacks.within(&Ranges::of(if trace.is_over_share { self.least_since } else { -1 }, to));
-        self.survey = Survey::Done { damaged };
+        (self.survey, self.was_lacking) = (Survey::Done { damaged }, !self.lacking.is_empty());
         self.refill = match self.refill {
             Refill::None | Refill::Due(_) if !self.lacking.is_empty() && !trace.is_over_share => {
                 Refill::Due(trace.lacks)
             }
             _ => Refill::None,
         };
+    }
+
+    pub fn survey_again(&mut self) {
+        if self.was_lacking && matches!(self.survey, Survey::Done { .. }) {
+            self.survey = Survey::Due;
+        }
     }
 
     pub fn take_refill(&mut self) -> Option<Vec<Lack>> {

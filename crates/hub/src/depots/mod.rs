@@ -15,8 +15,8 @@ use std::sync::Arc;
 use tiertrack_query::{DepotId, Time};
 
 use super::Hub;
-use super::archive::Inbox;
 use super::cohort::member::Member;
+use tiertrack_protocol::archival::Legend;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::io::PART_BYTES;
 use tiertrack_protocol::message::{
@@ -104,7 +104,8 @@ pub(crate) struct DepotLink {
     beat: i64,
     messages: (i64, u32),
     lent_at: Mono,
-    inbox: Inbox,
+    /// For the opening that follows it.
+    pub legend: Option<Legend>,
     /// It has asked what is held under its name, since it was last told that there may be more.
     pub has_fetched: bool,
     /// Encoded, and waiting for the next heartbeat.
@@ -155,10 +156,6 @@ impl DepotLink {
 
     pub fn speaks_for(&self, depot: DepotId) -> bool {
         self.depot == Some(depot)
-    }
-
-    pub fn inbox_mut(&mut self) -> &mut Inbox {
-        &mut self.inbox
     }
 
     pub fn is_reporting(&self) -> bool {
@@ -233,7 +230,7 @@ impl Hub {
             beat: -1,
             messages: (0, 0),
             lent_at: Mono::ZERO,
-            inbox: Inbox::default(),
+            legend: None,
             has_fetched: false,
             unsent: Vec::new(),
             encoder: Encoder::default(),
@@ -258,7 +255,7 @@ impl Hub {
             messages.into_iter().try_for_each(|(message, size)| {
                 let (total, earns) = match message {
                     DepotToHub::Report(_) => (&mut self.traffic.report, true),
-                    DepotToHub::Archive(_) | DepotToHub::Totals(_) | DepotToHub::Fetch(_) => {
+                    DepotToHub::ForArchive(_) | DepotToHub::Totals(_) | DepotToHub::Fetch(_) => {
                         (&mut self.traffic.other, false)
                     }
                     _ => (&mut self.traffic.other, true),
@@ -343,7 +340,7 @@ impl Hub {
             message => !matches!(
                 message,
                 DepotToHub::Tell { .. }
-                    | DepotToHub::Archive(_)
+                    | DepotToHub::ForArchive(_)
                     | DepotToHub::Legend(_)
                     | DepotToHub::Echo(_)
                     | DepotToHub::Fetch(_)
@@ -433,7 +430,7 @@ impl Hub {
                 link.depot.into_iter().for_each(|it| self.relay_up(it, message.clone()))
             }
             (DepotToHub::Legend(legend), _) => self.hear_legend(conn, legend)?,
-            (DepotToHub::Archive(chunk), _) => self.hear_chunk(conn, chunk)?,
+            (DepotToHub::ForArchive(supplied), _) => self.hear_supplied(conn, supplied)?,
             _ => {} // From before the latest welcome.
         }
         Ok(())

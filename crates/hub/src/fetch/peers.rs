@@ -43,6 +43,7 @@ impl Hub {
         let (asked, waiting, in_store) = Default::default();
         self.fetching.peers.insert(conn, Peer { watched, asked, waiting, in_store });
         self.tell_of_more_copies(None);
+        self.survey_again();
     }
 
     pub(crate) fn forget_peer(&mut self, conn: Conn) {

@@ -11,6 +11,7 @@ use tiertrack_protocol::validate::check_answer;
 use tiertrack_records::fetch::{Answer, Ask};
 use tiertrack_store::Origins;
 
+use super::WalkId;
 use crate::{ArchiveRequest, Hub};
 
 /// Reading the archive is slow and is paid for, so one depot may have only so many asks there.
@@ -21,7 +22,7 @@ pub(crate) type SearchId = u64;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Client {
     Depot(Conn, Fetch),
-    Refill(u64),
+    Walk(WalkId),
     /// To learn how old this hub's own totals of the depot are.
     Totals,
 }
@@ -156,10 +157,10 @@ impl Hub {
         }
     }
 
-    fn end_search(&mut self, Search { depot, ask, client, best, .. }: Search) {
+    fn end_search(&mut self, Search { depot, client, best, .. }: Search) {
         match client {
             Client::Depot(conn, fetch) => self.fetching.depots.note_found(depot, conn, fetch, best),
-            Client::Refill(id) => self.hear_refill(id, ask, best),
+            Client::Walk(id) => self.hear_step(id, best),
             Client::Totals => self.hear_own_totals(&depot, &best),
         }
     }

@@ -15,11 +15,11 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
         HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
-        HubToDepot::Archived(Archived { to, supplied, missed }) => {
-            let ends = supplied.iter().chain(missed).flat_map(|&(after, to)| [after, to]);
+        HubToDepot::Archived(Archived { to, missed }) => {
+            let ends = missed.iter().flat_map(|&(after, to)| [after, to]);
             require(ends.chain([*to]).all(is_time), "what it has archived is at no time")
         }
-        HubToDepot::WantRecords(Wanted { after, to, .. }) | HubToDepot::WantPiece { after, to } => {
+        HubToDepot::WantRecords(Wanted { after, to, .. }) | HubToDepot::WantForArchive(Wanted { after, to, .. }) => {
             require(is_time(*after) && is_time(*to) && after <= to, "it wants the records of no range of log time")
         }
         _ => Ok(()),

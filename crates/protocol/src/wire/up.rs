@@ -11,6 +11,7 @@ use super::slot::Purpose;
 use super::table::{Sort, Table};
 use super::trend::{Cursors, Trend};
 use super::{Format, Message, excursions, name};
+use crate::archival::Supplied;
 use crate::message::{
     Adoption, Applicant, DepotReport, DepotToHub, HubReport, HubToRoot, MemberReport, Membership, Presence, Request,
     Staging, Standby, Sync,
@@ -76,7 +77,9 @@ impl Format for DepotToHub {
     fn code(&mut self, coder: &mut Coder, model: &mut FromDepot) {
         let opening = DepotToHub::Opening { session: 0, values: BTreeMap::new(), silent: Silent::default() };
         let piece = DepotToHub::Piece { after: 0, entries: BTreeMap::new(), excursions: Vec::new() };
-        if !coder.variant([Self::blank(), opening, piece, DepotToHub::Records(Extract::default())], self) {
+        let (records, for_archive) =
+            (DepotToHub::Records(Extract::default()), DepotToHub::ForArchive(Supplied::default()));
+        if !coder.variant([Self::blank(), opening, piece, records, for_archive], self) {
             if matches!(self, DepotToHub::Hello { rank: 1.., .. }) {
                 coder.shrink(GUEST_COUNTERS);
             }
@@ -85,6 +88,10 @@ impl Format for DepotToHub {
         match self {
             DepotToHub::Report(report) => model.report(coder, report),
             DepotToHub::Records(extract) => model.wanted.get_or_insert_default().code(coder, None, extract),
+            DepotToHub::ForArchive(Supplied { records, is_gone }) => {
+                *is_gone = coder.is(Field::Flag, &[context!(Field::Records, 1)], *is_gone);
+                model.wanted.get_or_insert_default().code(coder, None, records);
+            }
             DepotToHub::Piece { after, entries, excursions: events } => {
                 coder.int(Field::Serial, &[5], 0, after);
                 model.values.spans(coder, Purpose::Entry, entries);

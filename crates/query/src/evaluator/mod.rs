@@ -119,6 +119,10 @@ impl Evaluator {
         self.floor
     }
 
+    pub fn layout(&self) -> &Layout {
+        &self.plan.layout
+    }
+
     pub fn time(&self) -> Time {
         self.time
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
-use tiertrack_protocol::answers::Unarchived;
+use tiertrack_protocol::archival::Archived;
 use tiertrack_protocol::message::{Drain, RootToHub};
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
 
@@ -62,12 +62,8 @@ impl State {
             return;
         }
         let cursor = &mut self.depots[depot as usize].reported.cursor;
-        let (mut archival, noticed_at) = (cursor.archival, cursor.time);
-        let news = lost.filter(|lost| archival.missed.is_none_or(|known| known.to < lost.1));
-        let missed = news.map(|(after, to)| Unarchived { from: after.saturating_add(1), to, noticed_at });
-        (archival.to, archival.missed) = (archival.to.max(to), missed.or(archival.missed));
-        if archival.fits(cursor.time) {
-            cursor.archival = archival;
+        if to >= cursor.archival.to {
+            cursor.archival.hear(Archived { to, missed: lost }, cursor.time);
         }
     }
 }

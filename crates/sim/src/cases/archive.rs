@@ -59,15 +59,13 @@ fn a_depot_trims_nothing_until_it_is_archived() {
 }
 
 #[test]
-fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_says_so() {
+fn a_full_disk_gives_up_a_little_of_what_is_not_archived_and_its_hub_archives_that() {
     let mut world = in_an_outage();
     after(&mut world, Action::FillDisk { depot: 0 }, 3000);
     after(&mut world, Action::FreeDisk { depot: 0 }, 60_000);
-    let (trimmed_to, told) = (trimmed_to(&mut world), world.shown.0.sources[0].unarchived);
+    let trimmed_to = trimmed_to(&mut world);
     assert!((EPOCH + 120_000..EPOCH + 250_000).contains(&trimmed_to), "{trimmed_to}");
-    assert_eq!(told.map(|told| told.to), Some(trimmed_to));
-    heal(&mut world);
-    assert_eq!((world.store.excused, world.unstored(0)), (0, 0));
+    assert_eq!((heal(&mut world).unarchived, world.store.excused, world.unstored(0)), (None, 0, 0));
 }
 
 #[test]
@@ -75,9 +73,29 @@ fn what_it_gave_up_is_lost_only_if_the_hub_loses_its_copy_too() {
     let mut world = in_an_outage();
     after(&mut world, Action::FillDisk { depot: 0 }, 3000);
     after(&mut world, Action::FreeDisk { depot: 0 }, 60_000);
+    let trimmed_to = trimmed_to(&mut world);
     lose_hub_disk(&mut world);
-    heal(&mut world);
+    assert_eq!(heal(&mut world).unarchived.map(|it| it.to), Some(trimmed_to));
     assert!(world.store.excused > 0);
+}
+
+#[test]
+fn what_the_archive_did_without_is_stored_when_a_disk_that_has_it_turns_up() {
+    let (depot, hub) = (Node::Depot(0), Node::Hub(0));
+    let old_hub_disk = [Action::Kill { node: hub }, Action::HubDisk { hub: 0, fault: DiskFault::Old }];
+    for turns_up in [&[Action::Restore { depot: 0 }][..], &old_hub_disk] {
+        let mut world = in_an_outage();
+        after(&mut world, Action::Kill { node: depot }, 5000);
+        after(&mut world, Action::Backup { depot: 0 }, 0);
+        after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Backup }, 0);
+        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        lose_hub_disk(&mut world);
+        after(&mut world, Action::Heal, 130_000);
+        assert!(world.shown.0.sources[0].unarchived.is_some() && world.unstored(0) > 0);
+
+        turns_up.iter().for_each(|&action| after(&mut world, action, 0));
+        assert_eq!((heal(&mut world).unarchived, world.unstored(0)), (None, 0), "{turns_up:?}");
+    }
 }
 
 fn lose_hub_disk(world: &mut World) {
@@ -127,14 +145,12 @@ fn all_that_was_covered_of_a_lost_disk_is_archived_from_the_copy() {
         after(&mut world, Action::Wipe { depot: 0 }, 0);
         after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
         let source = heal(&mut world);
-        let (reset_at, named) = (source.reset_at.unwrap(), source.unarchived.map(|it| (it.from, it.to)));
-        assert_eq!((named, world.unstored(0)), (Some((reset_at + 1, reset_at + 1)), 0));
+        assert_eq!((source.reset_at.is_some(), source.unarchived, world.unstored(0)), (true, None, 0));
     }
 }
 
 #[test]
-#[should_panic(expected = "covered readings are not archived")]
-fn known_issue_a_lost_disks_last_minute_is_not_archived_if_its_depot_is_reset_through_another_hub() {
+fn a_lost_disks_last_minute_is_archived_though_its_depot_comes_back_through_another_hub() {
     for wait in [100_000, 80_000, 130_000] {
         let mut world = World::new(Plan { has_archive: true, ..calm(2, 1) }, false).unwrap();
         world.run_for(wait).unwrap();
@@ -164,16 +180,15 @@ fn a_full_disk_gives_up_as_little_when_nothing_has_ever_been_archived() {
 }
 
 #[test]
-fn a_reset_that_leaves_the_disk_in_place_loses_only_what_was_damaged() {
+fn damage_to_what_was_covered_keeps_nothing_from_the_archive() {
     let mut world = in_an_outage();
     // The damage must fall in an open window, after the totals that were last saved.
     world.run_for(30_000).unwrap();
     after(&mut world, Action::Damage { depot: 0, percent: 99, batches: 1 }, 0);
     let source = heal(&mut world);
-    assert!(source.reset_at.is_some() && world.store.excused <= 3, "{} lost: {source:?}", world.store.excused);
+    assert_eq!((source.unarchived, world.store.excused, world.unstored(0)), (None, 0, 0));
 }
 
-/// After its first return it has readings that do not count, so the size of its log no longer proves which did.
 #[test]
 fn a_depot_that_is_brought_back_twice_and_restarted_archives_all_that_was_covered() {
     let (mut world, node) = (in_an_outage(), Node::Depot(1));
@@ -187,7 +202,7 @@ fn a_depot_that_is_brought_back_twice_and_restarted_archives_all_that_was_covere
     }
     heal(&mut world);
     let source = &world.shown.0.sources[1];
-    assert_eq!((world.oracle.truths[1].resets.len(), source.unarchived, world.store.excused), (2, None, 0));
+    assert_eq!((source.unarchived, world.store.excused), (None, 0));
 }
 
 #[test]
@@ -208,18 +223,16 @@ fn a_retired_depot_archives_all_that_was_covered() {
     }
 }
 
-/// The disk is lost and the roots go back to a backup, so only the hub still knows how far the depot was archived.
+/// The disk is lost and the roots go back to a backup, so only the hub and the archive have what followed that.
 #[test]
 fn restored_roots_do_not_take_archived_readings_for_lost() {
     let mut world = World::new(Plan { has_archive: true, ..calm(1, 2) }, false).unwrap();
     world.run_for(100_000).unwrap();
     after(&mut world, Action::BackupRoots, 200_000);
-    let archived_to = world.shown.0.sources[0].archived_to.unwrap();
     after(&mut world, Action::Wipe { depot: 0 }, 0);
     after(&mut world, Action::RestoreRoots, 0);
     after(&mut world, Action::Start { node: Node::Depot(0) }, 150_000);
-    let missed = world.shown.0.sources[0].unarchived;
-    assert!(missed.is_none_or(|it| it.from > archived_to), "the archive has some of these: {missed:?}");
+    assert_eq!(world.shown.0.sources[0].unarchived, None);
 }
 
 #[test]
@@ -234,7 +247,7 @@ fn a_retired_depot_archives_its_last_readings_after_a_restore() {
     assert_eq!((source.archived_to, source.unarchived), (source.covered_to, None));
 }
 
-/// The roots reset it as it is brought back, and it never hears of that.
+/// It never hears that it was brought back.
 #[test]
 fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
     let node = Node::Depot(1);
@@ -247,7 +260,6 @@ fn a_depot_that_is_retired_twice_while_it_is_away_archives_its_last_readings() {
         meanwhile.iter().for_each(|&action| after(&mut world, action, 20_000));
         after(&mut world, Action::Heal, 300_000);
         let source = &world.shown.0.retired[0];
-        assert!(source.reset_at.is_some());
         assert_eq!((source.archived_to, source.unarchived, world.unstored(1)), (source.covered_to, None, 0));
     }
 }

@@ -47,7 +47,7 @@ impl Lies for Inventions {
                 self.inventor.graft(&mut report.behind);
                 self.graft_on(&mut report.cursor);
             }
-            DepotToHub::Piece { .. } | DepotToHub::Archive(_) | DepotToHub::Legend(_) if is_rare_due => {
+            DepotToHub::Piece { .. } | DepotToHub::ForArchive(_) | DepotToHub::Legend(_) if is_rare_due => {
                 self.mutate(message)
             }
             _ => {}

@@ -1,4 +1,5 @@
 mod faults;
+mod fetching;
 mod logs;
 mod reading;
 mod real_disk;

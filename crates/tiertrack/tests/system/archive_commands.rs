@@ -9,7 +9,7 @@ use axum::extract::Query;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tiertrack_archive::{Archive, Arrival, Compactor, Fleets, Location, Moves, Piece, Point, Ranges, Records, Upload};
+use tiertrack_archive::{Archive, Arrival, Compactor, Fleets, Location, Moves, Piece, Point, Ranges, Upload};
 use tiertrack_query::{Batch, Reading};
 
 use crate::common::{Browser, RUNTIME, S3, succeeded, tiertrack, write_fleet};
@@ -26,8 +26,8 @@ fn fill(archive: &Archive) {
     let point = |minute| Point { time: START + minute * MINUTE, value: if minute / 60 == 15 { 12_000 } else { 4250 } };
     let reading = |Point { time, value }| Reading { sensor: 0, time, value };
     let (to, lost) = (START + 31 * 1440 * MINUTE, Ranges::of(START + 600 * MINUTE, START + 719 * MINUTE));
-    let records = Records::Plain(vec![Batch::of_readings(to - 5, 1, minutes.map(point).map(reading).collect())]);
-    let piece = Piece { after: -1, to, lost, fleets: Fleets(vec![(0, 3)]), records, ..Piece::default() };
+    let batches = vec![Batch::of_readings(to - 5, 1, minutes.map(point).map(reading).collect())];
+    let piece = Piece { after: -1, to, lost, fleets: Fleets(vec![(0, 3)]), batches, ..Piece::default() };
     let upload = Upload { depot: "d1".into(), sensors: ["t1".into()].into(), piece };
     RUNTIME.block_on(async {
         archive.store("h1", vec![upload.clone()]).await.unwrap();

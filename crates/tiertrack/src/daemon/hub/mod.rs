@@ -11,6 +11,7 @@ mod readiness;
 mod relay;
 
 use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
@@ -20,7 +21,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_archive::Location;
-use tiertrack_hub::{Config, Hub, Status};
+use tiertrack_hub::{Config, Hub, Rebuild, Status};
 use tiertrack_protocol::Traffic;
 use tiertrack_query::Time;
 use tiertrack_store::Limits;
@@ -141,11 +142,13 @@ async fn drive(
 ) {
     let mut root = None;
     let (done, mut decoded) = mpsc::unbounded_channel();
+    let (rebuilt, mut values) = mpsc::unbounded_channel::<(Box<_>, _)>();
     hub.hand_out_heavy_frames();
     loop {
         let effects = tokio::select! {
             arrival = links.next() => hub.step(clock::now(), arrival.event()),
             Some(frame) = decoded.recv() => hub.frame_decoded(clock::now(), frame),
+            Some((want, values)) = values.recv() => hub.rebuilt(clock::now(), &want, values),
             Some(visit) = visits.recv() => {
                 relay.receive(&mut hub, visit);
                 continue;
@@ -162,6 +165,15 @@ async fn drive(
         while let Some(frame) = hub.next_heavy_frame() {
             let done = done.clone();
             std::thread::spawn(move || done.send(frame.decode()).ok());
+        }
+        while let Some(Rebuild { want, fetched }) = hub.next_rebuild() {
+            let rebuilt = rebuilt.clone();
+            std::thread::spawn(move || {
+                let work = AssertUnwindSafe(|| tiertrack_depot::values_from_copy(&want, fetched));
+                // The totals in the copy may be a thief's.
+                let values = catch_unwind(work).ok().flatten();
+                rebuilt.send((want, values)).ok();
+            });
         }
         archiver.id.send_if_modified(|id| std::mem::replace(id, hub.archive_id()) != *id);
         for request in hub.archive_requests() {

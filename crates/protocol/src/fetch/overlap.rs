@@ -9,10 +9,10 @@ use tiertrack_query::{Log, Mark, Stretch, Time};
 use tiertrack_records::fetch::{End, split_after};
 
 /// A log's mark at the end of each of some log times.
-pub(super) type Marks = BTreeMap<Time, Mark>;
+pub type Marks = BTreeMap<Time, Mark>;
 
 /// At `from`, and at each later log time up to `to` that has records.
-pub(super) fn marks_in_log(log: &dyn Log, from: Time, to: Time) -> Marks {
+pub fn marks_in_log(log: &dyn Log, from: Time, to: Time) -> Marks {
     let mut marks = Marks::from_iter(log.tip_at(from).ok().map(|tip| (from, tip.mark)));
     let mut note = |parent: Mark, batch: &tiertrack_query::Batch| {
         marks.insert(batch.logged_at, parent.after(batch));
@@ -24,7 +24,7 @@ pub(super) fn marks_in_log(log: &dyn Log, from: Time, to: Time) -> Marks {
     marks
 }
 
-pub(super) fn marks_in(stretches: &[Stretch]) -> Marks {
+pub fn marks_in(stretches: &[Stretch]) -> Marks {
     let mut marks = Marks::new();
     for stretch in stretches {
         stretch.batches.iter().fold(stretch.parent, |parent, batch| {
@@ -36,7 +36,7 @@ pub(super) fn marks_in(stretches: &[Stretch]) -> Marks {
 }
 
 /// If stretches that follow `start` meet the log with these marks, leaves only what comes after that, and returns its log time.
-pub(super) fn drop_shared(stretches: &mut Vec<Stretch>, start: End, log: &Marks) -> Option<Time> {
+pub fn drop_shared(stretches: &mut Vec<Stretch>, start: End, log: &Marks) -> Option<Time> {
     let mut candidates = marks_in(stretches).into_iter().rev().chain([(start.time, start.mark)]);
     let (time, mark) = candidates.find(|(time, mark)| mark.count > 0 && log.get(time) == Some(mark))?;
     let rest = std::mem::take(stretches).into_iter().map(|stretch| split_after(stretch, mark.count).1);
@@ -45,7 +45,7 @@ pub(super) fn drop_shared(stretches: &mut Vec<Stretch>, start: End, log: &Marks)
 }
 
 /// A log time, up to that of `end`, at which the log had its mark.
-pub(super) fn time_in_log(log: &dyn Log, end: End) -> Option<Time> {
+pub fn time_in_log(log: &dyn Log, end: End) -> Option<Time> {
     // It is usually recent, and recent times are cheap to look at.
     let (mut least, mut most, mut stride) = (0, end.time, 0);
     while least <= most && end.mark.count > 0 {

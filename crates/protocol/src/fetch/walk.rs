@@ -1,7 +1,7 @@
 //! One fetch: how far back it has got, and what it must ask next.
 
-use tiertrack_protocol::cursor::END_OF_TIME;
-use tiertrack_protocol::timing::RECENT_TOTALS;
+use crate::cursor::END_OF_TIME;
+use crate::timing::RECENT_TOTALS;
 use tiertrack_query::{Log, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, TotalsId, TotalsPart, Traced};
 
@@ -15,7 +15,7 @@ const MOST_RECORDS: usize = 8 << 20;
 /// Totals that turn out to be of another log. Only a restore of the roots or a stolen key makes any.
 const MOST_FALSE_TOTALS: u8 = 8;
 
-pub(super) struct Walk {
+pub struct Walk {
     filter: Filter,
     /// What is still to be fetched ends here.
     at: End,
@@ -63,14 +63,16 @@ impl Walk {
     pub fn new(want: Want) -> Walk {
         let base =
             |may_have_end, by| Goal::Base(Base { may_have_end, by, is_seeking: true, totals: None, false_totals: 0 });
-        match want {
+        let mut walk = match want {
             Want::Rebuild { end, time } => Walk::from(End { mark: end, time }, base(true, time)),
             Want::Gap { end, time } => Walk::from(End { mark: end, time }, base(false, time - 1)),
             Want::Records { end, after, to, own_times } => {
                 let filter = Filter { after, to: to.min(END_OF_TIME - 1), own_times };
                 Walk { filter, ..Walk::from(End { mark: end, time: END_OF_TIME - 1 }, Goal::Range) }
             }
-        }
+        };
+        walk.review();
+        walk
     }
 
     /// For the last piece of the log that ends there.
@@ -82,7 +84,7 @@ impl Walk {
         Walk { filter: Filter::between(-1, at.time), at, earlier: None, fetched: Fetched::default(), records: 0, goal }
     }
 
-    /// Call before the first ask. It may need none.
+    /// Whoever has a log of its own calls this before the first ask. It may need none.
     pub fn begin(&mut self, log: &dyn Log) {
         if let Goal::Base(base) = &mut self.goal
             && std::mem::take(&mut base.may_have_end)
@@ -117,7 +119,7 @@ impl Walk {
     }
 
     /// Takes an answer to [`Walk::ask`] that has been checked against it. Returns whether that is progress.
-    pub fn take(&mut self, answer: Answer, log: &dyn Log) -> bool {
+    pub fn take(&mut self, answer: Answer, log: Option<&dyn Log>) -> bool {
         let is_progress = match (answer, &mut self.goal) {
             (Answer::Records(traced), _) => {
                 self.take_records(traced, log);
@@ -141,8 +143,8 @@ impl Walk {
         is_progress
     }
 
-    fn take_records(&mut self, Traced { back_to, mut stretches }: Traced, log: &dyn Log) {
-        if matches!(self.goal, Goal::Base(_)) {
+    fn take_records(&mut self, Traced { back_to, mut stretches }: Traced, log: Option<&dyn Log>) {
+        if let (Goal::Base(_), Some(log)) = (&self.goal, log) {
             let to = stretches.last().map_or(back_to, End::of).time;
             self.fetched.shared = drop_shared(&mut stretches, back_to, &marks_in_log(log, back_to.time, to));
         }
@@ -197,6 +199,12 @@ impl Walk {
             self.pass_hole();
             self.goal = Goal::Reached;
         }
+    }
+
+    /// Those that have come since the last call, in log order, so that a long fetch need not be held whole.
+    pub fn take_stretches(&mut self) -> Vec<Stretch> {
+        self.records = 0;
+        self.fetched.stretches.drain(..).rev().collect()
     }
 
     pub fn into_fetched(self) -> Fetched {

@@ -1,0 +1,150 @@
+//! Follows a log back over many asks, for this hub's own use. It does not wait for holders that are out of reach.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::fetch::{Fetched, Walk, Want};
+use tiertrack_protocol::message::WantValues;
+use tiertrack_query::{Batch, Mark, Record, SensorNo};
+use tiertrack_records::fetch::{Answer, Filter};
+use tiertrack_store::Lack;
+
+use super::search::{Client, Tier};
+use super::values::Rebuild;
+use crate::Hub;
+
+/// Each has a few megabytes in flight. So a hub that has lost its disk refills at the pace of that disk, and not all at once.
+const MOST_RUNNING: usize = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WalkId(u64);
+
+#[derive(Default)]
+pub(super) struct Walks {
+    last_id: WalkId,
+    running: BTreeMap<WalkId, Errand>,
+    waiting: VecDeque<(WalkId, Errand)>,
+    looked_up: BTreeMap<WalkId, LookedUp>,
+}
+
+struct Errand {
+    depot: String,
+    walk: Walk,
+    purpose: Purpose,
+}
+
+pub(super) enum Purpose {
+    /// For the store, from other hubs. This link's session waits for it, and for these further walks.
+    Refill(Conn, u32, Vec<Want>),
+    /// For these sensors, of which it has found so much, newest first.
+    Lookup(Vec<SensorNo>, Vec<Batch>),
+    Values(Box<WantValues>),
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct LookedUp {
+    /// In log order. They have only the records that are of one of the sensors.
+    pub batches: Vec<Batch>,
+    /// No part of the log was out of reach.
+    pub is_whole: bool,
+}
+
+impl Hub {
+    /// Gets what it can of these from other hubs, which costs no depot anything. It then calls [`Hub::hear_refilled`].
+    pub(crate) fn refill(&mut self, depot: String, (conn, session): (Conn, u32), lacks: &[Lack]) {
+        let want = |&Lack { after, to, end }: &Lack| Want::Records { end, after, to, own_times: None };
+        let mut wants = Vec::from_iter(lacks.iter().map(want));
+        let first = wants.pop().expect("something is lacking");
+        self.walk(depot, first, Purpose::Refill(conn, session, wants));
+    }
+
+    /// Finds some sensors' records in the log that ends at a mark, wherever that is held. The outcome must be taken.
+    pub fn look_up(&mut self, depot: &str, end: Mark, filter: Filter, sensors: Vec<SensorNo>) -> WalkId {
+        let Filter { after, to, own_times } = filter;
+        self.walk(depot.to_owned(), Want::Records { end, after, to, own_times }, Purpose::Lookup(sensors, Vec::new()))
+    }
+
+    pub fn take_looked_up(&mut self, id: WalkId) -> Option<LookedUp> {
+        self.fetching.walks.looked_up.remove(&id)
+    }
+
+    pub(super) fn walk(&mut self, depot: String, want: Want, purpose: Purpose) -> WalkId {
+        let walks = &mut self.fetching.walks;
+        walks.last_id.0 += 1;
+        let place = if matches!(purpose, Purpose::Refill(..)) { walks.waiting.len() } else { 0 };
+        walks.waiting.insert(place, (walks.last_id, Errand { depot, walk: Walk::new(want), purpose }));
+        walks.last_id
+    }
+
+    /// Returns whether it did.
+    pub(super) fn start_walk(&mut self) -> bool {
+        let walks = &mut self.fetching.walks;
+        let Some((id, errand)) = walks.waiting.pop_front_if(|_| walks.running.len() < MOST_RUNNING) else {
+            return false;
+        };
+        walks.running.insert(id, errand);
+        self.walk_on(id, true);
+        true
+    }
+
+    /// Asks for the next piece, unless the store has failed to keep the last.
+    pub(crate) fn walk_on(&mut self, id: WalkId, is_kept: bool) {
+        let Some(Errand { depot, walk, purpose }) = self.fetching.walks.running.get_mut(&id) else { return };
+        let (mut tiers, mut is_wanted) = (Tier::Store..=Tier::Archive, true);
+        if let Purpose::Refill(conn, _, wants) = purpose {
+            while let Some(want) = wants.pop_if(|_| walk.ask().is_none()) {
+                *walk = Walk::new(want);
+            }
+            (tiers, is_wanted) = (Tier::Peers..=Tier::Peers, is_kept && self.links.contains_key(conn));
+        }
+        if let Some((ask, depot)) = walk.ask().filter(|_| is_wanted).map(|ask| (ask, depot.clone())) {
+            return self.search(depot, ask, Client::Walk(id), tiers);
+        }
+        let Errand { walk, purpose, .. } = self.fetching.walks.running.remove(&id).expect("it was there a moment ago");
+        self.end_walk(id, purpose, walk.into_fetched());
+    }
+
+    pub(super) fn hear_step(&mut self, id: WalkId, answer: Answer) {
+        let Some(Errand { depot, walk, purpose }) = self.fetching.walks.running.get_mut(&id) else { return };
+        let asked = walk.ask();
+        if !walk.take(answer, None) && walk.ask() == asked {
+            walk.do_without();
+        }
+        match purpose {
+            Purpose::Refill(..) => {
+                let (depot, stretches) = (depot.clone(), walk.take_stretches());
+                if !stretches.is_empty() {
+                    return self.keep_refilled(id, depot, stretches);
+                }
+            }
+            Purpose::Lookup(sensors, found) => {
+                let batches = walk.take_stretches().into_iter().flat_map(|stretch| stretch.batches);
+                found.extend(batches.rev().map(|batch| only(sensors, batch)).filter(|batch| !batch.is_empty()));
+            }
+            Purpose::Values(_) => {}
+        }
+        self.walk_on(id, true);
+    }
+
+    fn end_walk(&mut self, id: WalkId, purpose: Purpose, fetched: Fetched) {
+        match purpose {
+            Purpose::Refill(conn, session, _) => self.hear_refilled(conn, session),
+            Purpose::Lookup(_, mut batches) => {
+                batches.reverse();
+                self.fetching.walks.looked_up.insert(id, LookedUp { batches, is_whole: fetched.holes.is_empty() });
+            }
+            Purpose::Values(want) => self.fetching.values.note_fetched(Rebuild { want, fetched }),
+        }
+    }
+}
+
+fn only(sensors: &[SensorNo], mut batch: Batch) -> Batch {
+    batch.readings.retain(|reading| sensors.contains(&reading.sensor));
+    batch.readings.shrink_to_fit();
+    batch.others.retain(|record| match record {
+        Record::Late { reading, .. } | Record::Pending { reading, .. } => sensors.contains(&reading.sensor),
+        Record::Resolved(resolved) => sensors.contains(&resolved.sensor),
+        _ => false,
+    });
+    batch
+}
