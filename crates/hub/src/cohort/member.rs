@@ -240,6 +240,7 @@ impl Member {
             adopting.values = values.clone();
         }
         self.intervals = values.into_iter().chain(self.spans(tuning, true)).collect();
+        (self.silent, self.behind) = (silent, false);
         self.loan = Loan::none(&self.config.layout, tuning);
         Ok(())
     }
