@@ -10,11 +10,14 @@ use std::io;
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_protocol::{Now, YEAR_2000};
-use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Reading, Record, SensorNo, Time, gap_in};
+use tiertrack_query::{Doubt, Found, Gap, Log, MAX_VALUE, Millis, Reading, Record, SensorNo, Time, gap_in};
 
 use super::intake::{EARLY, Incoming, IntakeError, decimal};
 use super::spread::Spread;
 use super::{Depot, Origin, Place};
+
+/// No row is kept for longer. A sensor whose clock is years slow would otherwise have the whole archive fetched, or fill the room for pending readings.
+const LONGEST_KEPT: Millis = 400 * 86_400_000;
 
 pub(super) enum Verdict {
     Accepted,
@@ -153,7 +156,7 @@ impl<'a, L: Log> Judge<'a, L> {
             Some(rejected(Reason::InvalidValue, why))
         } else if time > clock.doubtful(self.now).end + READING_AHEAD {
             Some(rejected(Reason::WrongClock, EARLY))
-        } else if lacks.is_some() && time < clock.at(self.now).saturating_sub(*retention) {
+        } else if lacks.is_some() && time < clock.at(self.now).saturating_sub(LONGEST_KEPT.max(*retention)) {
             Some(rejected(Reason::WrongClock, "older than this depot keeps readings, so it may have counted already"))
         } else {
             None

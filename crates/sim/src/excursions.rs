@@ -229,7 +229,8 @@ impl Excursions {
             for (id, excursion) in record.newest_first(None, false).filter(|(id, _)| id.depot as usize == depot) {
                 let of_rule = listed.get_mut(id.rule as usize).context("an excursion is of no rule")?;
                 let &Excursion { end, is_cut, extremes, .. } = excursion;
-                of_rule.insert((id.sensor.into(), id.start), Shown { start: id.start, end, is_cut, extremes });
+                of_rule
+                    .insert((id.sensor.into(), id.start), Shown { start: excursion.start(id), end, is_cut, extremes });
                 ensure!(record.rule(id.rule).name == self.rulings[id.rule as usize].name, "a rule is misnamed: {id:?}");
             }
             let twins =
