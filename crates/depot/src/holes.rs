@@ -64,10 +64,12 @@ impl<L: Log> Depot<L> {
         self.holes.fetching.contains_key(&gap.end)
     }
 
-    /// Has the gaps with `from <= logged_at <= to` fetched, for a reader. Returns whether there is reason to wait.
-    pub fn fetch_log(&mut self, from: Time, to: Time) -> bool {
-        let gaps = self.log.gaps().into_iter().filter(|gap| gap.after < to && from <= gap.to);
-        gaps.fold(false, |is_fetching, gap| self.fetch_gap(gap) | is_fetching) && !self.parents.open().is_empty()
+    /// Has the gaps with `from <= logged_at <= to` fetched for a reader, unless they have expired. Returns whether there is reason to wait.
+    pub fn fetch_log(&mut self, now: Now, from: Time, to: Time) -> bool {
+        let from = from.max(self.clock.at(now).saturating_sub(self.retention));
+        let is_wanted = |gap: &Gap| gap.after < to && from <= gap.to && !self.holes.has(gap.end);
+        let gap = self.log.gaps().into_iter().rfind(is_wanted).filter(|_| !self.log.is_short_of_room());
+        self.is_rebasing() || (gap.is_some_and(|gap| self.fetch_gap(gap)) && !self.parents.open().is_empty())
     }
 
     /// For a reading that cannot be judged without this gap. It is to be kept as pending, unless its batch can come again shortly.

@@ -121,7 +121,7 @@ pub struct Depot<L> {
     sealed: Time,
     /// What `sealed` was before it was raised with no write, and what it was raised to. The next write makes that last.
     unwritten_seal: Option<(Time, Time)>,
-    /// The last log time of earlier boots.
+    /// The last log time of earlier boots, or of readings that a rebase has moved.
     inherited: Time,
     standing: Standing,
     /// It is on the active link, and has yet to be answered.

@@ -69,8 +69,9 @@ impl<L: Log> Depot<L> {
             return Ok(Fit::NotYet);
         }
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
-        let ahead = self.log.gaps().into_iter().filter(|gap| gap.to > cursor.time && !is_inside(gap));
-        if ahead.fold(false, |is_fetching, gap| self.fetch_gap(gap) | is_fetching) {
+        // Copies are made in order, so only the first gap is waited for. Whatever is held past a hole comes back as a stray.
+        let ahead = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time && !is_inside(gap));
+        if ahead.is_some_and(|gap| self.fetch_gap(gap)) {
             return Ok(Fit::NotYet);
         }
         let has_place = self.has_place(cursor)?;

@@ -108,6 +108,7 @@ impl<L: Log> Depot<L> {
         {
             tracing::warn!(%error, "cannot save the totals that were fetched");
         }
+        self.inherited = self.inherited.max(sealed);
         self.follow_new_line(promised);
         self.fetcher.rebased(sealed);
         // A log that was migrated may number its sensors in its own way.

@@ -193,6 +193,7 @@ impl<L: Log> Depot<L> {
             self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
         }
         if added > 0 && logged_at != own_time {
+            self.inherited = if is_stray { self.inherited } else { self.inherited.max(logged_at) };
             let new = Moved { to: logged_at, readings: 0, first: first.time };
             queue.moved.insert(queue.moved.filter(|moved| moved.to == logged_at).unwrap_or(new)).readings += added;
         }

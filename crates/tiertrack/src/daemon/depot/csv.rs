@@ -27,6 +27,12 @@ pub struct Selection {
     sensor: Option<String>,
 }
 
+impl Selection {
+    pub fn log_times(&self) -> (Time, Time) {
+        (self.from.unwrap_or(Time::MIN), self.to.unwrap_or(Time::MAX))
+    }
+}
+
 /// Each with its log time.
 type Rows = Box<dyn Iterator<Item = io::Result<(Time, Reading)>> + Send>;
 

@@ -32,6 +32,8 @@ use crate::link::Links;
 
 /// Callers beyond this wait in turn. Each connection has one call at most.
 const QUEUE: usize = 16;
+/// How long an export waits for log that is being fetched. It outlasts a fetch that finds nothing.
+const FETCH_WAIT: Duration = Duration::from_secs(20);
 
 type Call = Box<dyn FnOnce(&mut DepotTask) + Send>;
 
@@ -327,8 +329,15 @@ impl Handle {
         self.call(|task| task.depot.rejections()).await
     }
 
-    /// The log as it is now, with a layout that names every sensor in it.
-    pub async fn reader(&self) -> Result<(Reader, Arc<Layout>), IntakeError> {
+    /// The log once it has all that can be had of these log times, with a layout that names every sensor in it.
+    pub async fn reader(&self, (from, to): (Time, Time)) -> Result<(Reader, Arc<Layout>), IntakeError> {
+        let started = Instant::now();
+        while self.call(move |task| task.depot.is_admitted() && task.depot.fetch_log(clock::now(), from, to)).await {
+            if started.elapsed() > FETCH_WAIT {
+                return Err(IntakeError::Fetching);
+            }
+            tokio::time::sleep(FETCH_WAIT / 200).await;
+        }
         self.call(|DepotTask { depot, .. }| {
             Ok((depot.log().reader(), depot.layout().ok_or(IntakeError::NotAdmitted)?.clone()))
         })

@@ -142,6 +142,7 @@ fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Byte
 #[utoipa::path(get, path = "/api/v1/readings", params(Selection), responses(
     (status = 200, body = String, content_type = "text/csv"),
     (status = 429, description = "Too many exports are running"),
+    (status = 503, description = "Some of those log times are still being fetched from a hub"),
 ))]
 pub async fn get(
     State(api): State<Api>,
@@ -150,7 +151,7 @@ pub async fn get(
 ) -> Result<impl IntoResponse, ApiError> {
     let turn = tokio::time::timeout(EXPORT_WAIT, api.exports.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many exports are running"))?;
-    let (reader, layout) = api.task.reader().await?;
+    let (reader, layout) = api.task.reader(selection.log_times()).await?;
     let csv = match api.task.background.run(move || Csv::new(&reader, &layout, selection)).await {
         Ok(csv) => csv,
         Err(error) => return Err(ApiError::internal(api.task.report_failure(error).await)),
