@@ -134,13 +134,23 @@ impl<L: Log> Depot<L> {
 /// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.
 pub(super) fn replayable(log: &dyn Log, fetched: Fetched) -> io::Result<Option<(Base, Vec<Batch>)>> {
     let Fetched { shared, totals, stretches, holes } = fetched;
+    let mut own = Vec::new();
     let base = match (shared, totals) {
+        // An image may have been made between two batches of one log time.
+        (Some(time), _) if stretches.first().is_some_and(|first| first.batches[0].logged_at <= time) => {
+            let time = stretches[0].batches[0].logged_at;
+            log.batches(time - 1, time, &mut |_, batch| {
+                own.push(batch.clone());
+                ControlFlow::Continue(())
+            })?;
+            Some(log.base_at(time - 1)?)
+        }
         (Some(time), _) => Some(log.base_at(time)?),
         (_, Some(totals)) => Base::from_bytes(&totals.bytes).filter(|base| base.tip.mark == totals.mark),
         _ => holes.is_empty().then(Base::default),
     };
     let found = match base {
-        Some(base) => Some((base, stretches.into_iter().flat_map(|stretch| stretch.batches).collect())),
+        Some(base) => Some((base, own.into_iter().chain(stretches.into_iter().flat_map(|it| it.batches)).collect())),
         None => from_first_break(stretches),
     };
     // Only a false copy does not add up, and that is as good as none.

@@ -23,6 +23,8 @@ pub struct Disk {
     is_reserve_released: bool,
     /// The power fails in the next write, after it is durable if this is true.
     pub fails_in_write: Option<bool>,
+    /// So many writes work before it is full, or the power fails.
+    pub spared_writes: usize,
     /// The power has failed, so the process must be killed and what it last did thrown away.
     pub failed: bool,
     /// A batch that reached the disk, but whose sender was never told.
@@ -78,6 +80,10 @@ impl Disk {
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
         self.check_power()?;
+        if self.spared_writes > 0 {
+            self.spared_writes -= 1;
+            return write(self);
+        }
         if self.full && !std::mem::take(&mut self.is_reserve_released) {
             return Err(io::ErrorKind::StorageFull.into());
         }

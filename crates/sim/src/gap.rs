@@ -20,7 +20,7 @@ pub enum Gap {
     /// `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
-    /// `known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good`
+    /// `a_new_querys_window_that_was_on_a_lost_disk_is_answered`
     HeldForGood,
     /// A window that was open at a retired depot's last report has not settled:
     /// `known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it`

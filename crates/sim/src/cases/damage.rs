@@ -35,22 +35,21 @@ fn damage_to_both_copies_of_the_last_minute_changes_no_answer_once_the_depot_is_
 }
 
 #[test]
-#[should_panic(expected = "damage to covered readings has changed an answer")]
-fn known_issue_damage_to_both_copies_of_the_last_minute_resets_a_depot() {
+fn damage_to_the_last_minute_changes_no_answer() {
     damage_the_last_minute(0);
 }
 
-/// The saved totals stand in for the reading in every query that they know of.
 #[test]
-#[should_panic(expected = "a reset without a lost disk")]
-fn known_issue_a_new_query_that_needs_a_destroyed_reading_resets_its_depot() {
+fn a_new_query_counts_a_reading_that_was_destroyed_at_its_depot() {
     let mut world = hushed(plan());
     read(&mut world, 55_000, 1000, 15_000);
     after(&mut world, Action::Damage { depot: 1, percent: 0, batches: 1 }, 10_000);
     assert_eq!(source(&mut world).reset_at, None);
     let time = now(&world);
     put_query(&mut world, time, count(10_000));
-    demand_promises(&mut world, 20_000);
+    demand_promises(&mut world, 60_000);
+    let total: f64 = all_rows(&mut world, 1).iter().filter_map(|row| row.value).sum();
+    assert_eq!((total, source(&mut world).reset_at), (1.0, None));
 }
 
 fn damage_the_start_of_a_run(quiet_for: Millis) {
@@ -71,8 +70,7 @@ fn damage_to_the_covered_start_of_a_run_leaves_its_excursion_once_the_depot_is_q
 }
 
 #[test]
-#[should_panic(expected = "an excursion does not start with its run")]
-fn known_issue_damage_to_the_covered_start_of_a_run_moves_its_excursion() {
+fn damage_to_the_covered_start_of_a_run_leaves_its_excursion() {
     damage_the_start_of_a_run(5000);
 }
 

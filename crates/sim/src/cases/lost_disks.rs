@@ -19,8 +19,7 @@ fn an_old_copy_counts_a_reading_that_is_just_newer_than_the_last_covered_one() {
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged reading does not count")]
-fn known_issue_a_reading_just_newer_than_the_last_covered_one_is_in_doubt_if_the_hub_restarts_too() {
+fn a_reading_just_newer_than_the_last_covered_one_counts_though_the_hub_restarts_too() {
     let (kill, start) = (Action::Kill { node: HOME }, Action::Start { node: HOME });
     demand_a_reading_just_newer_than_the_last(&[(CUT, 0), (kill, 0), (start, 0)]);
 }
@@ -74,8 +73,7 @@ fn a_query_added_after_a_relabel_counts_what_an_old_copy_logs() {
 }
 
 #[test]
-#[should_panic(expected = "a row is held for good")]
-fn known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good() {
+fn a_new_querys_window_that_was_on_a_lost_disk_is_answered() {
     let mut world = hushed(plan());
     read(&mut world, 50_000, 1, 5000);
     play(&mut world, &[(WIPE, 0), (START, 15_000)]);
@@ -87,8 +85,7 @@ fn known_issue_a_new_querys_window_that_was_on_a_lost_disk_is_held_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "a row is held for good")]
-fn known_issue_a_relative_bound_that_shrinks_after_a_lost_disk_holds_its_row() {
+fn a_relative_bound_that_shrinks_after_a_lost_disk_holds_no_row() {
     for seconds in [30, 100, 300] {
         let sum = Question { aggregate: Aggregate::Sum, bound: Bound::Percent(5.0), ..count(HOUR) };
         let mut plan = Plan { questions: [("q0".into(), sum)].into(), ..plan() };

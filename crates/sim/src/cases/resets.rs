@@ -1,4 +1,4 @@
-//! Plans in which a depot is reset while its disk holds readings that have never counted. The oracle demands each of them, once.
+//! Plans in which a depot rebases while its disk holds readings that have never counted. The oracle demands each of them, once.
 
 use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
@@ -113,7 +113,7 @@ fn a_depot_that_is_brought_back_is_known_to_have_lost_its_disk_only_if_it_has() 
 }
 
 #[test]
-fn one_sensors_floor_keeps_out_no_reading_of_another() {
+fn a_lost_disk_keeps_out_no_reading_that_is_older_than_another_sensors() {
     for loss in [RESTORE, Action::Wipe { depot: 1 }] {
         let mut world = network(false);
         send(&mut world, 0, [-50_000]);
@@ -128,14 +128,16 @@ fn one_sensors_floor_keeps_out_no_reading_of_another() {
 }
 
 #[test]
-fn what_is_sent_again_to_an_old_copy_is_listed_and_does_not_count_twice() {
+fn what_is_sent_again_to_an_old_copy_counts_once() {
     let mut world = network(true);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(CUT, 0), (RESTORE, 0), (START, 0), (Action::Resend { depot: 1 }, 10_000), (MEND, 30_000)]);
     after(&mut world, Action::Resend { depot: 1 }, 5000);
     let (source, logged_again) = outcome(world);
-    let [(_, to)] = source.lost[..] else { panic!("{source:?}") };
-    assert!(logged_again > 0 && source.unarchived.is_some_and(|it| it.to >= to), "{source:?}");
+    assert!(
+        logged_again > 0 && source.lost.is_empty() && source.pending == 0 && source.unarchived.is_none(),
+        "{source:?}"
+    );
 }
 
 #[test]
@@ -169,7 +171,7 @@ fn an_image_from_two_starts_before_a_report_has_nothing_in_doubt() {
     let reboot = (Action::Reboot { depot: 1, error: 0 }, 5000);
     play(&mut world, &[(CUT, 12_000), (BACKUP, 0), reboot, reboot, (MEND, 30_000), (RESTORE, 0), (START, 40_000)]);
     let (source, _) = outcome(world);
-    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+    assert!(source.lost.is_empty() && source.pending == 0, "readings that counted are listed: {source:?}");
 }
 
 /// The hub passes on only the last of the reports of those starts.
@@ -180,7 +182,7 @@ fn an_image_from_between_starts_that_only_its_hub_heard_has_nothing_in_doubt() {
     play(&mut world, &[(Action::cut(root, None), 0), reboot, (BACKUP, 0), reboot, reboot]);
     play(&mut world, &[(Action::Mend { node: root }, 30_000), (RESTORE, 0), (START, 40_000)]);
     let (source, _) = outcome(world);
-    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+    assert!(source.lost.is_empty() && source.pending == 0, "readings that counted are listed: {source:?}");
 }
 
 fn demand_nothing_in_doubt_after(starts: usize) {
@@ -188,7 +190,7 @@ fn demand_nothing_in_doubt_after(starts: usize) {
     play(&mut world, &vec![(Action::Reboot { depot: 1, error: 0 }, 5000); starts]);
     play(&mut world, &[(RESTORE, 0), (START, 40_000)]);
     let (source, _) = outcome(world);
-    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+    assert!(source.lost.is_empty() && source.pending == 0, "readings that counted are listed: {source:?}");
 }
 
 #[test]
@@ -197,14 +199,12 @@ fn an_image_from_before_a_hundred_starts_has_nothing_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "readings that counted are listed")]
-fn known_issue_an_image_from_before_very_many_starts_lists_readings_that_counted() {
-    demand_nothing_in_doubt_after(150);
+fn an_image_from_before_very_many_starts_has_nothing_in_doubt() {
+    demand_nothing_in_doubt_after(300);
 }
 
-/// Its readings counted after a reset that it never heard of, and an empty disk has passed over them since.
 #[test]
-fn an_image_from_just_before_a_reset_fills_the_archive_with_what_was_logged_again() {
+fn what_an_image_logged_again_is_archived_though_its_disk_is_lost_first() {
     let mut world = network(false);
     send(&mut world, 0, [0]);
     play(&mut world, &[(MEND, 90_000), (CUT, 5000)]);
@@ -213,10 +213,10 @@ fn an_image_from_just_before_a_reset_fills_the_archive_with_what_was_logged_agai
     play(&mut world, &[(Action::ArchiveDown { millis: 60_000 }, 0), (RESTORE, 0), (START, 30_000)]);
     send(&mut world, 0, [0]);
     play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 200_000)]);
-    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 2));
+    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 0));
     play(&mut world, &[(RESTORE, 0), (START, 150_000)]);
     come_to_rest(&mut world).unwrap();
-    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 1));
+    assert_eq!((world.shown.0.sources[1].readings, world.unstored(1)), (3, 0));
 }
 
 #[test]
@@ -228,7 +228,7 @@ fn an_image_from_between_the_starts_of_one_outage_has_nothing_in_doubt() {
         &[(CUT, 12_000), reboot, (BACKUP, 0), reboot, reboot, (MEND, 30_000), (RESTORE, 0), (START, 40_000)],
     );
     let (source, _) = outcome(world);
-    assert!(source.lost.is_empty(), "readings that counted are listed: {source:?}");
+    assert!(source.lost.is_empty() && source.pending == 0, "readings that counted are listed: {source:?}");
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
 
 /// The seed that showed it. The script above does not meet the case.
 #[test]
-fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
+fn an_image_archives_none_of_its_later_readings_with_the_log_that_it_shares() {
     let args = crate::Args {
         without: Vec::new(),
         seeds: 1,
@@ -274,7 +274,7 @@ fn an_image_archives_none_of_its_later_readings_with_an_era_that_it_shares() {
 
 /// The depot's own disk lost some of its outage to damage, and logged the rest again. The image has all of it.
 #[test]
-fn an_image_from_just_before_a_reset_archives_nothing_that_damage_kept_from_counting() {
+fn an_image_from_just_before_a_reset_brings_back_what_damage_kept_from_counting() {
     for archive_down in [0, 60_000] {
         let mut world = network(true);
         play(&mut world, &[(MEND, 10_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 70_000)]);
@@ -306,7 +306,6 @@ fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
     }
 }
 
-/// If the copy counted what the depot also has, the depot's older readings would be in doubt.
 #[test]
 fn a_copy_that_is_on_for_a_moment_resets_nothing() {
     let mut world = network(true);
@@ -408,14 +407,13 @@ pub(super) fn with_a_rule_for_warmth(period: Option<Millis>) -> World {
 
 /// The depot's own three readings span two seconds, which is too short for any rule. Its next comes a minute later.
 #[test]
-fn a_run_does_not_carry_on_across_what_another_disk_counted() {
+fn a_run_carries_on_across_what_another_disk_counted() {
     let source = readings_after_rival_counts(with_a_rule_for_warmth(None), &[-5000]);
     assert_eq!((source.readings, source.lost.len()), (5, 0));
 }
 
-/// `latest` starts afresh at a reset, and then has each sensor's last covered reading.
 #[test]
-fn a_reading_that_is_logged_again_is_its_sensors_latest_until_the_next() {
+fn a_reading_that_is_logged_again_does_not_displace_a_newer_one_from_latest() {
     let mut world = network(false);
     after(&mut world, CUT, 0);
     send(&mut world, 0, [0]);
@@ -424,7 +422,7 @@ fn a_reading_that_is_logged_again_is_its_sensors_latest_until_the_next() {
     let newest = EPOCH + world.now - 100;
     play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
     let latest = world.oracle.truths[1].chain(0, i64::MAX).next().map(|fact| fact.logged.reading.time);
-    assert!(latest.is_some_and(|time| time < newest));
+    assert_eq!((latest, outcome(world).0.readings), (Some(newest), 2));
 }
 
 #[test]
@@ -433,7 +431,6 @@ fn a_reading_between_two_that_another_disk_counted_counts() {
     assert_eq!((source.readings, source.lost.len()), (4, 0));
 }
 
-/// The sensor's later readings have counted, so this one is under its floor.
 #[test]
 fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     let mut world = network(false);
@@ -451,7 +448,7 @@ fn a_backup_brings_back_readings_that_were_listed_as_lost() {
         std::ops::ControlFlow::Continue(())
     };
     tiertrack_query::Log::replay(depot.log(), -1, i64::MAX, &mut show).unwrap();
-    assert!(shown.len() == 3 && shown.is_sorted() && Some(shown[2]) > source.reset_at, "{shown:?}: {source:?}");
+    assert!(shown.len() == 4 && shown.is_sorted() && Some(shown[3]) > source.reset_at, "{shown:?}: {source:?}");
     for _ in 0..2 {
         send(&mut world, 0, [0]);
         play(&mut world, &[(MEND, 10_000), (RESTORE, 0), (START, 40_000)]);
@@ -476,7 +473,6 @@ fn a_backup_brings_back_readings_that_were_lost_before_an_earlier_reset() {
     }
 }
 
-/// The damaged log knew its time, and so cannot have taken it again from a gateway.
 #[test]
 fn a_backup_that_ends_with_a_lost_reading_brings_it_back() {
     let mut world = network(false);
@@ -491,7 +487,7 @@ fn a_backup_that_ends_with_a_lost_reading_brings_it_back() {
 
 /// One gap takes a reading that counted where it was logged, and one that was logged again. The archive has neither yet.
 #[test]
-fn the_archive_owns_up_to_a_damaged_reading_where_it_was_logged_again() {
+fn damaged_readings_are_archived_from_the_hubs_copy_where_they_were_logged_again() {
     let mut world = network(false);
     after(&mut world, Action::ArchiveDown { millis: 200_000 }, 0);
     send(&mut world, 0, [0]);
@@ -527,9 +523,8 @@ fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
     }
 }
 
-/// Nothing has been logged since the backup, so it has just the mark that the damaged disk reported.
 #[test]
-fn a_backup_that_fits_the_roots_cursor_brings_back_readings_that_were_listed_as_lost() {
+fn a_backup_brings_back_readings_that_were_listed_as_lost_though_nothing_has_been_read_since() {
     let mut world = network(false);
     play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
     (0..5).for_each(|_| send(&mut world, 0, [0]));
@@ -550,7 +545,6 @@ fn damaged_after_a_backup(percent: u8) -> World {
     world
 }
 
-/// It has as many damaged files as the cursor says, as it also does if those were removed first.
 #[test]
 fn a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one_reset() {
     let mut world = damaged_after_a_backup(50);
@@ -565,7 +559,6 @@ fn a_backup_that_is_copied_over_the_damaged_folder_brings_back_readings_with_one
     assert_eq!(outcome(world).0.reset_at, reset_at);
 }
 
-/// The roots' backup lists the range, and only the disk's settlement shows that damage caused it.
 #[test]
 fn readings_that_a_backup_brought_back_still_count_after_a_restore_of_the_roots() {
     let mut world = damaged_after_a_backup(50);
@@ -582,10 +575,8 @@ fn readings_that_a_backup_brought_back_still_count_after_a_restore_of_the_roots(
     assert_eq!(outcome(world).0.reset_at, reset_at);
 }
 
-/// The root takes a range for damage only if it is listed along with damaged files.
 #[test]
-#[should_panic(expected = "after the backup, a reading was left out")]
-fn known_issue_a_backup_is_reset_for_nothing_if_the_damaged_files_were_removed_before_the_loss_was_listed() {
+fn a_backup_brings_back_readings_though_the_damaged_files_were_removed_before_the_loss_was_listed() {
     let mut world = network(false);
     play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
     (0..5).for_each(|_| send(&mut world, 0, [0]));
@@ -599,7 +590,6 @@ fn known_issue_a_backup_is_reset_for_nothing_if_the_damaged_files_were_removed_b
     assert_eq!(outcome(world).0.readings, 5);
 }
 
-/// The log has a record of the restore, so the backup does not fit the cursor.
 #[test]
 fn a_backup_from_before_a_restore_of_the_roots_brings_its_readings_back_without_the_damaged_files() {
     let mut world = damaged_after_a_backup(50);
@@ -611,7 +601,7 @@ fn a_backup_from_before_a_restore_of_the_roots_brings_its_readings_back_without_
 
 #[test]
 fn a_reading_that_a_backup_brings_back_is_in_latest_only_if_no_newer_one_has_counted() {
-    for (percent, reads_again, is_shown) in
+    for (percent, reads_again, is_latest) in
         [(50, false, false), (50, true, false), (80, false, true), (80, true, false)]
     {
         let mut world = damaged_after_a_backup(percent);
@@ -622,14 +612,13 @@ fn a_reading_that_a_backup_brings_back_is_in_latest_only_if_no_newer_one_has_cou
         let name = world.oracle.roster.depots[1].sensors[0].name.clone();
         let (source, _) = outcome(world);
         assert_eq!(source.readings, 6 + u64::from(reads_again));
-        assert_eq!(source.silent.get(&name) != Some(&None), is_shown, "{percent} {reads_again}");
+        // A silence is dated by the log time of the reading in `latest`.
+        assert_eq!(source.silent[&name] > source.reset_at, is_latest, "{percent} {reads_again}");
     }
 }
 
-/// The damaged disk lists the loss at the time to which it had moved the reading, and the backup cannot tell which that was.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_readings_that_were_damaged_between_a_reset_and_its_report() {
+fn a_backup_brings_back_readings_that_were_damaged_between_a_reset_and_its_report() {
     let mut world = network(false);
     play(&mut world, &[(MEND, 5000), (CUT, 15_000)]);
     (0..10).for_each(|_| send(&mut world, 0, [0]));
@@ -666,10 +655,8 @@ fn counted_after_an_image_has_stood_in(pause: Millis) -> u64 {
     world.shown.0.sources[1].readings
 }
 
-/// Nothing tells that start from an ordinary restart, which keeps no tally.
 #[test]
-#[should_panic(expected = "a reading is in doubt")]
-fn known_issue_an_image_that_starts_at_once_in_a_depots_place_puts_its_uncovered_readings_in_doubt() {
+fn a_depots_uncovered_readings_count_though_an_image_has_started_at_once_in_its_place() {
     assert_eq!(counted_after_an_image_has_stood_in(15_000), 3);
     assert!(counted_after_an_image_has_stood_in(0) == 3, "a reading is in doubt");
 }

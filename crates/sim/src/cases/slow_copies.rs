@@ -17,7 +17,7 @@ use crate::world::World;
 const DEPOT: Node = Node::Depot(0);
 
 /// One depot, whose answers are so few that only its records can fill its link. That takes 75 ms each way.
-fn network(sensors: usize, bytes_per_s: Option<i64>, is_fed: bool) -> World {
+pub(super) fn network(sensors: usize, bytes_per_s: Option<i64>, is_fed: bool) -> World {
     let questions = BTreeMap::from([("q0".to_owned(), Question { every: None, ..Plan::history_question() })]);
     let mut world = World::new(Plan { retention: DAY, ..Plan::quiet(&[1, 0], sensors, questions) }, false).unwrap();
     world.feeding = is_fed;

@@ -56,8 +56,8 @@ impl Csv {
         layout: &Layout,
         selection: Selection,
     ) -> io::Result<Csv> {
-        let (after, to) =
-            (selection.from.map_or(Time::MIN, |from| from.saturating_sub(1)), selection.to.unwrap_or(Time::MAX));
+        let (from, to) = selection.log_times();
+        let after = from.saturating_sub(1);
         more.retain(|batch| after < batch.logged_at && batch.logged_at <= to);
         let rows = reader.scan(after, to)?.chain(more.into_iter().map(Ok)).flat_map(|batch| match batch {
             Ok(batch) => Vec::from_iter(batch.counted().map(|reading| Ok((batch.logged_at, reading)))),

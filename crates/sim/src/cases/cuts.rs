@@ -1,4 +1,4 @@
-//! Plans in which a log goes on after damage as if it had never had a reading, and a backup that has it is then put back.
+//! Plans in which damage cuts a log back, so that it goes on as if it had never had a reading, and a backup that has it is then put back.
 
 use std::ops::ControlFlow;
 
@@ -7,7 +7,7 @@ use tiertrack_depot::Incoming;
 use tiertrack_query::{Log, Millis, Time};
 
 use super::calm;
-use super::fixtures::count;
+use super::fixtures::{count, source};
 use super::resets::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, network, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};
@@ -72,7 +72,6 @@ fn a_backup_that_lacks_as_many_readings_as_damage_took_is_not_taken_for_the_dama
     assert_eq!(send(&mut world, start + 4), None, "it counts twice");
 }
 
-/// The short mark alone would have the two logs part before the last reading, which shows that none was taken again.
 #[test]
 fn a_backup_brings_back_forgotten_readings_though_it_has_fewer_after_them() {
     let (mut world, start) = unjudged();
@@ -127,19 +126,16 @@ fn a_backup_brings_back_just_those_of_its_last_readings_that_the_damaged_log_did
     }
 }
 
-/// The backup has more than the log that forgot them, so to its settlement that log is like a copy which had taken its place.
 #[test]
-#[should_panic(expected = "an older reading is the latest")]
-fn known_issue_a_backups_last_reading_is_the_latest_though_a_newer_one_counted_after_damage_took_it() {
+fn a_backups_last_reading_is_not_the_latest_if_a_newer_one_counted_after_damage_took_it() {
     let (mut world, start) = forget_a_backups_last_readings(&[]);
-    send(&mut world, start + 4).unwrap();
+    let newest = send(&mut world, start + 4).unwrap();
     assert_eq!(put_back(&mut world, start), 4);
     let name = &world.oracle.roster.depots[1].sensors[0].name;
     let answers = world.control.answers(world.now, None).unwrap();
-    assert!(answers.sources[1].silent.get(name) == Some(&None), "an older reading is the latest");
+    assert!(answers.sources[1].silent.get(name) == Some(&Some(newest)), "an older reading is the latest");
 }
 
-/// The tally of the later start takes the place of the one that followed the damage.
 #[test]
 fn a_backup_brings_back_its_last_readings_though_the_depot_has_been_off_since() {
     let (mut world, start) = forget_a_backups_last_readings(&[]);
@@ -234,10 +230,8 @@ fn a_backup_brings_back_its_last_readings_though_another_disk_has_had_its_place_
     assert_eq!([(); 2].map(|()| put_back(&mut world, start)), [5, 5]);
 }
 
-/// There is no room to name what the first start after the damage logged, so for all that the backup knows it took them again.
 #[test]
-#[should_panic(expected = "a reading on the disk does not count")]
-fn known_issue_a_backup_does_not_bring_back_its_last_readings_after_a_long_outage_with_another_start() {
+fn a_backup_brings_back_its_last_readings_after_a_long_outage_with_another_start() {
     let (mut world, start) = forget_a_backups_last_readings(&[]);
     let site = &mut world.sites[1];
     let depot = site.process.as_mut().unwrap();
@@ -265,20 +259,44 @@ fn a_backup_brings_back_its_last_readings_though_the_depot_restarted_before_thei
     }
 }
 
+/// The depot's only reading is destroyed before it is covered, and the depot is then off for a minute.
+fn cut_off_the_end(world: &mut World) {
+    play(world, &[(MEND, 20_000), (CUT, 0)]);
+    let logged_at = send(world, EPOCH + world.now).unwrap();
+    play(world, &[(Action::Kill { node: DEPOT }, 0), (MEND, 60_000)]);
+    world.sites[1].disk().damage_at_end(logged_at - 1, logged_at).unwrap();
+}
+
+fn end_of_loss(world: &mut World) -> Option<Time> {
+    source(world).lost.last().map(|range| range.1)
+}
+
+#[test]
+fn readings_that_a_slow_clock_dates_within_a_cut_are_logged_again_after_it() {
+    let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
+    let booted_at = boot_slow_with_an_open_cut(&mut world);
+    play(&mut world, &[(CUT, 3000)]);
+    assert!(send(&mut world, booted_at - 50_000).unwrap() < booted_at - 40_000);
+    play(&mut world, &[(MEND, 60_000)]);
+    let end = end_of_loss(&mut world);
+    assert!(end >= Some(booted_at), "the range ends before the loss does");
+    let source = source(&mut world);
+    assert!(source.readings == 1 && source.silent["s1-0"] > end, "{source:?}");
+}
+
 /// A root that has rebooted years out has no time to give its hubs for their depots, until its clock is put right.
 #[test]
 fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the_time() {
     for [hub, late_hub] in [[0, 1], [1, 0]].map(|hubs| hubs.map(Node::Hub)) {
         let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
         (world.feeding, world.has_own_checker) = (false, true);
-        play(&mut world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 60_000)]);
+        cut_off_the_end(&mut world);
         play(&mut world, &[hub, late_hub].map(|node| (Action::Kill { node }, 0)));
-        world.sites[1].disk().has_open_cut = true;
         let booted_at = EPOCH + world.now;
         play(&mut world, &[Node::Root(0), DEPOT].map(|node| (Action::BootYearsOut { node, error: -3 * YEAR }, 0)));
         play(&mut world, &[(Action::Start { node: hub }, 10_000), (Action::Start { node: late_hub }, 0)]);
         play(&mut world, &[(Action::SetClock { node: Node::Root(0), error: 0 }, 50_000)]);
-        assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at), "the range ends before the loss does");
+        assert!(end_of_loss(&mut world) >= Some(booted_at), "the range ends before the loss does");
         assert!(world.control.state.cursor(1).time > booted_at + 50_000);
     }
 }
@@ -286,8 +304,7 @@ fn a_cut_runs_to_the_present_though_the_depot_and_the_root_both_boot_without_the
 /// The depot has been off for a minute, and boots with a clock that stood still for most of that. Returns the true time then.
 fn boot_slow_with_an_open_cut(world: &mut World) -> Time {
     (world.feeding, world.has_own_checker) = (false, true);
-    play(world, &[(MEND, 20_000), (Action::Kill { node: DEPOT }, 60_000)]);
-    world.sites[1].disk().has_open_cut = true;
+    cut_off_the_end(world);
     play(world, &[(Action::Reboot { depot: 1, error: -50_000 }, 0)]);
     EPOCH + world.now
 }
@@ -297,7 +314,7 @@ fn a_cut_runs_to_the_present_though_the_depot_boots_with_a_slow_clock() {
     let mut world = World::new(Plan { true_clocks: false, ..calm(2, 2) }, false).unwrap();
     let booted_at = boot_slow_with_an_open_cut(&mut world);
     world.run_for(60_000).unwrap();
-    assert!(world.sites[1].disk().cut_ended_at >= Some(booted_at - 1000), "the range ends before the loss does");
+    assert!(end_of_loss(&mut world) >= Some(booted_at - 1000), "the range ends before the loss does");
     assert!(world.control.state.cursor(1).time > booted_at + 50_000);
 }
 

@@ -1,4 +1,5 @@
-//! Plans in which a depot loses its disk and the roots are restored before they hear of it. Only hubs know that more was covered.
+//! Plans in which a depot loses its disk and the roots are restored before they hear of it. Only hubs and the archive still have
+//! what followed its image, and each of those readings must count.
 
 use tiertrack_query::{Millis, Time};
 
@@ -42,6 +43,11 @@ fn assert_reset_at(world: &mut World, copied_at: Time) {
         "the disk that was copied at {copied_at} is not shown: {source:?}"
     );
     assert!(source.lost.is_empty() && !source.stale, "{source:?}");
+    let mut times = world.oracle.truths[0].facts.iter().map(|fact| fact.logged.reading.time);
+    assert!(
+        times.any(|time| (copied_at + 1000..copied_at + 3000).contains(&time)),
+        "the lost disk's readings do not count"
+    );
 }
 
 #[test]
@@ -202,16 +208,10 @@ fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
 }
 
 #[test]
-fn a_lost_disk_that_restored_roots_hear_of_late_is_listed_where_it_was() {
+fn a_lost_disks_readings_count_when_the_only_hub_that_holds_them_is_back() {
     let (mut world, copied_at) = with_the_hub_that_knows_away();
     after(&mut world, Action::Start { node: HOME }, 45_000);
-    let source = &world.shown.0.sources[0];
-    let is_the_hole =
-        |&(from, to): &(Time, Time)| (from - copied_at).abs() < 2000 && (to - copied_at - 20_000).abs() < 5000;
-    assert!(
-        source.reset_at.is_some() && matches!(&source.lost[..], [it] if is_the_hole(it)),
-        "{copied_at}: {source:?}"
-    );
+    assert_reset_at(&mut world, copied_at);
     after(&mut world, Action::Heal, 0);
     come_to_rest(&mut world).unwrap();
 }

@@ -1,0 +1,95 @@
+//! A depot loses its disk, and nobody in reach has what it had reported.
+
+use tiertrack_depot::Receipt;
+use tiertrack_query::{Log, Reading, Time};
+
+use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, WIPE, hushed, now, plan, play, read, source};
+use super::{HOME, after, calm};
+use crate::action::Action;
+use crate::plan::Plan;
+use crate::roster::Node;
+use crate::trial::come_to_rest;
+use crate::world::World;
+
+const HOME_RETURNS: Action = Action::Start { node: HOME };
+
+fn send(world: &mut World, time: Time) -> Option<Receipt> {
+    world.send_to(DEPOT, &[Reading { sensor: 0, time, value: 1 }]).unwrap()
+}
+
+/// Two readings have counted, and only the hub that is now off has a copy. Returns the time of the first.
+fn with_the_only_copy_away() -> (World, Time) {
+    let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, ..calm(2, 2) });
+    after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 5000);
+    let first = now(&world);
+    (0..2).for_each(|_| read(&mut world, 0, 1, 5000));
+    play(&mut world, &[(BACKUP, 0), (WIPE, 0), (Action::Kill { node: HOME }, 0), (Action::Mend { node: HOME }, 0)]);
+    (world, first)
+}
+
+/// After the break, the first is sent again, with one between the two and a new one.
+fn with_readings_in_doubt() -> World {
+    let (mut world, first) = with_the_only_copy_away();
+    after(&mut world, START, 30_000);
+    let times = [first, first + 1, now(&world)];
+    assert_eq!(
+        times.map(|time| send(&mut world, time).map(|it| (it.accepted, it.pending))),
+        [(0, 1), (0, 1), (1, 0)].map(Some)
+    );
+    world.run_for(10_000).unwrap();
+    let source = source(&mut world);
+    assert!(source.broke_at.is_some() && source.hole.is_some() && !source.stale, "{source:?}");
+    assert_eq!((source.readings, source.pending), (3, 2));
+    world
+}
+
+fn assert_judged(mut world: World) {
+    come_to_rest(&mut world).unwrap();
+    let source = source(&mut world);
+    assert_eq!((source.readings, source.pending, source.hole), (4, 0, None));
+}
+
+#[test]
+fn readings_that_a_hole_may_hold_are_pending_until_the_hub_that_has_it_is_back() {
+    let reboot = Action::Reboot { depot: 1, error: 0 };
+    for meanwhile in [&[][..], &[(reboot, 30_000)], &[(WIPE, 0), (START, 40_000)]] {
+        let mut world = with_readings_in_doubt();
+        let broke_at = source(&mut world).broke_at;
+        play(&mut world, meanwhile);
+        let shown = source(&mut world);
+        assert!(shown.hole.is_some() && (shown.pending, shown.broke_at) == (2, broke_at), "{meanwhile:?}: {shown:?}");
+        after(&mut world, HOME_RETURNS, 60_000);
+        assert_judged(world);
+    }
+}
+
+#[test]
+fn a_backup_fills_a_hole() {
+    let mut world = with_readings_in_doubt();
+    play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
+    let source = source(&mut world);
+    assert_eq!((source.readings, source.pending, source.hole), (4, 0, None));
+    after(&mut world, HOME_RETURNS, 0);
+    assert_judged(world);
+}
+
+#[test]
+fn there_is_no_break_if_the_copy_is_back_within_seconds_or_while_the_depot_has_no_link() {
+    for wait in [&[(START, 6000)][..], &[(START, 6000), (CUT, 120_000)]] {
+        let (mut world, _) = with_the_only_copy_away();
+        play(&mut world, wait);
+        play(&mut world, &[(HOME_RETURNS, 0), (MEND, 40_000)]);
+        let source = source(&mut world);
+        assert!(source.broke_at.is_none() && source.hole.is_none() && !source.stale, "{source:?}");
+    }
+}
+
+#[test]
+fn an_empty_depot_takes_no_reading_until_it_knows_what_has_counted() {
+    let (mut world, first) = with_the_only_copy_away();
+    after(&mut world, START, 6000);
+    assert_eq!(send(&mut world, first), None);
+    after(&mut world, HOME_RETURNS, 20_000);
+    assert_eq!(send(&mut world, first).map(|it| it.duplicate), Some(1));
+    assert_eq!(world.sites[1].log().gaps(), []);
+}
