@@ -14,7 +14,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 4. [One judge](one-judge.md): why the root decides when a depot moves.
 5. [One budget](one-budget.md): why the traffic limit is kept in one place.
 6. [Dividing allowances](dividing-allowances.md): where filtering pays, and why rebalancing hardly does.
-7. [A depot that loses its disk](lost-disks.md): what happens when the only copy of the readings is gone.
+7. [A depot that loses its disk](replaced/lost-disks.md): what happens when the only copy of the readings is gone.
 8. [Time, when any clock may be wrong](clocks.md): how the root proves that a depot is fresh.
 9. [The simulation](simulation.md): how we look for bugs, and how we know that it can find them.
 10. [Against Prometheus federation](prometheus.md): what all this gains over the usual tool, and where it loses.

@@ -32,7 +32,7 @@ and the depot saves the log time of each change with the change itself.
 ## A depot that is brought back
 
 By then the root has folded its open windows into the ledger as intervals, which cannot be undone. So it starts afresh as if
-it had [lost its disk](lost-disks.md), with `reset_at`. A new identity would have counted its old log twice.
+it had [lost its disk](replaced/lost-disks.md), with `reset_at`. A new identity would have counted its old log twice.
 
 ## Slow sensors
 

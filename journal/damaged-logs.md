@@ -5,7 +5,7 @@ failed at every attempt: the depot acknowledged readings and never reported agai
 named a cursor that it had trimmed. Tests from outside found both, since the simulator neither damaged logs nor restored roots.
 
 **Choice.** Repair what a checksum can locate. Turn anything else into a gap, and treat the trimmed start of the log as one
-too. The evaluator refuses any work that needs a gap, and a refusal leads to the reset that [lost disks](lost-disks.md)
+too. The evaluator refuses any work that needs a gap, and a refusal leads to the reset that [lost disks](replaced/lost-disks.md)
 already had. Totals that are saved once a minute make that reset rare. Gaps that were never covered travel in the cursor.
 
 **What decided it.** The options were weighed by argument, and the result was tested. Of 1,000 random flips in five kinds of

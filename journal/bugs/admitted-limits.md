@@ -7,16 +7,16 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 
 | What was admitted | Now |
 |---|---|
-| An old copy of a depot whose log had run ahead lost its new readings | [Fixed](one-floor-for-a-depot.md). A reading within 1.5 s of its sensor's last covered one is listed |
-| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](displaced-depot.md). So is [a copy that is sent readings](readings-between-a-copys.md), for its first 20,000 |
+| An old copy of a depot whose log had run ahead lost its new readings | [Fixed](../replaced/one-floor-for-a-depot.md). A reading within 1.5 s of its sensor's last covered one is listed |
+| A copy took the place of a depot that was out of reach, whose readings then never counted | [Fixed](../replaced/displaced-depot.md). So is [a copy that is sent readings](readings-between-a-copys.md), for its first 20,000 |
 | A copy got in while the budget was short, or after an hour | [Fixed](copy-displaces-connected-depot.md) for a depot that is connected. One that is unheard for an hour still gives way, and loses nothing by it |
-| A depot that was retired and brought back lost its older uncovered readings | [Fixed](one-floor-for-a-depot.md) |
-| A reset for damage dropped undamaged readings | [Fixed](one-floor-for-a-depot.md) |
-| So did a restore of the roots from before a trim | [Fixed](one-floor-for-a-depot.md) |
+| A depot that was retired and brought back lost its older uncovered readings | [Fixed](../replaced/one-floor-for-a-depot.md) |
+| A reset for damage dropped undamaged readings | [Fixed](../replaced/one-floor-for-a-depot.md) |
+| So did a restore of the roots from before a trim | [Fixed](../replaced/one-floor-for-a-depot.md) |
 | Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). So is [a log that is shortened with its mirror](damage-shortened-log.md) |
 | A failed sync, a failed undo and a full disk left a batch that was not durable | [Fixed](full-disk-leftovers.md) |
 | Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). So is [a note without labels](note-without-labels.md) |
-| Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
+| Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](../replaced/displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
 | A root's data and its `witness` are put back together | [Fixed](root-lost-writes.md) for a copy. A rollback in place is listed |
 | A lone root loses power, and its last write is damaged | [Fixed](root-lost-writes.md) |
 | A file system that reports a full disk only at `fsync` | [Fixed](root-lost-writes.md) for roots, against a model of such a file system |
@@ -30,7 +30,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | Damage to the last covered minute reset a depot | [Fixed](damage-to-recent-readings.md) unless [the same bytes of the mirror](damage-to-both-copies.md) are destroyed too, which is listed |
 | A window said `no_readings` after a lost disk | [Fixed](rows-misstated-their-sources.md) |
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
-| Restored roots forgot `reset_at` | [Fixed](restore-forgets-reset.md). So is [a restore before an old copy has connected](restore-hides-a-lost-disk.md), unless its hub loses its disk too |
+| Restored roots forgot `reset_at` | [Fixed](../replaced/restore-forgets-reset.md). So is [a restore before an old copy has connected](../replaced/restore-hides-a-lost-disk.md), unless its hub loses its disk too |
 | Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](../replaced/one-roots-wrong-clock.md) |
 | A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
@@ -41,7 +41,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A slow sensor is not silent while a log that is ahead is off | [No bug](log-ahead-ends-windows-early.md#a-slow-sensor): silence is promised by `logged_at` |
 | `stale` shows before 6 s on a slow link | Listed |
 | `throttled` names hubs that are not being slowed | [Fixed](throttled-below-three-quarters.md), as far as the root can know |
-| False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](restore-hides-a-lost-disk.md) |
+| False alarms: `copied` after two restarts, and `readings_lost` after a restore | The first is listed, and the second [fixed](../replaced/restore-hides-a-lost-disk.md) |
 | No alarm for some copies, and for an outage of the archive | Fixed, [for copies](copy-displaces-connected-depot.md) and [for the archive](alarms-cleared-or-never-came.md). The run that missed the latter kept no trace, so its cause is inferred |
 | A reading without a time counts again if it is sent again | [Fixed](mqtt-untimed-message-repeated.md) for a broker's repeats. A sender's own are listed |
 | An alert was dropped after a day without Alertmanager | [Fixed](late-alerts-paged-nobody.md) |

@@ -8,7 +8,7 @@
 
 **Test.** `an_old_copy_counts_a_reading_that_is_just_newer_than_the_last_covered_one`.
 
-**Cost.** A field in the depot's report. With [the sums](resent-readings-not-archived.md), steady uplink in `bench calm --hubs 1` went from 104.1 to 106.5 B/s, and from 115.0 to 117.2 with the hard
+**Cost.** A field in the depot's report. With [the sums](../replaced/resent-readings-not-archived.md), steady uplink in `bench calm --hubs 1` went from 104.1 to 106.5 B/s, and from 115.0 to 117.2 with the hard
 workload. Sensors that keep no steady pace cost about a byte each in every report, which was not measured. Parking a depot sends the root about two bytes for each such sensor.
 
 **What is left.** If the hub loses its memory before it has parked the depot, the exact times are nowhere, and only the root's bounds are left. No fix for that is possible within the traffic limit. A

@@ -4,7 +4,7 @@
 When an image from before the damage was put back, one of the two was listed. The other was on the disk, and neither counted nor was listed.
 
 **Cause.** That release had one floor for a whole depot, and passed over readings under it though they were new for their sensors. Their time is covered, so nothing looks at them again.
-The image probably lists only one because the damage had left [the mark short](short-marks-after-an-older-reset.md). That was inferred from its log, and not traced.
+The image probably lists only one because the damage had left [the mark short](../replaced/short-marks-after-an-older-reset.md). That was inferred from its log, and not traced.
 
 **Still open, and not tried.** Each sensor now has its own floor, so this release drops no more. It does not search for what was dropped before.
 

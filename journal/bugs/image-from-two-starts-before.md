@@ -10,4 +10,4 @@
 
 **Cost.** A field in the cursor, which is sent when it changes, and a search of the log at the first report after a start.
 
-**What was left.** The boots in between were still unknown to the root, until [a list took that field's place](image-from-between-starts.md).
+**What was left.** The boots in between were still unknown to the root, until [a list took that field's place](../replaced/image-from-between-starts.md).

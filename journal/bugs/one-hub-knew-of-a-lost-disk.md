@@ -1,6 +1,6 @@
 # Only one hub knew of a disk that restored roots had forgotten
 
-**How it showed.** A review of [the fix](restore-hides-a-lost-disk.md) took up what it had left. A depot went back to an image and the roots were restored. If the depot's hub had lost
+**How it showed.** A review of [the fix](../replaced/restore-hides-a-lost-disk.md) took up what it had left. A depot went back to an image and the roots were restored. If the depot's hub had lost
 its disk too, nothing showed the loss, and windows settled short. If that hub was only away, `reset_at` came late. The promises are meant to hold through the loss of any hub's disk.
 
 **Cause.** A depot's marks were kept only by the hub that they were reported to.

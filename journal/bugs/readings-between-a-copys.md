@@ -26,4 +26,4 @@ that time in doubt. The archive could settle all but the last minute of that, if
 its uplink, the depot would be stale until it had them, and its reset would wait for a store that may be down. It could instead be settled first and log those readings again later, but a settlement cannot be amended once a report rests on it.
 `known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally` shows it.
 
-A disk that has run for long has no tally either. Its hub makes up for most of that, with [exact last times](doubt-after-a-lost-disk.md) and [sums of its reports](resent-readings-not-archived.md).
+A disk that has run for long has no tally either. Its hub makes up for most of that, with [exact last times](doubt-after-a-lost-disk.md) and [sums of its reports](../replaced/resent-readings-not-archived.md).

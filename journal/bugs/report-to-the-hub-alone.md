@@ -3,7 +3,7 @@
 **How it showed.** The check of the promises found it. The roots were restored. A depot reported once to its hub, died before that was passed on, and came back as an image. Readings that had been covered
 were gone, with no `reset_at` and no alarm.
 
-**Cause.** A hub [remembers](restore-hides-a-lost-disk.md) one mark for each boot, and that report replaced it. An image passes over marks that were meant for the present roots, which it takes to know them.
+**Cause.** A hub [remembers](../replaced/restore-hides-a-lost-disk.md) one mark for each boot, and that report replaced it. An image passes over marks that were meant for the present roots, which it takes to know them.
 
 **Fix.** The hub also keeps that boot's last mark from before the restore.
 

@@ -14,4 +14,4 @@ A tester of the fix found the same with an old copy. Whatever a disk lacks by an
 Another tester put the same copy back a second time, together with the restore. It had then never been reset, and the reset that its hubs' marks caused showed nothing lacking, since these roots had
 covered no more than it has. So the time from each such parting until its next reading is now lost too (`nor_do_they_if_the_same_copy_is_put_back_again_for_them`).
 
-If the disk is new, the roots are, and its hubs have lost their disks too, [nothing knows of the earlier disk](restore-hides-a-lost-disk.md).
+If the disk is new, the roots are, and its hubs have lost their disks too, [nothing knows of the earlier disk](../replaced/restore-hides-a-lost-disk.md).

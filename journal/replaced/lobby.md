@@ -16,11 +16,11 @@ cost a full adoption, just when budget was shortest. A mistake under the new rul
 
 ## Finding the cause
 
-The depot had waited until another depot of its hub returned. [That wait](../lost-disks.md) is allowed only if the hub
+The depot had waited until another depot of its hub returned. [That wait](lost-disks.md) is allowed only if the hub
 was lost too, so something had taken the cohort away from a living hub.
 
 **Our first guess was wrong.** We blamed the code that did just that if a depot with a lost disk was looked up while its
-hub had no link. That was [a real bug too](../lost-disks.md#a-hub-that-is-only-between-links), but the record shows no
+hub had no link. That was [a real bug too](lost-disks.md#a-hub-that-is-only-between-links), but the record shows no
 lost depot in that cohort at the time.
 
 The logs showed that h16 hung up on all its depots in the millisecond in which it found a new leader. So did h11, and no

@@ -96,7 +96,7 @@ mattered was two changes to the simulation itself: 3 of the 21 were a stall hint
 The run at 5704047 also *excused* known limits, in this many seeds: stale after a hub failed, 671; near a throttled hub,
 508; under a tight limit, 431; before 6 s, 265; at a slow hub, 188; after a leap of the clock, 2; over the limit in a
 crash loop, 8. In 3,348 it left out a query with `for` over a trimmed log, the audit's one wrong value. That is
-[fixed](../held-for.md), as are its two held rows, seeds [42027](../lost-disks.md#a-query-that-the-depot-never-heard-of)
+[fixed](../held-for.md), as are its two held rows, seeds [42027](../replaced/lost-disks.md#a-query-that-the-depot-never-heard-of)
 and [59164](../extremes.md#the-loser-is-removed).
 
 The run at 489d221 leaves out no query, and excuses far less, which is why its 11 cannot be set against the 6. It met

@@ -1,6 +1,6 @@
 # An old copy from between several starts listed readings as lost that had counted
 
-**How it showed.** A review of [an earlier fix](image-from-two-starts-before.md) found it. An image was made after its depot had started once in an outage, and the depot started twice more. When the
+**How it showed.** A review of [an earlier fix](../bugs/image-from-two-starts-before.md) found it. An image was made after its depot had started once in an outage, and the depot started twice more. When the
 image was put back, its last readings were listed in `lost`. So were all of an image's, if its depot had started 16 times since.
 
 **Cause.** A cursor has a fixed size, so it could say where only two boots had ended. And a hub passes on only the newest cursor, so starts were missed while it was cut off from the root.

@@ -63,7 +63,7 @@ past. Our first test paused the hub, and passed without the fix. It now cuts the
 ## A hub that is only between links
 
 If a depot with a lost disk was looked up while its hub had no link to the root, the root treated the whole cohort as
-having lost its hub. We wrongly blamed this for [a depot that waited 200 s](replaced/lobby.md), but a test showed that
+having lost its hub. We wrongly blamed this for [a depot that waited 200 s](lobby.md), but a test showed that
 it was a real bug too. The root now waits for such a hub until it has been silent for 15 s or has no other members left.
 
 ## A late report from the disk before

@@ -4,7 +4,7 @@
 
 **Cause.** One sensor's clock was fast, so a destroyed reading was dated in the new query's first windows. Saved totals stand in only for the queries that there were.
 
-**Still open.** It is [damage to both copies](damage-to-both-copies.md), met later. The reading has counted, so it is part of the new window's truth, and its value is nowhere. No true answer for that window is possible.
+**Still open.** It is [damage to both copies](../bugs/damage-to-both-copies.md), met later. The reading has counted, so it is part of the new window's truth, and its value is nowhere. No true answer for that window is possible.
 
 - Holding just that window would spare the depot's other answers. But a report cannot say that one measure is unknown, and a window may stay unsettled only at a `reset_at`.
 - The log's tips have each sensor's last value in a gap. That is all of it only if no sensor read twice there, as in this seed, and real damage is seldom so narrow.

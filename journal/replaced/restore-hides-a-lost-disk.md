@@ -26,4 +26,4 @@ What the lost disk had archived stays in the archive. Those are true readings, w
 **Cost.** One new message, of about 50 bytes for each boot, when a depot starts. Two fields in the note. A hub writes a few kilobytes every 2 s, unsynced.
 A stolen hub's key can have a depot reset after a restore, as it could before.
 
-**What was left.** [That one hub was all that knew](one-hub-knew-of-a-lost-disk.md).
+**What was left.** [That one hub was all that knew](../bugs/one-hub-knew-of-a-lost-disk.md).

@@ -5,7 +5,7 @@ it. The copy kept them, but the archive never had them.
 
 **Cause.** The archive takes only what counts, and the copy could not tell those readings from others that the lost disk had never been sent.
 
-**Fix.** Each report has a 32-bit sum of hashes of the readings that it counts. The hub keeps that, with [each sensor's last time](doubt-after-a-lost-disk.md), until the report is archived (`trail.rs`). It gives
+**Fix.** Each report has a 32-bit sum of hashes of the readings that it counts. The hub keeps that, with [each sensor's last time](../bugs/doubt-after-a-lost-disk.md), until the report is archived (`trail.rs`). It gives
 that *trail* to a disk that is being reset. The disk picks out its readings between the last times of two reports, and archives them if they have the sum (`depot/resent.rs`). Their log times on the copy are
 still listed in `lost`, since they do not count there.
 

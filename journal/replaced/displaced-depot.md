@@ -9,7 +9,7 @@ which of its readings had counted before a reset.
 **Fix.** The real disk [settles](one-floor-for-a-depot.md) like any other, and logs those readings again. Its settlement says how much of each
 era it holds. The archive reads each era as that era counted, and first sends again what the copy had passed over as lost.
 
-What a copy counts becomes part of the floors, which took [a later fix](readings-between-a-copys.md). A depot that is merely out of reach is not reset until the other process has asked for
+What a copy counts becomes part of the floors, which took [a later fix](../bugs/readings-between-a-copys.md). A depot that is merely out of reach is not reset until the other process has asked for
 12 s. And a depot that was outrun by a copy which logged nothing is no longer taken for the copy itself, and kept out for an hour.
 
 **Tests.** `a_copy_that_is_on_for_a_moment_resets_nothing`, `a_depot_that_restarts_while_a_copy_has_its_place_gets_it_back_once_the_copy_is_off` and

@@ -14,6 +14,6 @@ It counts in windows as before. The evaluator reads those times from the settlem
 ## What is left
 
 If damage takes the very end of the log, that log forgets the readings, and a backup that ends with them has more than the two logs share. They then count as early readings, like those of a depot whose place
-a copy had taken. For those [the contract makes the last one the sensor's `latest`](excursions-of-a-displaced-depot.md). Our first version left out every early reading under its floor, which breaks that rule.
+a copy had taken. For those [the contract makes the last one the sensor's `latest`](../bugs/excursions-of-a-displaced-depot.md). Our first version left out every early reading under its floor, which breaks that rule.
 A saved settlement does not say which early readings had been listed as lost, so telling them apart needs a new field in the note. We have not built that.
 `known_issue_a_backups_last_reading_is_the_latest_though_a_newer_one_counted_after_damage_took_it` shows it.

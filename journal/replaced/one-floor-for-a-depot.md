@@ -20,5 +20,5 @@ where the disks part, once. A depot that has logged readings again is current up
 In one run of `bench calm --hubs 2 --workload hard`, with the other fixes of this release, steady ingress went from 0.464% to 0.468%.
 
 **What is left.** Exact floors for a disk that is gone would take about 3% of raw volume. So a reading up to 1.5 s newer than its sensor's
-last covered one may be rejected, or listed as in doubt, [if its hub fails too](doubt-after-a-lost-disk.md). If a copy and the depot both took readings of one sensor, [some of the depot's](outage-in-doubt-after-a-copy.md) are in doubt.
-So may some of an image's be, if it was made [between several starts in one outage](image-from-two-starts-before.md).
+last covered one may be rejected, or listed as in doubt, [if its hub fails too](../bugs/doubt-after-a-lost-disk.md). If a copy and the depot both took readings of one sensor, [some of the depot's](../bugs/outage-in-doubt-after-a-copy.md) are in doubt.
+So may some of an image's be, if it was made [between several starts in one outage](../bugs/image-from-two-starts-before.md).

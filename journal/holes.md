@@ -1,0 +1,45 @@
+# Covered log that nobody holds
+
+**Problem.** [A rebase](rebase.md) needs a copy, and every copy can be lost or out of reach. A depot with a path must be current within 30 s, so it cannot wait for ever. The 3,700 lines that rebases replaced all began as
+such a fallback, and grew by one guess at a time. So this one is to stay crude: a change may make holes rarer, and may not narrow their doubt.
+
+## What a hole does
+
+| It is needed for | Then |
+|---|---|
+| Nothing yet | The alarm `hole`, for a week. It is tried again at each new link, and every five minutes |
+| Judging a reading | The reading is pending. That goes for any that is no newer than its sensor's last at the hole's end, or than the depot's newest if that is not known |
+| The values at the root's cursor, or a new query's | A break. The root drops the depot's values, and the log gets a `Break` record |
+| Nothing, since it had yet to count | It is no hole, but a loss, and is listed |
+
+## The root breaks first
+
+The first design had the depot log a `Break` and then report it. A clone that has the stretch might meanwhile open at the same cursor, with values that the root is about to drop. So the depot only says that it cannot open, as it did for a reset.
+The root moves its cursor by a millisecond, with the same mark, in the command that drops the values. Every disk that is welcomed at that cursor logs a `Break` there, whether or not it has the hole. A log with a break that the root does not know, as after a restore, does not fit and is rebased.
+
+A `Break` empties the checkpoint: each sensor's last reading, and every fact. Otherwise a disk with the stretch and one without would differ from then on, under one mark. What must outlast it is logged again with it:
+pending readings, how far stays have been released, and a migrated log's own numbers.
+
+## How long one old reading holds up its batch
+
+| Option | Against |
+|---|---|
+| 503 until the gap has come | A depot with no link would refuse a gateway's live readings for days, if it resends its buffer with them |
+| Pending at once | After a wipe every resent reading would be logged twice more, as pending and as resolved, and the gateway would never see `duplicate` |
+| **503 for up to 15 s while linked, and then pending** | Both paths have to work |
+
+Fifteen seconds outlasts the twelve that make a hole.
+
+## The last week is fetched unasked
+
+A pure cache fetches only on a miss. But with no archive, hubs hold the only other copy, and for seven days. A depot that was rebuilt and then waited would find a hole on the eighth, and damage to covered readings would go the same way.
+A week of a Coldway depot is about 4 MB, once for each lost disk. Older log is fetched only on a miss, an hour at a time from the newest, so one reading from a month ago fetches the month.
+Fetching only the blocks that hold its time would be cheaper, but the result could not be put in the log, which needs a checkpoint to replay from. That would be a second way to judge a reading.
+
+## What is thrown away
+
+Records after a hole that follow no checkpoint cannot be replayed, since nobody knows their `previous`. They are dropped, though a hub has them, and the hole runs to the cursor. Using them to spare a few readings from being pending is just the kind of narrowing that is refused.
+
+## What went wrong
+
+A depot with five damaged stretches ahead of its cursor waited for each. The fetcher asks one thing at a time, so the waits added up to over 30 s (seed 124). It now waits only for the first. Copies are made in order, so a later stretch is rarely held if that one is not, and then it comes back as a stray.
