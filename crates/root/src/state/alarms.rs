@@ -153,7 +153,7 @@ impl Trouble {
             }
             Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
             Self::HistoryAwaited(hub) => {
-                ("history", "TiertrackHistoryAwaited", "warning", "is holding up changes", Hub(hub))
+                ("catalog", "TiertrackCatalogAwaited", "warning", "is holding up changes", Hub(hub))
             }
             Self::HubDown(hub) => ("hub_down", "TiertrackHubDown", "warning", "is out of touch", Hub(hub)),
             Self::HubBypassed(hub) => ("hub_bypassed", "TiertrackHubBypassed", "warning", "is not in use", Hub(hub)),

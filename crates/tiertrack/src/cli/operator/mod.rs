@@ -6,13 +6,13 @@ mod alarms;
 mod answers;
 mod archive;
 pub mod backup;
+mod catalog;
 pub mod cert;
 mod clock;
 mod connection;
 mod excursions;
 mod export;
 pub mod fleet;
-mod history;
 mod nodes;
 mod pending;
 mod queries;
@@ -67,7 +67,7 @@ pub enum Command {
     Clock(clock::Command),
     /// Follow restored roots as they get the catalog's history back from the hubs.
     #[command(subcommand)]
-    History(history::Command),
+    Catalog(catalog::Command),
     /// Check the archive.
     #[command(subcommand)]
     Archive(archive::Command),
@@ -89,7 +89,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(command) => export::run(command),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),
-        Command::History(command) => history::run(command),
+        Command::Catalog(command) => catalog::run(command),
         Command::Clock(command) => clock::run(command),
         Command::Archive(command) => archive::run(command),
     }

@@ -201,7 +201,7 @@ impl Root {
             Outcome::Unauthorized => Err(ApiError::unauthorized()),
             Outcome::Awaiting(hubs) => Err(ApiError::unavailable(format!(
                 "no change can be made until the roots have all those from before they were restored, and these hubs may hold \
-                 some: {}. Connect them, or name any that is gone for good with `tiertrack history give-up`",
+                 some: {}. Connect them, or name any that is gone for good with `tiertrack catalog give-up`",
                 hubs.join(", ")
             ))),
             outcome => Ok(outcome),

@@ -5,10 +5,10 @@ pub(crate) mod access;
 pub(crate) mod alarms;
 mod answers;
 mod auth;
+pub(crate) mod catalog;
 pub(crate) mod clock;
 pub(crate) mod excursions;
 mod fleet;
-pub(crate) mod history;
 mod inquiries;
 mod migration;
 pub(crate) mod nodes;
@@ -90,8 +90,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::invite))
         .routes(routes!(clock::accept))
-        .routes(routes!(history::status))
-        .routes(routes!(history::give_up))
+        .routes(routes!(catalog::status))
+        .routes(routes!(catalog::give_up))
         .routes(routes!(operations::status))
         .routes(routes!(operations::backup))
         .routes(routes!(migration::call_it_a_restore))

@@ -1,9 +1,9 @@
-//! `tiertrack history`.
+//! `tiertrack catalog`.
 
 use serde_json::json;
 
 use super::Output;
-use crate::daemon::root::api::history::{AwaitedHub, HistoryStatus};
+use crate::daemon::root::api::catalog::{AwaitedHub, CatalogStatus};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,12 +22,12 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     let (reply, output) = match command {
-        Command::Status(output) => (output.client.connect()?.get("/api/v1/history")?, output),
+        Command::Status(output) => (output.client.connect()?.get("/api/v1/catalog")?, output),
         Command::GiveUp { hubs, output } => {
-            (output.client.connect()?.post("/api/v1/history/gone", &json!({"hubs": hubs}))?, output)
+            (output.client.connect()?.post("/api/v1/catalog/gone", &json!({"hubs": hubs}))?, output)
         }
     };
-    output.print(reply, |HistoryStatus { version, changes, awaited }| {
+    output.print(reply, |CatalogStatus { version, changes, awaited }| {
         let line = |AwaitedHub { hub, differs }| match differs {
             true => format!("waiting for {hub}, which holds changes that do not follow from the roots'\n"),
             false => format!("waiting for {hub}, which may hold more\n"),

@@ -12,7 +12,7 @@ use crate::daemon::root::Root;
 use crate::http::ApiError;
 
 #[derive(Serialize, Deserialize, ToSchema)]
-pub(crate) struct HistoryStatus {
+pub(crate) struct CatalogStatus {
     /// The catalog's version.
     pub version: u32,
     /// How many changes the roots have, since the network was founded or migrated.
@@ -35,14 +35,14 @@ pub(super) struct GoneHubs {
 }
 
 /// How much of the catalog's history the roots have, and which hubs may hold more.
-#[utoipa::path(get, path = "/api/v1/history", operation_id = "history_status",
-    responses((status = 200, body = HistoryStatus), (status = "default", body = Refusal)))]
-pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<HistoryStatus> {
+#[utoipa::path(get, path = "/api/v1/catalog", operation_id = "catalog_status",
+    responses((status = 200, body = CatalogStatus), (status = "default", body = Refusal)))]
+pub(super) async fn status(State(root): State<Root>, _: Viewer) -> Json<CatalogStatus> {
     Json(root.glance(status_of).await)
 }
 
-fn status_of(state: &tiertrack_root::State) -> HistoryStatus {
-    HistoryStatus {
+fn status_of(state: &tiertrack_root::State) -> CatalogStatus {
+    CatalogStatus {
         version: state.catalog().version,
         changes: state.history().blocks().iter().filter(|block| block.is_last).skip(1).count(),
         awaited: state.awaited_hubs().map(|(hub, differs)| AwaitedHub { hub: hub.to_owned(), differs }).collect(),
@@ -52,13 +52,13 @@ fn status_of(state: &tiertrack_root::State) -> HistoryStatus {
 /// Stop waiting for these hubs after a restore.
 ///
 /// Any change that only they hold is lost as soon as another is made.
-#[utoipa::path(post, path = "/api/v1/history/gone", request_body = GoneHubs,
-    responses((status = 200, body = HistoryStatus), (status = "default", body = Refusal)))]
+#[utoipa::path(post, path = "/api/v1/catalog/gone", request_body = GoneHubs,
+    responses((status = 200, body = CatalogStatus), (status = "default", body = Refusal)))]
 pub(super) async fn give_up(
     State(root): State<Root>,
     Admin(who): Admin,
     body: Bytes,
-) -> Result<Json<HistoryStatus>, ApiError> {
+) -> Result<Json<CatalogStatus>, ApiError> {
     let GoneHubs { hubs } = parse(&body)?;
     root.change(&who, Change::GiveUpOnHubs(hubs)).await?;
     root.be_sure().await?;
