@@ -287,21 +287,6 @@ impl Action {
         }
     }
 
-    pub fn changes_the_fleet(self) -> bool {
-        use Action::{AddDepot, AddHub, AddSensor, Rehome, Retire, RetireSensor};
-        matches!(
-            self,
-            AddSensor { .. } | RetireSensor { .. } | AddDepot { .. } | AddHub | Retire { .. } | Rehome { .. }
-        )
-    }
-
-    /// Whether it is one of the [corrections](super::corrections) of a fleet.
-    pub fn corrects(self) -> bool {
-        use Action::{BringBack, BringBackSensor, MoveSensor, Relabel, RelabelDepot, SetProfile, ToggleColumn};
-        let is_of_labels = matches!(self, Relabel { .. } | RelabelDepot { .. } | ToggleColumn | SetProfile { .. });
-        is_of_labels || matches!(self, MoveSensor { .. } | BringBackSensor { .. } | BringBack { .. })
-    }
-
     /// Its name, for counting what a run exercised.
     pub fn kind(self) -> String {
         format!("{self:?}").chars().take_while(char::is_ascii_alphabetic).collect()

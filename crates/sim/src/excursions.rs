@@ -107,6 +107,8 @@ pub struct Scene<'a> {
 pub struct Excursions {
     /// In the order that they were made, which is that of their ids.
     rulings: Vec<Ruling>,
+    /// Those of the roots before a restore, while the restored ones may make their changes again.
+    undone: Vec<Ruling>,
     /// By depot, what it was last checked at.
     checked_at: Vec<Option<(Time, Version, bool)>>,
     changes: u64,
@@ -145,6 +147,40 @@ impl Excursions {
         };
         self.rulings.extend(rule.map(ruling));
         self.checked_at.clear();
+    }
+
+    pub fn go_back_to(&mut self, backup: Excursions) {
+        let undone = if self.undone.is_empty() { &mut self.rulings } else { &mut self.undone };
+        *self = Excursions { undone: std::mem::take(undone), reached: std::mem::take(&mut self.reached), ..backup };
+    }
+
+    /// Rules begin and end where they did at first, in true time and in each log.
+    pub fn roll_forward(&mut self, version: Version) {
+        for (no, was) in self.undone.iter().enumerate().filter(|it| it.1.born <= version) {
+            if no == self.rulings.len() {
+                let begun = |it: &Trail| Trail { since: it.since, made_at: it.made_at, ..Trail::default() };
+                self.rulings.push(Ruling {
+                    ended: None,
+                    trails: was.trails.iter().map(begun).collect(),
+                    ..was.clone()
+                });
+            }
+            let ruling = &mut self.rulings[no];
+            if ruling.ended.is_none() && was.ended.is_some_and(|ended| ended.0 <= version) {
+                ruling.ended = was.ended;
+                ruling.trails.resize_with(was.trails.len().max(ruling.trails.len()), Trail::default);
+                ruling
+                    .trails
+                    .iter_mut()
+                    .zip(&was.trails)
+                    .for_each(|(trail, was)| trail.end = was.end.map(RuleEnd::again));
+            }
+        }
+        self.checked_at.clear();
+    }
+
+    pub fn forget_undone(&mut self) {
+        self.undone.clear();
     }
 
     /// The root may carry on with a rule that has been put again in other words, but only if they mean the same.
@@ -236,7 +272,7 @@ impl Excursions {
             let twins =
                 Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed, &scene.roster.depots[depot])));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
-                ruling.trails.resize_with(depots, Trail::default);
+                ruling.trails.resize_with(depots.max(ruling.trails.len()), Trail::default);
                 let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
                 let outcome = outcome.and_then(|()| {
                     ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)

@@ -55,6 +55,11 @@ impl Histories {
         Ok(())
     }
 
+    /// The last version that any hub has kept.
+    pub fn last_kept(&self) -> Version {
+        self.kept.keys().next_back().copied().unwrap_or(0)
+    }
+
     fn judge(&mut self, state: &State) -> Result<()> {
         let last = self.kept.last_key_value().filter(|_| !self.may_be_lost && state.awaited_hubs().next().is_none());
         let is_lacking = |head: &Head| head.first == self.judged.first && !state.history().has(*head);
@@ -99,7 +104,7 @@ fn versions(history: &History) -> BTreeMap<Version, Head> {
 impl World {
     /// Call after each command.
     pub fn check_histories(&mut self) -> Result<()> {
-        let kept = self.histories.kept.keys().next_back().copied().unwrap_or(0);
+        let kept = self.histories.last_kept();
         let layouts = self.sites.iter().filter_map(|site| Some(&site.process.as_ref()?.config()?.layout));
         let heard = layouts.map(|layout| layout.version.max(layout.fleet)).max().unwrap_or(0);
         ensure!(heard <= kept, "a depot has a version that no hub has kept: {heard}");

@@ -1,9 +1,6 @@
 //! Faults that the other worlds keep apart, all at one depot: lost disks, old copies, damage, a copy that runs before, through
 //! and after an outage, clocks that are days out, and roots that are restored again and again. They come on top of a seed's own
 //! faults, corrections and richer queries.
-//!
-//! The oracle follows one history of the fleet, so where roots are restored, that changes only before their first backup.
-//! [`super::rewinds`] has the rest.
 
 use fastrand::Rng;
 use tiertrack_query::Millis;
@@ -16,8 +13,6 @@ use super::roster::Node;
 
 /// On both sides of the rules at 25 hours and at 7 days.
 const CLOCK_ERRORS: [Millis; 6] = [-40 * DAY, -26 * HOUR, 5 * HOUR, 26 * HOUR, 8 * DAY, 40 * DAY];
-/// A change that was asked for this long before a backup is in it.
-const COMMITTED_WITHIN: Millis = 5000;
 
 impl Plan {
     /// One seed in eight has such a world.
@@ -27,11 +22,7 @@ impl Plan {
         let plan = self.with_corrections().or_else(|| self.with_richer_queries()).unwrap_or_else(|| self.clone());
         let mut plan = plan.with_wrong_boots().unwrap_or(plan);
         let (mut at, restores) = (rng.i64(15_000..70_000), rng.bool());
-        plan.steps.retain(|&(time, action)| {
-            let is_undone =
-                restores && time > at - COMMITTED_WITHIN && (action.changes_the_fleet() || action.corrects());
-            !is_undone && !matches!(action, Action::StartCopy { .. })
-        });
+        plan.steps.retain(|step| !matches!(step.1, Action::StartCopy { .. }));
         plan.steps.extend([(rng.i64(0..at), Action::Backup { depot }), (at, Action::BackupRoots)]);
         for _ in 0..rng.u32(2..=7) {
             for action in plan.episode(rng, depot, restores) {

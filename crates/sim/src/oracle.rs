@@ -1,13 +1,16 @@
 //! Checks every snapshot against the contract. Each complaint starts with its kind, and then a colon.
 
-use std::collections::BTreeMap;
+mod edits;
+
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::answers::{Answers, Source};
-use tiertrack_protocol::timing::RULE_NOTICE;
 use tiertrack_query::{DepotId, Time, Version};
 use tiertrack_root::State;
 
+pub use self::edits::Edit;
+use self::edits::Made;
 use super::clock::Instant;
 use super::excursions::{self, Excursions, Rule};
 use super::gap::{Gap, Gaps};
@@ -16,16 +19,6 @@ use super::question::{Bound, Question};
 use super::roster::Roster;
 use super::rows::{Scene, Watch};
 use super::truth::{DepotTruth, Logged};
-
-/// A change that an operator has made.
-#[derive(Clone, Debug)]
-pub enum Edit {
-    Put(String, Question),
-    Delete(String),
-    Fleet(Roster),
-    /// `None` deletes it.
-    Rule(String, Option<Rule>),
-}
 
 /// What is demanded of a snapshot beyond being true.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,19 +34,26 @@ pub struct Demands {
     pub no_holds: bool,
 }
 
+/// By depot, each version of the fleet that it was covered under when a query or rule was put, and its newest reading then.
+type Heard = BTreeMap<usize, Vec<(Version, Time)>>;
+
 #[derive(Clone)]
 pub struct Oracle {
-    /// The fleet as the root has committed it.
+    /// The last fleet that any roots have committed, and the one that these have. Restored roots have an earlier one for a while.
     pub roster: Roster,
+    at_roots: Roster,
+    /// How many hubs and depots the first fleet had.
+    founding_size: usize,
+    /// The edits that these roots have made, and those that they have yet to make again.
+    made: Vec<Made>,
+    undone: VecDeque<Made>,
     /// By depot.
     pub truths: Vec<DepotTruth>,
     pub ledger: Ledger,
     watches: BTreeMap<String, Watch>,
     pub excursions: Excursions,
     retirements: BTreeMap<(usize, usize), (Version, Time)>,
-    /// By depot, each version of the fleet that it was covered under when a query or rule was put, and its newest reading
-    /// then.
-    heard: BTreeMap<usize, Vec<(Version, Time)>>,
+    heard: Heard,
     version: u64,
     /// The version that last changed the fleet.
     pub fleet: Version,
@@ -74,7 +74,7 @@ impl Oracle {
             (name.clone(), Watch::new(question.clone(), None, &roster, Vec::new()))
         };
         Oracle {
-            truths: roster.depots.iter().map(|_| DepotTruth::new()).collect(),
+            truths: roster.depots.iter().map(|_| DepotTruth::uncovered()).collect(),
             ledger: Ledger::default(),
             watches: questions.iter().map(watch).collect(),
             excursions: Excursions::new(rules),
@@ -88,72 +88,18 @@ impl Oracle {
             rows_held: 0,
             rows_superseded: 0,
             gaps: Gaps::new(),
+            at_roots: roster.clone(),
+            founding_size: roster.hubs.len() + roster.depots.len(),
+            made: Vec::new(),
+            undone: VecDeque::new(),
             roster,
         }
-    }
-
-    /// `time` is the root's when it was asked, and `state` the root's once it was made.
-    pub fn edited(&mut self, edit: Edit, time: Time, moved_at: Option<Time>, state: &State) -> Result<()> {
-        let version = state.catalog().version;
-        if matches!(edit, Edit::Put(..) | Edit::Rule(_, Some(_))) {
-            (0..self.truths.len()).for_each(|depot| self.note_heard(depot, state));
-        }
-        match edit {
-            Edit::Put(name, question) if self.watches.get(&name).is_some_and(|old| *old.question() == question) => {}
-            Edit::Put(name, question) => {
-                let since = question.every.map(|every| (time / every + 1) * every);
-                let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
-                self.watches.insert(name, Watch::new(question, Some(time), &self.roster, forgotten));
-            }
-            Edit::Delete(name) => drop(self.watches.remove(&name)),
-            Edit::Rule(name, rule) => {
-                let from = if rule.is_some() { time + RULE_NOTICE } else { time };
-                self.excursions.put(&name, rule, Some(from), version);
-            }
-            Edit::Fleet(mut roster) => {
-                roster.commit(version);
-                self.fleet = if roster.fleet() == self.roster.fleet() { self.fleet } else { version };
-                let has_moves = roster.note_moves(version, moved_at);
-                ensure!(!has_moves || moved_at >= Some(time), "moved_at is wrong: {moved_at:?}, and asked at {time}");
-                for (depot, entry) in roster.depots.iter().enumerate() {
-                    for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
-                        self.retirements.entry((depot, sensor)).or_insert((version, time));
-                    }
-                }
-                self.truths.resize_with(roster.depots.len(), DepotTruth::new);
-                self.watches.values_mut().for_each(|watch| watch.enrol(&roster));
-                self.roster = roster;
-            }
-        }
-        Ok(())
-    }
-
-    fn note_heard(&mut self, depot: usize, state: &State) {
-        let (cursor, heard) = (state.cursor(depot as DepotId), self.heard.entry(depot).or_default());
-        let known = heard.last().map_or(0, |it| it.0);
-        let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
-        if retirements.any(|version| known < version && version <= cursor.fleet) {
-            heard.push((cursor.fleet, cursor.newest));
-        }
-    }
-
-    /// The version of the fleet up to which a new query leaves a depot's retired sensors out. The rows check that none of
-    /// those has a reading for it.
-    fn forgotten(&self, depot: usize, since: Option<Time>) -> Version {
-        self.heard[&depot].iter().rfind(|it| since.is_none_or(|since| since > it.1)).map_or(0, |it| it.0)
-    }
-
-    /// The roots have forgotten all that happened since `backup`, though the depots have not.
-    pub fn go_back_to(&mut self, backup: Oracle) {
-        self.truths.iter_mut().zip(backup.truths).for_each(|(truth, then)| truth.go_back_to(then));
-        (self.watches, self.excursions, self.version) = (backup.watches, backup.excursions, backup.version);
-        self.heard = backup.heard;
-        self.ledger.go_back_to(backup.ledger);
     }
 
     pub fn check(&mut self, now: Instant, state: &State, answers: &Answers, all: bool, demands: Demands) -> Result<()> {
         ensure!(answers.version >= self.version, "the version moved backward: from {}", self.version);
         self.version = answers.version;
+        self.roll_forward(state);
 
         let mut listed: Vec<(usize, &Source)> = Vec::new();
         for source in answers.sources.iter().chain(&answers.retired) {
@@ -163,11 +109,11 @@ impl Oracle {
         self.released = released;
         listed.sort_unstable_by_key(|source| source.0);
         ensure!(
-            listed.iter().map(|source| source.0).eq(0..self.truths.len()),
+            listed.iter().map(|source| source.0).eq(0..self.at_roots.depots.len()),
             "a depot is not listed once: {listed:?}"
         );
         for &(depot, source) in &listed {
-            let is_retired = self.roster.depots[depot].retired;
+            let is_retired = self.at_roots.depots[depot].retired;
             // What a retired depot has logged after its last cursor is no part of what is covered.
             let is_beyond =
                 |range: &(Time, Time)| released >> depot & 1 == 1 && range.0 > source.covered_to.unwrap_or(-1);
@@ -198,8 +144,8 @@ impl Oracle {
         let scene = Scene {
             time: answers.time,
             is_complete: all,
-            roster: &self.roster,
-            truths: &self.truths,
+            roster: &self.at_roots,
+            truths: &self.truths[..listed.len()],
             sources: &listed.iter().map(|source| source.1).collect::<Vec<_>>(),
             released,
             retirements: &self.retirements,
@@ -222,14 +168,15 @@ impl Oracle {
             self.gaps.extend(&watch.gaps);
             self.rows_checked += answer.rows.len() as u64;
             self.rows_held += held as u64;
-            self.rows_superseded += answer.rows.iter().filter(|row| super::rows::is_superseded(row)).count() as u64;
+            self.rows_superseded += answer.rows.iter().filter(|row| row.superseded).count() as u64;
         }
         self.check_excursions(now, state, false)
     }
 
     /// Call after [`Oracle::check`].
     pub fn check_excursions(&mut self, now: Instant, state: &State, is_at_rest: bool) -> Result<()> {
-        let Oracle { roster, truths, released, .. } = self;
+        let Oracle { at_roots: roster, truths, released, .. } = self;
+        let truths = &truths[..roster.depots.len()];
         self.excursions.check(state, &excursions::Scene { now, roster, truths, released: *released, is_at_rest })?;
         self.gaps.extend(&self.excursions.gaps);
         Ok(())
@@ -242,9 +189,9 @@ impl Oracle {
             return Ok(());
         }
         ensure!(time - truth.covered_to <= 10_000, "an old coverage is not stale: at {time}");
-        let (confirmed_at, is_retired) = (truth.confirmed_at, self.roster.depots[depot].retired);
+        let (confirmed_at, is_retired) = (truth.confirmed_at, self.at_roots.depots[depot].retired);
         ensure!(confirmed_at >= Some(now - 10_000), "a depot is not stale: it last confirmed in at {confirmed_at:?}");
-        let entry = &self.roster.depots[depot];
+        let entry = &self.at_roots.depots[depot];
         let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
         for (number, sensor) in shown().filter(|_| !is_retired) {
             let (name, last) = (&sensor.name, truth.chain(number, truth.covered_to).next().map(|fact| fact.logged));

@@ -91,6 +91,11 @@ impl World {
         if may_throttle {
             self.progress.disturb(self.now);
         }
+        // "A depot whose fleet the roots cannot account for logs on, and is stale." A hub that is away may have the rest.
+        let is_awaited = |hub| self.progress.paths.keys().all(|path| path.1 != hub);
+        if self.oracle.is_rolling_forward() && self.oracle.roster.working_hubs().any(is_awaited) {
+            self.progress.interrupt(self.now, |_| true);
+        }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             let disk = site.disk();
             if disk.full && disk.has_refused {

@@ -69,9 +69,9 @@ impl Exchange<'_> {
                 None => {}
             }
         }
-        let total = receipt.accepted + receipt.duplicate;
+        let total = receipt.accepted + receipt.duplicate + receipt.pending;
         ensure!(
-            accepted == receipt.accepted && total + kept <= taken.len(),
+            (accepted, taken.len()) == (receipt.accepted, total) && kept <= receipt.pending,
             "a receipt miscounts: {accepted} were logged and {kept} kept, of {}: {receipt:?}",
             taken.len()
         );

@@ -15,10 +15,7 @@ impl Plan {
         let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x2e5e_7500));
         let depot = Some(rng.usize(0..plan.roster.depots.len())).filter(|_| rng.u32(0..4) == 0)?;
         let (node, restores_roots) = (Node::Depot(depot), rng.u32(0..4) == 0);
-        plan.steps.retain(|(_, action)| match *action {
-            Action::StartCopy { .. } => false,
-            action => !(restores_roots && action.changes_the_fleet()),
-        });
+        plan.steps.retain(|step| !matches!(step.1, Action::StartCopy { .. }));
         let mut at = rng.i64(5000..60_000);
         let mut then = |rng: &mut Rng, within: (Millis, Millis), action| {
             at += rng.i64(within.0..=within.1);

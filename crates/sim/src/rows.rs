@@ -56,10 +56,6 @@ impl Group {
     }
 }
 
-pub fn is_superseded(row: &Row) -> bool {
-    row.low.is_some() != row.high.is_some()
-}
-
 /// How a row was last seen.
 #[derive(Clone, Default)]
 struct Seen {
@@ -246,7 +242,7 @@ impl Watch {
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
         let seen = self.check_coverage(Some(group), row, scene)?;
         let truth = self.truth(group, row.window, &seen.coverage, seen.released, scene);
-        if is_superseded(row) {
+        if row.superseded {
             return self.check_superseded(group, row, truth);
         }
         let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));

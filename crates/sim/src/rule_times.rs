@@ -46,6 +46,11 @@ impl RuleEnd {
         RuleEnd { at, reached, logged_by, cursors_reported: truth.reports().len(), overran_at: None }
     }
 
+    /// For restored roots, which have yet to cover that moment.
+    pub fn again(self) -> RuleEnd {
+        RuleEnd { overran_at: None, ..self }
+    }
+
     /// Call whenever the depot has been covered `to` a later time under the rule.
     pub fn check_step(&mut self, now: Instant, truth: &DepotTruth, to: Time) -> Result<()> {
         let Some(last) = truth.facts.iter().map(|fact| fact.logged).rfind(|it| it.logged_at <= to) else {

@@ -24,12 +24,12 @@ const CALM_START: Millis = 70_000;
 pub struct RootBackup(pub Vec<u8>, pub Oracle, pub Vec<usize>);
 
 impl Plan {
-    /// One seed in four has another world, which is its first with these faults added. [`super::rewinds`] changes the fleet.
+    /// One seed in four has another world, which is its first, or the one with corrections, with these faults added.
     pub fn with_storage_faults(&self) -> Option<Plan> {
-        let (mut plan, rng) = (self.clone(), &mut Rng::with_seed(self.seed ^ 0x5707_a6e5));
+        let (mut plan, rng) =
+            (self.with_corrections().unwrap_or_else(|| self.clone()), &mut Rng::with_seed(self.seed ^ 0x5707_a6e5));
         let with_sensors = (0..plan.roster.depots.len()).filter(|&depot| !plan.roster.depots[depot].sensors.is_empty());
         let depot = rng.choice(Vec::from_iter(with_sensors)).filter(|_| rng.u32(0..4) == 0)?;
-        plan.steps.retain(|(_, action)| !action.changes_the_fleet());
         plan.may_damage_nothing = true;
         plan.steps.iter_mut().for_each(|step| step.0 += CALM_START);
         let end = plan.steps.last().map_or(0, |step| step.0).clamp(2 * CALM_START, 3 * CALM_START);
@@ -109,6 +109,10 @@ impl World {
 
     /// Without a backup, the roots start anew from the fleet files. Hubs and depots keep running.
     pub fn restore_roots(&mut self) -> Result<()> {
+        // The simulation has no place for a machine whose joining was lost.
+        if self.oracle.has_grown_since(self.histories.last_kept()) {
+            return Ok(());
+        }
         let RootBackup(snapshot, oracle, checked) =
             self.root_backup.clone().context("a fault had no effect: no backup")?;
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());

@@ -63,6 +63,8 @@ pub struct Events {
     /// Of the last reading that its present disk has acknowledged.
     pub last_logged_at: Option<Time>,
     pub roots_were_restored: bool,
+    /// How many reports came before the last restore.
+    reports_restored: usize,
     /// The roots have stopped waiting for it, as a retired depot. They may have dropped its values, and its stays had ended anyway.
     pub was_let_go: bool,
 }
@@ -102,12 +104,13 @@ pub struct DepotTruth {
 }
 
 impl DepotTruth {
-    pub fn new() -> DepotTruth {
+    pub fn uncovered() -> DepotTruth {
         DepotTruth { covered_to: -1, newest: -1, ..DepotTruth::default() }
     }
 
     pub fn go_back_to(&mut self, then: DepotTruth) {
-        let events = Events { roots_were_restored: true, ..std::mem::take(&mut self.events) };
+        let reports_restored = self.reports().len();
+        let events = Events { roots_were_restored: true, reports_restored, ..std::mem::take(&mut self.events) };
         *self = DepotTruth { events, receipts: Receipts::default(), owes_reset: None, last_disk_from: None, ..then };
     }
 
@@ -158,9 +161,14 @@ impl DepotTruth {
     }
 
     /// The first time after `from` that it has reported with a rule at its end. A hub may have merged that report with later ones.
-    /// It had reported `earlier` cursors when the rule ended. Their versions may be those of former roots.
+    /// It had reported `earlier` cursors when the rule ended.
     pub fn end_of(&self, rule: RuleTerms, from: Time, earlier: usize) -> Time {
-        let own = self.reports().iter().skip(earlier).filter(|it| it.disk == self.speaker).map(|it| it.cursor);
+        let own = self
+            .reports()
+            .iter()
+            .skip(earlier.max(self.events.reports_restored))
+            .filter(|it| it.disk == self.speaker)
+            .map(|it| it.cursor);
         let ends = own.filter(|&cursor| cursor.time > from && cursor.is_past_end_of(rule) && self.covers(cursor));
         ends.map(|cursor| cursor.time).fold(self.covered_to, Time::min)
     }

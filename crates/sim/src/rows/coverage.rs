@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use tiertrack_protocol::answers::Row;
 use tiertrack_query::{Time, Version};
 
-use super::{Group, Scene, Seen, Watch, is_superseded};
+use super::{Group, Scene, Seen, Watch};
 use crate::gap::Gap;
 use crate::question::{Bound, Tally};
 
@@ -57,7 +57,7 @@ impl Watch {
         let is_outgrown = || row.held && is_relative && end.is_some() && (has_broken || was_retired);
         if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
-            if !row.settled && !is_superseded(row) && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
+            if !row.settled && !row.superseded && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
                 let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
                 ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
                 self.gaps.insert(Gap::UnsettledAfterRetirement);
