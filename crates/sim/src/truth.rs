@@ -93,8 +93,6 @@ pub struct DepotTruth {
     /// The disk that was last counted from, and how often that has changed.
     pub speaker: usize,
     pub takeovers: usize,
-    /// The newest disk that has been counted from, and the first covered time that it gave. Restored roots forget that.
-    last_disk_from: Option<(usize, Time)>,
     pub receipts: Receipts,
     pub confirmed_at: Option<Instant>,
     /// When its log time was `covered_to`, whether or not that report confirmed in.
@@ -111,7 +109,7 @@ impl DepotTruth {
     pub fn go_back_to(&mut self, then: DepotTruth) {
         let reports_restored = self.reports().len();
         let events = Events { roots_were_restored: true, reports_restored, ..std::mem::take(&mut self.events) };
-        *self = DepotTruth { events, receipts: Receipts::default(), owes_reset: None, last_disk_from: None, ..then };
+        *self = DepotTruth { events, receipts: Receipts::default(), owes_reset: None, ..then };
     }
 
     pub fn mark(&self) -> Mark {
@@ -195,6 +193,7 @@ impl DepotTruth {
         let known = self.first_numbers.len();
         self.first_numbers.extend((known..entry.sensors.len()).map(|no| entry.first_of_stay(no)));
         self.follow_losses(source)?;
+        self.follow_resets(source, cursor)?;
         if covered_to == self.covered_to || cursor.is_at_break() {
             ensure!(cursor.mark() == self.mark(), "the covered log has changed with no report: {cursor:?}");
             self.breaks.extend((covered_to > self.covered_to).then_some((self.covered_to, self.newest)));
@@ -205,7 +204,6 @@ impl DepotTruth {
             let sender =
                 sender.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
             self.takeovers += usize::from(std::mem::replace(&mut self.speaker, sender) != sender);
-            self.last_disk_from = self.last_disk_from.filter(|it| it.0 >= sender).or(Some((sender, covered_to)));
             self.count(cursor, entry, ledger)?;
             let least = self.facts.last().map_or(0, |fact| fact.logged.fleet).max(self.version_at(self.covered_to));
             ensure!(least <= source.fleet, "a source's fleet is wrong: not {least} or later");
@@ -264,33 +262,38 @@ impl DepotTruth {
         Ok(())
     }
 
-    /// A range may be listed only as far as a log was really destroyed, and a reset only after a fault of a disk.
+    /// A range may be listed only where a log was really destroyed, and may take in no reading that was spared.
     fn follow_losses(&mut self, source: &Source) -> Result<()> {
-        ensure!(self.lost.iter().all(|range| source.lost.contains(range)), "a loss was forgotten: {:?}", self.lost);
-        let Events { damage, trimmed_to, roots_were_restored, .. } = &self.events;
-        let trimmed = trimmed_to.filter(|_| *roots_were_restored).map(|to| (-1, to));
-        let gone = || damage.iter().map(|gap| (gap.after, gap.to)).chain(trimmed);
+        ensure!(
+            self.lost.iter().all(|range| source.lost.iter().any(|it| it.0 <= range.0 && range.1 <= it.1)),
+            "a loss was forgotten: {:?}",
+            self.lost
+        );
+        let Events { written, damage, trimmed_to, roots_were_restored, was_cloned, .. } = &self.events;
+        let trimmed_to = trimmed_to.filter(|_| *roots_were_restored);
         for &(from, to) in source.lost.iter().filter(|range| !self.lost.contains(range)) {
-            let next = |&end: &Time| gone().find(|gap| (gap.0..gap.1).contains(&end)).map(|gap| gap.1);
-            let mut ends = std::iter::successors(Some(from - 1), next);
-            ensure!(ends.any(|end| end >= to), "a loss is wider than its damage: {damage:?}");
+            let has_cause = Some(from) <= trimmed_to || damage.iter().any(|gap| gap.after < to && from <= gap.to);
+            let mut readings =
+                written.lines().filter(|it| (from..=to).contains(&it.logged_at) && it.reading().is_some());
+            let is_narrow = *was_cloned || readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to);
+            ensure!(has_cause && is_narrow, "a loss is wider than its damage: {damage:?}");
         }
         self.lost.clone_from(&source.lost);
-        if source.reset_at != self.resets.last().copied() {
-            // Once the last disk has been counted from, no fault can explain a later one.
-            let is_settled = !self.events.was_cloned
-                && self
-                    .last_disk_from
-                    .is_some_and(|it| it.0 == self.events.disk_faults && Some(it.1) < source.reset_at);
-            ensure!(
-                self.may_have_rebased() && !is_settled || self.events.was_let_go,
-                "a reset without a lost disk: after {:?}",
-                self.resets
-            );
-            let is_new = self.resets.last().copied() < source.reset_at && source.reset_at <= source.covered_to;
-            ensure!(is_new, "reset_at is wrong: after {:?}", self.resets);
-            self.resets.extend(source.reset_at);
+        Ok(())
+    }
+
+    /// `reset_at` is a time that another disk had reached, or that of a break.
+    fn follow_resets(&mut self, source: &Source, cursor: Cursor) -> Result<()> {
+        if source.reset_at == self.resets.last().copied() {
+            return Ok(());
         }
+        let mut reports =
+            self.reports().iter().filter(|it| Some(it.cursor.time + 1) >= source.reset_at).map(|it| it.disk);
+        let has_two_disks = reports.next().is_some_and(|first| reports.any(|disk| disk != first));
+        ensure!(has_two_disks || cursor.is_at_break(), "a reset without a lost disk: after {:?}", self.resets);
+        let is_new = self.resets.last().copied() < source.reset_at && source.reset_at <= source.covered_to;
+        ensure!(is_new, "reset_at is wrong: after {:?}", self.resets);
+        self.resets.extend(source.reset_at);
         Ok(())
     }
 }

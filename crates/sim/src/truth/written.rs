@@ -67,6 +67,11 @@ impl Written {
         boot.lines.get(mark.count.checked_sub(boot.parent.count + 1)? as usize)
     }
 
+    /// In no order.
+    pub fn lines(&self) -> impl Iterator<Item = &Line> {
+        self.boots.values().flat_map(|boot| &boot.lines)
+    }
+
     fn knows(&self, mark: Mark) -> bool {
         mark == Mark::default() || self.get(mark).is_some()
     }
