@@ -83,8 +83,7 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// The depot cannot tell whether a later reading is in the future, and so takes no batch that has one. A caller that cannot
-    /// have it sent again should keep it until this has passed it. It is `Time::MAX` while the clocks leave no doubt.
+    /// The depot cannot tell whether a later reading is in the future, and so keeps it as pending. It is `Time::MAX` while the clocks leave no doubt.
     pub fn can_judge_to(&self, now: Now) -> Time {
         let doubtful = self.clock.doubtful(now);
         if doubtful.is_empty() { Time::MAX } else { doubtful.start + READING_AHEAD }
@@ -150,31 +149,6 @@ impl<L: Log> Depot<L> {
         let why =
             "the broker keeps ending this depot's session; switch off any copy of the depot on the site's network";
         self.rejections.note(self.clock.at(now), Reason::SharedSession, None, why, || broker.to_owned());
-    }
-
-    /// Records that a reading is being kept out of the log until the fleet is applied again.
-    pub fn note_waiting(&mut self, now: Now, name: &str) {
-        let why = if self.numbering.working(name).is_some() {
-            "a restore has given this sensor back to the depot, so its readings wait there; apply the fleet again"
-        } else {
-            self.rejections.note_unknown_sensor(self.clock.at(now), name);
-            "the restored roots lack this sensor, so its readings wait at the depot; apply the fleet again"
-        };
-        self.rejections.note(self.clock.at(now), Reason::RetiredSensor, None, why, || name.to_owned());
-    }
-
-    /// Records the rejection of a reading that had been kept until the depot's clock was confirmed.
-    pub fn note_early(&mut self, now: Now, incoming @ Incoming { sensor: name, time, value }: Incoming) {
-        self.count_rejected(Reason::WrongClock, incoming);
-        let sample = || format!("{name:.100} read {} at {time}", decimal(value));
-        self.rejections.note(self.clock.at(now), Reason::WrongClock, None, EARLY, sample);
-    }
-
-    /// Records that a reading without a time is being kept out of the log, since it has to be dated after one from a fast clock.
-    pub fn note_shut_out(&mut self, now: Now, name: &str) {
-        let why =
-            "this sensor's last reading is ahead of the depot's clock, so those without times wait; give it a new name";
-        self.rejections.note(self.clock.at(now), Reason::WrongClock, None, why, || name.to_owned());
     }
 
     /// Records a field that came beside the readings, and names no sensor.
@@ -282,7 +256,7 @@ impl<L: Log> Depot<L> {
         Ok((draft, receipt))
     }
 
-    fn note_rejected(&mut self, now: Now, (reason, why): (Reason, &str), incoming: Incoming) {
+    pub(super) fn note_rejected(&mut self, now: Now, (reason, why): (Reason, &str), incoming: Incoming) {
         let (clock, Incoming { sensor: name, time, value }) = (self.clock.at(now), incoming);
         self.count_rejected(reason, incoming);
         if matches!(reason, Reason::UnknownSensor | Reason::RetiredSensor) {

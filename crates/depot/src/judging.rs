@@ -164,7 +164,8 @@ impl<'a, L: Log> Judge<'a, L> {
     }
 
     fn clock_doubt(&self, time: Time) -> Option<Doubt> {
-        (self.is_first_hand() && time > self.depot.clock.doubtful(self.now).start + READING_AHEAD)
+        ((self.is_first_hand() || self.origin == Origin::Ahead)
+            && time > self.depot.clock.doubtful(self.now).start + READING_AHEAD)
             .then_some(Doubt::Clock)
     }
 

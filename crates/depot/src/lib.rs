@@ -57,17 +57,18 @@ use self::fetch::Fetcher;
 pub use self::from_copy::values_from_copy;
 use self::full_disk::Unsaved;
 use self::holes::Holes;
-pub use self::intake::{EARLY, Incoming, IntakeError, Malformed, Receipt};
+pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
 use self::look_back::LookingBack;
 pub use self::look_back::Pace;
 pub use self::moves::Place;
+use self::moves::{Answering, Errands, Releasing};
 use self::note::read_note;
 pub use self::note::{SavedConfig, layout_in_note};
 use self::numbering::Numbering;
 use self::offering::Queue;
 use self::opening::HeldWelcome;
 use self::parents::Parents;
-use self::pending::PendingIndex;
+use self::pending::{Judging, PendingIndex};
 pub use self::pending::{MOST_PENDING, Origin};
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
@@ -157,6 +158,10 @@ pub struct Depot<L> {
     rejections: RejectionLog,
     unnoted: Unnoted,
     pending: PendingIndex,
+    judging: Judging,
+    errands: Errands,
+    answering: Answering,
+    releasing: Releasing,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     fault: Option<String>,
@@ -210,6 +215,10 @@ impl<L: Log> Depot<L> {
             rejections: RejectionLog::default(),
             unnoted: Unnoted::default(),
             pending: PendingIndex::default(),
+            judging: Judging::default(),
+            errands: Errands::default(),
+            answering: Answering::default(),
+            releasing: Releasing::default(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),
@@ -289,6 +298,8 @@ impl<L: Log> Depot<L> {
         let outcome = outcome.and_then(|()| {
             self.answer_welcome_if_able(now)?;
             offer_at = self.offer_if_due(now);
+            self.follow_cuts(now);
+            offer_at = offer_at.min(self.tend_moves(now));
             self.follow_cuts(now);
             self.look_back_if_due(now.mono)
                 .and_then(|()| self.report_if_due(now))

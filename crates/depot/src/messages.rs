@@ -2,6 +2,7 @@
 
 use std::io;
 
+use tiertrack_protocol::inquiry::Question;
 use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, HubToDepot, Need};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Event, Horizon, Now, validate};
@@ -63,7 +64,10 @@ impl<L: Log> Depot<L> {
                 }
             }
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
-            HubToDepot::Relayed(_) => {}
+            HubToDepot::Relayed(message) => self.hear_relayed(now, conn, message),
+            HubToDepot::Ask { id, question: Question::Pending(action, chosen) } => {
+                self.hear_pending_order(now, (conn, id), action, chosen)
+            }
             HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
             // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() || self.held_welcome.is_some() => {}

@@ -89,6 +89,8 @@ impl<L: Log> Depot<L> {
             Switch { records: self.losses_after(now, cursor.time)?, ..Switch::at(cursor.time) }
         } else if let Some(switch) = self.switch_past_losses(now, cursor.time)? {
             switch
+        } else if self.outruns_a_move(cursor)? {
+            Switch::at(cursor.time)
         } else {
             return Ok(Fit::Fits);
         };

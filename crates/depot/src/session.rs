@@ -302,6 +302,8 @@ impl Session {
             time,
             ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),
             clock_error,
+            pending: tip.facts.pending.count(),
+            released: old.released.max(tip.facts.released),
             fleet,
             rejecting,
             version: old.version.max(self.numbering.layout.version),

@@ -38,6 +38,19 @@ impl Ageing {
 }
 
 impl<L: Log> Depot<L> {
+    /// The first and last log time of each gap that may hold readings with `from <= logged_at <= to`, of one sensor or of any.
+    pub fn gaps_with(&self, sensor: Option<&str>, from: Time, to: Time) -> Vec<(Time, Time)> {
+        let has_read = |name: &str, (first, last): (Time, Time)| {
+            let Some(tip) = self.log.tip_at(last).ok().filter(|tip| !tip.is_of_hole()) else { return true };
+            self.numbering.all_of_name(name).iter().any(|no| {
+                let newest = tip.last.get(usize::from(*no)).copied().flatten().map(|it| it.logged_at);
+                newest.max(tip.facts.late.get(no).copied()) >= Some(first.max(from))
+            })
+        };
+        let gaps = self.log.gaps().into_iter().map(|gap| (gap.after + 1, gap.to));
+        gaps.filter(|&gap| gap.0 <= to && from <= gap.1 && sensor.is_none_or(|name| has_read(name, gap))).collect()
+    }
+
     /// The time that every clock has reached. The root's decides where a new query's windows start.
     fn earliest_clock(&self, now: Now) -> Time {
         self.clock.at(now).min(now.wall.to_time()).min(self.root_time)

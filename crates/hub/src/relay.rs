@@ -1,19 +1,21 @@
 //! Passes what depots say to each other about moved sensors. See [`tiertrack_protocol::relay`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tiertrack_protocol::message::{HubToDepot, HubToRoot};
-use tiertrack_protocol::relay::{CoveredLog, Parcel, Relayed};
+use tiertrack_protocol::relay::{Body, CoveredLog, Outcome, Parcel, Point, Relayed};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_TIMEOUT, WIRED_LOSS};
-use tiertrack_query::DepotId;
+use tiertrack_query::{DepotId, SensorNo};
+use tiertrack_records::fetch::Filter;
 
-use super::Hub;
+use super::{Hub, LookedUp, WalkId};
 
 /// Beyond this many, or 8 MB, messages are dropped, and their depots ask again.
 const MOST_WAITING: usize = 2048;
 /// So that one depot cannot keep the others waiting.
 const MOST_OF_ONE_DEPOT: usize = 64;
+const MOST_LOOKUPS: usize = 8;
 /// While the budget has room, messages go up at this many times the hub's even share of it.
 const SHARES: u64 = 4;
 
@@ -22,6 +24,31 @@ pub(super) struct Relay {
     /// On their way up, each with when it came and whom it is from.
     waiting: VecDeque<(Mono, DepotId, Relayed)>,
     next_at: Mono,
+    lookups: Vec<Lookup>,
+}
+
+/// A check that the hub answers from the copy of a depot that is away or retired.
+struct Lookup {
+    walk: WalkId,
+    depot: DepotId,
+    question: Relayed,
+    readings: Vec<(usize, Point)>,
+    /// By sensor, the place of its name in the parcel.
+    names: BTreeMap<SensorNo, usize>,
+}
+
+impl Lookup {
+    fn reply(&self, found: &LookedUp) -> Relayed {
+        let counted = found.batches.iter().flat_map(|batch| batch.counted());
+        let counted = HashMap::<_, _>::from_iter(
+            counted.filter_map(|it| Some(((*self.names.get(&it.sensor)?, it.time), it.value))),
+        );
+        let outcome = |&(name, point): &(usize, Point)| match counted.get(&(name, point.time)) {
+            None if !found.is_whole => Outcome::Unknown,
+            counted => Outcome::of(point.value, counted.copied()),
+        };
+        self.question.reply(&Vec::from_iter(self.readings.iter().map(outcome)))
+    }
 }
 
 impl Hub {
@@ -34,16 +61,42 @@ impl Hub {
         }
     }
 
-    pub(super) fn relay_down(&mut self, to: DepotId, message: Relayed, _log: Option<Box<CoveredLog>>) {
-        match self.reporting_link(to) {
-            Some(conn) => self.send(conn, &HubToDepot::Relayed(message)),
-            None if message.is_reply() => {}
-            None => self.relay_up(to, message.reply(&[])),
+    pub(super) fn relay_down(&mut self, to: DepotId, message: Relayed, log: Option<Box<CoveredLog>>) {
+        let is_heard = self.members.get(&to).is_some_and(|it| self.clock - it.heard_at() < self.tuning.depot_overdue());
+        if let Some(conn) = self.reporting_link(to).filter(|_| is_heard) {
+            self.send(conn, &HubToDepot::Relayed(message));
+        } else if let Some(lookup) = log.and_then(|log| self.start_lookup(to, &message, &log)) {
+            self.relay.lookups.push(lookup);
+        } else if !message.is_reply() {
+            self.relay_up(to, message.reply(&[]));
+        }
+    }
+
+    fn start_lookup(&mut self, depot: DepotId, question: &Relayed, log: &CoveredLog) -> Option<Lookup> {
+        let Body::Check(_, parcel) = &question.body else { return None };
+        let readings = parcel.unpack().filter(|_| self.relay.lookups.len() < MOST_LOOKUPS)?;
+        let times = readings.iter().map(|it| it.1.time);
+        let (first, last) = times.clone().min().zip(times.max())?;
+        let numbers =
+            log.numbers.iter().enumerate().flat_map(|(name, numbers)| numbers.iter().map(move |&no| (no, name)));
+        let names = BTreeMap::from_iter(numbers);
+        let filter = Filter { after: -1, to: log.cursor.time, own_times: Some((first, last)) };
+        let walk = self.look_up(&log.name, log.cursor.mark(), filter, names.keys().copied().collect());
+        Some(Lookup { walk, depot, question: question.clone(), readings, names })
+    }
+
+    fn finish_lookups(&mut self) {
+        for lookup in std::mem::take(&mut self.relay.lookups) {
+            match self.take_looked_up(lookup.walk) {
+                Some(found) => self.relay_up(lookup.depot, lookup.reply(&found)),
+                None => self.relay.lookups.push(lookup),
+            }
         }
     }
 
     /// Returns when to call again.
     pub(super) fn relay_if_due(&mut self) -> Mono {
+        self.finish_lookups();
         let (clock, has_spare, relay) = (self.clock, self.has_spare_budget() && self.uplink.is_free(), &mut self.relay);
         while relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
         if has_spare && clock >= relay.next_at && !relay.waiting.is_empty() {
@@ -58,6 +111,10 @@ impl Hub {
             relay.next_at = clock
                 + Duration::from_millis((cost * 60_000 / (SHARES * self.share).max(1)) as i64).max(WIRED_LOSS / 4);
         }
-        if relay.waiting.is_empty() { Mono::NEVER } else { relay.next_at.max(clock + WIRED_LOSS / 4) }
+        if relay.waiting.is_empty() && relay.lookups.is_empty() {
+            Mono::NEVER
+        } else {
+            relay.next_at.max(clock + WIRED_LOSS / 4)
+        }
     }
 }

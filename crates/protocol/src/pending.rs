@@ -61,7 +61,6 @@ pub enum Wait {
     MovedHere,
     MovedAway,
     Clock,
-    Retired,
     Judging,
 }
 
@@ -72,7 +71,6 @@ impl Wait {
             Wait::MovedHere => "may have counted at a depot that the sensor has come from",
             Wait::MovedAway => "to be passed on to the sensor's new depot",
             Wait::Clock => "ahead of a clock that has yet to be confirmed",
-            Wait::Retired => "the sensor has been retired since",
             Wait::Judging => "about to be judged",
         }
     }

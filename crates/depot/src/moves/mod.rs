@@ -3,8 +3,18 @@
 //! A reading can count in only one stay at a time. The old stay may count what is dated up to `moved_at`, until it is **released**. The
 //! new one counts what is dated later at once, and anything earlier only when every earlier stay is released and is known to lack it.
 
+mod answering;
+mod errands;
+mod leaving;
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::time::Mono;
 use tiertrack_query::{Doubt, Log, SensorNo, Stay, Time};
 
+pub(super) use self::answering::Answering;
+pub(super) use self::errands::Errands;
+pub(super) use self::leaving::Releasing;
+use super::numbering::Numbering;
 use super::{Depot, Origin};
 
 /// What moves make of a reading that this log does not have.
@@ -20,18 +30,24 @@ pub enum Place<'a> {
 }
 
 impl<L: Log> Depot<L> {
+    /// Whether a sensor of this name is here, or has been.
+    pub fn has_had(&self, name: &str) -> bool {
+        !self.numbering.all_of_name(name).is_empty()
+    }
+
     pub fn place(&self, name: &str, time: Time, origin: Origin) -> Place<'_> {
         if self.numbering.layout.stays.is_empty() {
             return Place::Here;
         }
-        let Some((last, latest)) = self.stays_of(name).next() else { return Place::Here };
+        let stays = || stays_of(&self.numbering, name).map(|(numbers, stay)| (numbers[numbers.len() - 1], stay));
+        let Some((last, latest)) = stays().next() else { return Place::Here };
         let released = self.log.tip().facts.released;
         let takes_it = |(_, stay): &(SensorNo, &Stay)| {
             let left = stay.left.as_ref().filter(|left| left.version > released && left.closed.is_none());
             left.is_some_and(|left| stay.came < Some(time) && time <= left.moved_at)
         };
         if matches!(origin, Origin::Broker | Origin::Offered)
-            && let Some((no, _)) = self.stays_of(name).find(takes_it)
+            && let Some((no, _)) = stays().find(takes_it)
         {
             return Place::Under(no);
         }
@@ -47,10 +63,19 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    /// The name's stays here that a move began or ended, the latest first, each with the last number in it.
-    fn stays_of(&self, name: &str) -> impl Iterator<Item = (SensorNo, &Stay)> + use<'_, L> {
-        let stays = &self.numbering.layout.stays;
-        let spells = self.numbering.all_of_name(name).chunk_by(|_, next| !stays.contains_key(next));
-        spells.rev().filter_map(|numbers| Some((*numbers.last()?, stays.get(&numbers[0])?)))
+    /// Returns when to call again.
+    pub(crate) fn tend_moves(&mut self, now: Now) -> Mono {
+        self.release_if_due(now).min(self.answer_if_due(now.mono)).min(self.tend_pending(now))
     }
+
+    pub(crate) fn latest_stay(&self, name: &str) -> Option<&Stay> {
+        stays_of(&self.numbering, name).next().map(|it| it.1)
+    }
+}
+
+/// A name's stays here that a move began or ended, the latest first, each with its numbers.
+fn stays_of<'a>(numbering: &'a Numbering, name: &str) -> impl Iterator<Item = (&'a [SensorNo], &'a Stay)> + use<'a> {
+    let stays = &numbering.layout.stays;
+    let spells = numbering.all_of_name(name).chunk_by(|_, next| !stays.contains_key(next));
+    spells.rev().filter_map(|numbers| Some((numbers, stays.get(&numbers[0])?)))
 }

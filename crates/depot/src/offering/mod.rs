@@ -10,11 +10,11 @@ use std::io;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Batch, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
+use tiertrack_query::{Batch, Doubt, Log, Millis, Reading, Record, Time, runs_of, sensors_in};
 
 use super::hearing::changed_periods;
 use super::standing::Standing;
-use super::{Depot, IntakeError};
+use super::{Depot, IntakeError, Origin};
 
 /// The most batches and records in one step: some tens of milliseconds of work, so that links are still attended to.
 const SLICE: (usize, usize) = (256, 20_000);
@@ -161,11 +161,13 @@ impl<L: Log> Depot<L> {
         if queue.is_foreign {
             return Ok(());
         }
-        let pending = batch.others.iter().filter_map(|record| match record {
-            Record::Pending { reading, .. } => Some(*reading),
-            _ => None,
-        });
-        let readings = Vec::from_iter(batch.counted().chain(pending));
+        let pending = |were_ahead: bool| {
+            batch.others.iter().filter_map(move |record| match *record {
+                Record::Pending { reading, doubt } if (doubt == Doubt::Clock) == were_ahead => Some(reading),
+                _ => None,
+            })
+        };
+        let readings = Vec::from_iter(batch.counted().chain(pending(false)).chain(pending(true)));
         let is_stray = !self.standing.is_offering();
         // Another disk's clock must not carry this log into the future.
         let own_time = if is_stray { batch.logged_at.min(self.clock.at(now)) } else { batch.logged_at };
@@ -183,7 +185,9 @@ impl<L: Log> Depot<L> {
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });
         let before = self.log.tip().mark.count;
-        self.offer(now, crate::Origin::Offered, Some(logged_at), &readings)?;
+        let (credible, ahead) = readings.split_at(readings.len() - pending(true).count());
+        self.offer(now, Origin::Offered, Some(logged_at), credible)?;
+        self.offer(now, Origin::Ahead, Some(logged_at), ahead)?;
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.

@@ -2,11 +2,11 @@
 //!
 //! It follows the log, and nothing else changes it. So it needs no file, and nobody has to tell it of a rebase or a fetch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{ControlFlow, RangeInclusive};
 
-use tiertrack_query::{Batch, Gap, Log, PendingSpans, Record, SensorNo, Time};
+use tiertrack_query::{Batch, Doubt, Gap, Log, PendingSpans, Record, Resolved, SensorNo, Time};
 
 /// A pending reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +16,12 @@ pub struct Kept {
     /// The log time of its record.
     pub kept_at: Time,
     pub value: i64,
+    /// It was kept for being ahead of the clock.
+    pub was_ahead: bool,
 }
+
+/// A sensor and a time.
+pub type Position = (SensorNo, Time);
 
 #[derive(Default)]
 pub struct PendingIndex {
@@ -70,9 +75,15 @@ impl PendingIndex {
     fn take(&mut self, batch: &Batch, may_be_pending: bool) {
         for record in &batch.others {
             match *record {
-                Record::Pending { reading, .. } if may_be_pending => {
+                Record::Pending { reading, doubt } if may_be_pending => {
                     let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
-                    self.kept.insert(Kept { sensor, time, kept_at: batch.logged_at, value });
+                    self.kept.insert(Kept {
+                        sensor,
+                        time,
+                        kept_at: batch.logged_at,
+                        value,
+                        was_ahead: doubt == Doubt::Clock,
+                    });
                 }
                 Record::Resolved(it) => {
                     let ended = self.within(it.sensor, it.first..=it.last).filter(|kept| kept.kept_at == it.kept_at);
@@ -83,10 +94,61 @@ impl PendingIndex {
         }
     }
 
+    pub fn has(&self, kept: &Kept) -> bool {
+        self.kept.contains(kept)
+    }
+
+    /// Those that have any, in order.
+    pub fn sensors(&self) -> impl Iterator<Item = SensorNo> {
+        let next = |&sensor: &SensorNo| {
+            let end = Kept { sensor, time: Time::MAX, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
+            self.kept.range(end..).next().map(|it| it.sensor)
+        };
+        std::iter::successors(self.kept.first().map(|it| it.sensor), next)
+    }
+
+    /// At `most` so many of those in `ranges`, which are in order. It begins at `next`, or else at their start, and moves that on.
+    pub fn take_turn(
+        &self,
+        ranges: &[(SensorNo, RangeInclusive<Time>)],
+        next: &mut Position,
+        most: usize,
+    ) -> Vec<Kept> {
+        let from = |start: Position| {
+            let rest = ranges.iter().filter(|it| it.0 >= start.0);
+            let rest = rest.flat_map(|(no, times)| self.within(*no, start.max((*no, *times.start())).1..=*times.end()));
+            Vec::from_iter(rest.take(most))
+        };
+        let kept = Some(from(*next)).filter(|kept| !kept.is_empty()).unwrap_or_else(|| from((0, Time::MIN)));
+        *next = kept.last().map_or(*next, |last| (last.sensor, last.time + 1));
+        kept
+    }
+
+    /// The fewest records that end the wait of just these readings.
+    pub fn resolutions(&self, ended: &[Kept]) -> Vec<Resolved> {
+        let (mut ended, mut records) = (ended.to_vec(), Vec::new());
+        ended.sort_unstable();
+        for own in ended.chunk_by(|a, b| a.sensor == b.sensor) {
+            let mut open = BTreeMap::<Time, Resolved>::new();
+            for kept in self.within(own[0].sensor, own[0].time..=own[own.len() - 1].time) {
+                let Kept { sensor, time, kept_at, .. } = kept;
+                if own.binary_search(&kept).is_ok() {
+                    let record =
+                        open.entry(kept_at).or_insert(Resolved { sensor, kept_at, first: time, last: time, count: 0 });
+                    (record.last, record.count) = (time, record.count + 1);
+                } else {
+                    records.extend(open.remove(&kept_at));
+                }
+            }
+            records.extend(open.into_values());
+        }
+        records
+    }
+
     /// One sensor's, in order of time.
     pub fn within(&self, sensor: SensorNo, times: RangeInclusive<Time>) -> impl Iterator<Item = Kept> + use<'_> {
         let (first, last) = times.into_inner();
-        let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN };
+        let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false };
         self.kept.range(from..).take_while(move |it| it.sensor == sensor && it.time <= last).copied()
     }
 }

@@ -4,12 +4,15 @@
 //! any others do. One counts only if it is logged again, through intake, which takes nothing twice.
 
 mod index;
+mod judging;
+mod orders;
 
 use std::io;
 
 use tiertrack_query::{Doubt, Log, Time};
 
-pub(super) use self::index::PendingIndex;
+pub(super) use self::index::{Kept, PendingIndex, Position};
+pub(super) use self::judging::Judging;
 use super::Depot;
 
 /// A depot answers 503 rather than keep more. Each takes about 60 bytes of memory.
@@ -24,6 +27,8 @@ pub enum Origin {
     Broker,
     /// This depot, which acknowledged it earlier.
     Offered,
+    /// The same, but it had kept it for being ahead of its clock.
+    Ahead,
     /// A depot that its sensor has left.
     Passed,
     /// It was pending, and that doubt is over.

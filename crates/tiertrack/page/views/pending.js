@@ -12,7 +12,6 @@ const REASONS = {
   moved_here: "May have counted at a depot that the sensor has come from",
   moved_away: "To be passed on to the sensor's new depot",
   clock: "Ahead of a clock that has yet to be confirmed",
-  retired: "The sensor has been retired since",
   judging: "About to be judged",
 };
 

@@ -421,8 +421,7 @@ fn a_depot_that_a_restore_has_retired_again_casts_no_doubt_on_later_periods() {
 }
 
 #[test]
-#[should_panic(expected = "a whole export warns of trimming")]
-fn known_issue_an_export_takes_readings_at_an_earlier_depot_for_trimmed_ones() {
+fn an_export_does_not_take_readings_at_an_earlier_depot_for_trimmed_ones() {
     let network = Network::start_with(write_fleet, &QUICK);
     let from = network.log("d3", "t3", 1.0) + 1000;
     await_past(&network, "d3", "covered_to", from);
@@ -441,8 +440,7 @@ fn known_issue_an_export_takes_readings_at_an_earlier_depot_for_trimmed_ones() {
 
 /// The export is whole as far as the sensor's first depot goes, and the second has trimmed what came next.
 #[test]
-#[should_panic(expected = "an export is silent about trimmed readings")]
-fn known_issue_an_export_is_silent_about_what_a_later_depot_has_trimmed() {
+fn an_export_warns_of_what_a_later_depot_has_trimmed() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     network.node_mut("d1").command.push("--retention=1s".into());
     network.restart("d1");
@@ -452,7 +450,8 @@ fn known_issue_an_export_is_silent_about_what_a_later_depot_has_trimmed() {
     await_fleet(&network, "d1", applied(&network, DEPOTS, &SENSORS.replace("t3,d3", "t3,d1")));
     // Each batch fills a segment, and is older than the next by more than the day that is kept for `for`.
     for time in [1, 3, 5].map(|days| start + days * day) {
-        assert_eq!(send(&network, "d1", "t3", time, 25.0)["accepted"], 1);
+        let kept_at = send(&network, "d1", "t3", time, 25.0)["logged_at"].as_i64();
+        network.await_source("d1", "counts it", |it| it["covered_to"].as_i64() > kept_at && it["pending"] == 0);
         let batch = Value::from_iter((0..150_000).map(|n| json!({"sensor": "t1", "time": time + n, "value": 4.0})));
         assert_eq!(network.api("d1").post("/api/v1/readings", &batch).unwrap()["accepted"], 150_000);
     }

@@ -405,3 +405,15 @@ fn a_value_that_has_to_be_rounded_is_not_called_exact() {
     let shown = crate::common::eventually("it has run", || page.evaluate("window.shown").as_str().map(str::to_owned));
     assert_eq!(shown, "0.999 to 1,0 to 0.001,−0.001 to 0,exact,exact,exact,exact");
 }
+
+#[test]
+fn a_depots_panel_shows_its_pending_readings_until_they_are_settled() {
+    let mut network = crate::pending::with_a_pending_dump(10);
+    let mut page = sign_in(&network, &network.token);
+    go(&mut page, "#/network?depot=d1");
+    page.see(".pending", "10 kept");
+    page.see(".pending tbody tr", "t3 10 May have counted at a depot");
+    page.check_layouts("pending");
+    network.restart("d3");
+    page.see_none(".pending");
+}

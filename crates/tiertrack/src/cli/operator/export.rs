@@ -19,8 +19,6 @@ use crate::utc::{self, rfc3339};
 
 /// About 4 MB of JSON a request, so that a year's export does not tie up the root.
 const ROWS_A_PAGE: usize = 20_000;
-/// For readings that have been trimmed. It is the longest history that a root gives.
-const LOOKS_BACK: Millis = 31 * 86_400_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -175,12 +173,15 @@ fn check_is_no_root(client: Client, sensor: &str) -> anyhow::Result<Client> {
 fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<()> {
     let (depot, others) = depots_of(sensor, args)?;
     let to = period.to.map(|to| format!("&to={}", to - 1)).unwrap_or_default();
-    let path = format!("/api/v1/readings?sensor={}&from={}{to}", escape(sensor), period.from.unwrap_or(0));
+    let selection = format!("sensor={}&from={}{to}", escape(sensor), period.from.unwrap_or(0));
+    let (path, mut is_trimmed) = (format!("/api/v1/readings?{selection}"), false);
+    let has_gaps =
+        |depot: &Client| !depot.get(&format!("/api/v1/gaps?{selection}")).is_ok_and(|it| it["gaps"][0].is_null());
     let progress = spinner("Reading the depot's log:");
     progress.set_style(ProgressStyle::with_template("{spinner} {msg} {decimal_bytes}")?);
     let (mut elsewhere, mut unasked) = (Vec::new(), Vec::new());
     for (name, client) in others {
-        let Some(record) = client.and_then(|client| client.stream(&path).ok()) else {
+        let Some(record) = client.as_ref().and_then(|client| client.stream(&path).ok()) else {
             unasked.push(name);
             continue;
         };
@@ -188,16 +189,15 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
             let line = line.with_context(|| format!("the record from {name} is incomplete"))?;
             elsewhere.push((logged_at(&line), line));
         }
+        is_trimmed |= client.as_ref().is_some_and(has_gaps);
     }
     elsewhere.sort_by_key(|it| it.0);
 
     let record =
         depot.stream(&path).with_context(|| format!("cannot read {sensor} from a depot at {}", depot.url()))?;
-    let mut first = elsewhere.first().and_then(|it| time(&it.1));
     let (mut out, mut elsewhere) = (BufWriter::new(io::stdout().lock()), elsewhere.into_iter().peekable());
     for line in BufReader::new(progress.wrap_read(record)).lines() {
         let line = line.context("the record is incomplete")?;
-        first = first.into_iter().chain(time(&line)).min();
         while let Some((_, earlier)) = elsewhere.next_if(|it| it.0 < logged_at(&line)) {
             writeln!(out, "{earlier}")?;
         }
@@ -211,29 +211,14 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
         eprintln!("Could not ask {first}{others}. If {sensor} was ever there, those readings are left out.");
     }
     if args.network()?.is_some() {
-        let (root, from) = (args.connect()?, period.from.unwrap_or(0));
-        tell_of_gaps_in_logs(&root, from)?;
-        if may_be_trimmed(&root, &depot, sensor, from, first.or(period.to)) {
-            eprintln!(
-                "Earlier readings of {sensor} may have been trimmed from the logs. `tiertrack record` has those that were archived."
-            );
-        }
+        tell_of_gaps_in_logs(&args.connect()?, period.from.unwrap_or(0))?;
+    }
+    if is_trimmed || has_gaps(&depot) {
+        eprintln!(
+            "Some readings of {sensor} may have been trimmed from the logs. `tiertrack record` has those that were archived."
+        );
     }
     Ok(())
-}
-
-/// A log is trimmed from its start. So it may lack part of a period if it has nothing from before that, and the sensor's history
-/// goes back further than the time of the `first` reading that was exported.
-fn may_be_trimmed(root: &Client, depot: &Client, sensor: &str, from: Time, first: Option<Time>) -> bool {
-    let sensor = escape(sensor);
-    let before = depot.stream(&format!("/api/v1/readings?sensor={sensor}&from=0&to={}", (from - 1).max(0)));
-    if before.is_ok_and(|csv| BufReader::new(csv).lines().nth(1).is_some()) {
-        return false;
-    }
-    let to = (first.unwrap_or_else(|| crate::clock::now().wall.to_time()) - 1).max(0);
-    let from = (to - LOOKS_BACK).max(0);
-    let history = root.get(&format!("/api/v1/history?sensor={sensor}&from={from}&to={to}&points=1"));
-    history.map_or(true, |history| history["points"][0].is_object() || history["incomplete"] == true)
 }
 
 /// A disk that was lost may have had readings of any sensor, since that may have been there.
@@ -253,9 +238,4 @@ fn tell_of_gaps_in_logs(root: &Client, from: Time) -> anyhow::Result<()> {
 /// The header has none, and so comes first.
 fn logged_at(line: &str) -> Option<Time> {
     line.split(',').next()?.parse().ok()
-}
-
-/// A reading's own.
-fn time(line: &str) -> Option<Time> {
-    line.rsplit(',').nth(1)?.parse().ok()
 }

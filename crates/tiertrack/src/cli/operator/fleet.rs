@@ -85,11 +85,14 @@ pub fn run(Command::Apply { dir, yes, dry_run, queries, rules, client }: Command
     ensure!(yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
     if !planned.is_empty() {
         let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
-        if made != (FleetDiff { version: made.version, ..planned }) {
+        if made != (FleetDiff { version: made.version, moved_at: made.moved_at, ..planned }) {
             print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
         }
         if !made.depots_retired.is_empty() {
             println!("windows that lack a retired depot's data name it under `lacks` in the answers");
+        }
+        if let Some(time) = made.moved_at {
+            println!("moved_at is {time} ({}); later readings count at the new depots", crate::utc::rfc3339(time));
         }
         println!("applied as version {}", made.version);
     }

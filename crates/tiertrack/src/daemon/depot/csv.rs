@@ -18,13 +18,13 @@ const PIECE_READINGS: usize = 16_384;
 pub struct Selection {
     /// The earliest log time, in Unix milliseconds.
     #[arg(long, value_name = "TIME")]
-    from: Option<i64>,
+    pub from: Option<i64>,
     /// The latest log time, in Unix milliseconds.
     #[arg(long, value_name = "TIME")]
-    to: Option<i64>,
+    pub to: Option<i64>,
     /// Only this sensor.
     #[arg(long, value_name = "NAME")]
-    sensor: Option<String>,
+    pub sensor: Option<String>,
 }
 
 impl Selection {

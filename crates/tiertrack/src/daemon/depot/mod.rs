@@ -82,7 +82,10 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
     let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
     let log = log.and_then(|mut log| tiertrack_migrate::depot::convert(&mut log).map(|_| log));
     let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
-    let depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
+    let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
+    if broker.is_some() {
+        depot.note_queue_taken(0);
+    }
     if let Err(error) = fs::write(node.data.join(format!("{}{OWNER_SUFFIX}", node.name)), "") {
         tracing::warn!("cannot put this depot's name in {}: {error}", node.data.display());
     }

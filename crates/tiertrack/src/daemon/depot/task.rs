@@ -3,7 +3,6 @@
 //! It waits for the disk but never for a client: it is handed only batches that are authorised, complete and parsed.
 //! Between any two of them it attends to the link and the clock, so a report is late by one batch at most.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,10 +16,11 @@ use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::rejections::{Reason, Rejections};
 use tiertrack_protocol::time::ClockOffset;
-use tiertrack_query::{Layout, Log, Time};
+use tiertrack_query::{Layout, Log, Time, Version};
 use tokio::sync::{mpsc, oneshot};
 
 use super::background::Background;
+use super::csv::Selection;
 use super::gateways::Gateways;
 use super::metrics::Metrics;
 use super::parse::{Batch, RequestKey};
@@ -156,10 +156,8 @@ impl DepotTask {
         self.metrics.connected.set(status.hub.is_some().into());
         self.metrics.confirmed.set(status.confirmed.unwrap_or(0) / 1000);
         let shown = self.shown.config.load().as_ref().map(|config| config.digest);
-        let is_restored = self.shown.vocabulary.load().restore_id != self.depot.restore_id();
-        if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown || is_restored) {
-            let in_log = self.depot.layout().unwrap_or(&config.layout);
-            self.shown.vocabulary.store(Vocabulary::new(&config.layout, in_log, self.depot.restore_id()).into());
+        if let Some(config) = self.depot.config().filter(|config| Some(config.digest) != shown) {
+            self.shown.vocabulary.store(Vocabulary::new(self.depot.layout().unwrap_or(&config.layout)).into());
             self.shown.config.store(Some(config.clone()));
         }
     }
@@ -244,16 +242,11 @@ impl Handle {
         self.call(|DepotTask { depot, .. }| depot.check_ready().map(|()| depot.date(clock::now()))).await
     }
 
-    /// See [`Depot::can_judge_to`].
-    pub async fn can_judge_to(&self) -> Time {
-        self.call(|task| task.depot.can_judge_to(clock::now())).await
-    }
-
-    /// The batch with the times that its readings would be given now. `unlogged` has the last times of some that are not in the log.
-    pub async fn dated(&self, mut batch: Batch, unlogged: HashMap<String, Time>) -> Result<Batch, IntakeError> {
+    /// The batch with the times that its readings would be given now.
+    pub async fn dated(&self, mut batch: Batch) -> Result<Batch, IntakeError> {
         self.call(move |DepotTask { depot, gateways, .. }| {
             depot.check_ready()?;
-            gateways.date(depot, depot.date(clock::now()), &mut batch, &unlogged)?;
+            gateways.date(depot, depot.date(clock::now()), &mut batch)?;
             Ok(batch)
         })
         .await
@@ -262,6 +255,11 @@ impl Handle {
     /// See [`Gateways::is_key_taken`].
     pub async fn is_key_taken(&self, key: RequestKey) -> io::Result<bool> {
         self.call(move |task| task.gateways.is_key_taken(key)).await
+    }
+
+    /// See [`Depot::note_queue_taken`].
+    pub async fn note_queue_taken(&self, fleet: Version) {
+        self.call(move |task| task.depot.note_queue_taken(fleet)).await;
     }
 
     /// See [`Depot::list_loss`].
@@ -297,25 +295,6 @@ impl Handle {
         self.call(move |task| task.depot.note_malformed(clock::now(), Malformed { why, excerpt: &excerpt })).await;
     }
 
-    /// See [`Depot::note_waiting`].
-    pub async fn note_waiting(&self, names: Vec<String>) {
-        self.call(move |task| names.iter().for_each(|name| task.depot.note_waiting(clock::now(), name))).await;
-    }
-
-    /// See [`Depot::note_shut_out`].
-    pub async fn note_shut_out(&self, names: Vec<String>) {
-        self.call(move |task| names.iter().for_each(|name| task.depot.note_shut_out(clock::now(), name))).await;
-    }
-
-    /// See [`Depot::note_early`].
-    pub async fn note_early(&self, batch: Batch) {
-        self.call(move |task| {
-            batch.iter().flatten().for_each(|reading| task.depot.note_early(clock::now(), reading));
-            task.metrics.rejected.inc_by(batch.iter().len() as u64);
-        })
-        .await;
-    }
-
     pub async fn note_shared_session(&self, broker: String) {
         self.call(move |task| task.depot.note_shared_session(clock::now(), &broker)).await;
     }
@@ -323,6 +302,11 @@ impl Handle {
     /// See [`Depot::note_rejection`].
     pub async fn note_rejection(&self, reason: Reason, why: &'static str, what: String) {
         self.call(move |task| task.depot.note_rejection(clock::now(), reason, why, &what)).await;
+    }
+
+    /// See [`Depot::gaps_with`].
+    pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> Vec<(Time, Time)> {
+        self.call(move |task| task.depot.gaps_with(sensor.as_deref(), from.unwrap_or(0), to.unwrap_or(Time::MAX))).await
     }
 
     pub async fn rejections(&self) -> Rejections {

@@ -3,6 +3,7 @@
 mod access;
 mod body;
 mod budget;
+mod gaps;
 mod influx;
 mod readings;
 mod webhooks;
@@ -40,6 +41,7 @@ pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
         Api { task, dead_letters, budget: Budget::default(), exports: Arc::new(Semaphore::new(readings::EXPORTS)) };
     let write = post(influx::write).layer(map_request(influx::as_bearer));
     Router::new()
+        .route("/api/v1/gaps", get(gaps::get))
         .route("/api/v1/readings", post(readings::post).get(readings::get))
         .route("/api/v1/webhooks/{name}", post(webhooks::receive).layer(map_request(influx::as_bearer)))
         .route("/api/v1/rejections", get(rejections))
@@ -67,7 +69,7 @@ async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusabl
 #[derive(OpenApi)]
 #[openapi(
     info(title = "tiertrack depot", description = "Times are Unix milliseconds. A refusal is `{\"error\": \"…\"}`."),
-    paths(readings::post, readings::get, influx::write, influx::ping, webhooks::receive, rejections, unusable),
+    paths(readings::post, readings::get, gaps::get, influx::write, influx::ping, webhooks::receive, rejections, unusable),
     security(("token" = [])),
 )]
 struct Description;

@@ -14,10 +14,11 @@ use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 
-use tiertrack_depot::{Depot, IntakeError, Receipt};
+use tiertrack_depot::{Depot, IntakeError, Origin, Receipt};
 use tiertrack_log::DiskLog;
 use tiertrack_protocol::Now;
 use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Log, Time};
 
 use self::changes::Changes;
@@ -31,11 +32,18 @@ pub struct Gateways {
     keys: Keys,
     changes: Changes,
     measurements: Measurements,
+    /// By sensor, the time that was last given to a reading without one. That may be late or pending, and so not its newest in the log.
+    last_dates: HashMap<String, Time>,
 }
 
 impl Gateways {
     pub fn open(data: &Path) -> Gateways {
-        Gateways { keys: Keys::open(data), changes: Changes::open(data), measurements: Measurements::open(data) }
+        Gateways {
+            keys: Keys::open(data),
+            changes: Changes::open(data),
+            measurements: Measurements::open(data),
+            last_dates: HashMap::new(),
+        }
     }
 
     /// Whether an `Idempotency-Key` has come with another body.
@@ -49,16 +57,17 @@ impl Gateways {
         self.keys.recall(&mut copy).ok()?.then_some(copy)
     }
 
-    /// Gives times to the readings that need them. `unlogged` has the last times of some sensors that are not in the log.
-    pub fn date(
-        &mut self,
-        depot: &Depot<DiskLog>,
-        arrival: Time,
-        batch: &mut Batch,
-        unlogged: &HashMap<String, Time>,
-    ) -> io::Result<()> {
+    /// Gives times to the readings that need them.
+    pub fn date(&mut self, depot: &Depot<DiskLog>, arrival: Time, batch: &mut Batch) -> io::Result<()> {
         self.changes.date(batch, arrival, |name| depot.newest_of(name))?;
-        batch.date(arrival, |name| depot.last_time_of(name).max(unlogged.get(name).copied()));
+        // One that a fast clock let in must not carry all that follow it into the future.
+        let is_credible = |time: &Time| *time <= arrival + READING_AHEAD;
+        batch.date(arrival, |name| {
+            depot.last_time_of(name).into_iter().chain(self.last_dates.get(name).copied()).filter(is_credible).max()
+        });
+        for (_, reading) in batch.movable().filter(|&(index, it)| batch.is_undated(index) && depot.has_had(it.sensor)) {
+            self.last_dates.insert(reading.sensor.to_owned(), reading.time);
+        }
         Ok(())
     }
 
@@ -75,7 +84,7 @@ impl Gateways {
         let sorting = self.measurements.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
         if !self.keys.recall(&mut batch)? {
             let as_sent = batch.key.map(|_| batch.clone());
-            self.date(depot, arrival, &mut batch, &HashMap::new())?;
+            self.date(depot, arrival, &mut batch)?;
             as_sent.map_or(Ok(()), |as_sent| self.keys.save(as_sent, &batch, arrival, mark))?;
         }
         batch.extras.iter().for_each(|name| depot.note_unused_field(now, name));
@@ -98,12 +107,13 @@ fn ingest_all_but(
     batch: &Batch,
     refused: &Refused,
 ) -> Result<Receipt, IntakeError> {
+    let origin = if batch.is_from_broker { Origin::Broker } else { Origin::Gateway };
     if refused.is_empty() {
-        return depot.ingest_what_fits(now, batch.for_intake(), batch.is_divisible);
+        return depot.ingest_from(now, origin, batch.for_intake(), batch.is_divisible);
     }
     let kept = Vec::from_iter((0..batch.iter().len()).filter(|index| !refused.contains_key(index)));
     let items = batch.for_intake().enumerate().filter(|(index, _)| !refused.contains_key(index));
-    let mut receipt = depot.ingest_what_fits(now, items.map(|(_, item)| item), batch.is_divisible)?;
+    let mut receipt = depot.ingest_from(now, origin, items.map(|(_, item)| item), batch.is_divisible)?;
     receipt.rest_from = receipt.rest_from.map(|index| kept[index]);
     receipt.rejected.iter_mut().for_each(|(index, _)| *index = kept[*index]);
     for (index, reading, why) in batch.tagged().filter_map(|(index, it, _)| Some((index, it, refused.get(&index)?))) {

@@ -1,22 +1,22 @@
 //! Takes readings from the site's MQTT broker.
 //!
 //! The session is persistent and at QoS 1, so the broker keeps every message until it is acknowledged, and sends it
-//! again, in order, on the next connection. A message is acknowledged only once its readings are synced to the log or the
-//! spool, or it is on the dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that
+//! again, in order, on the next connection. A message is acknowledged only once its readings are synced to the log,
+//! or it is on the dead-letter file, and any failure simply drops the connection. So nothing is lost. A reading that
 //! carries its own time is a duplicate to the log if it comes again, so it never counts twice. Only a mapping takes one
 //! without a time, and that is [given the same time again](redeliveries).
 //!
-//! A publisher cannot be told that its reading was rejected. So one that seems to come from the future waits in
-//! the spool until the root has confirmed that the depot's own clock is not slow. So does one of a sensor that restored roots have
-//! [forgotten](forgotten), until the fleet is applied again.
+//! While the depot cannot judge readings, as when it rebuilds its log, messages are held and the connection is kept. One at QoS 0
+//! would never come again.
 
 mod broker;
 mod copies;
 mod dead_letters;
-mod forgotten;
+mod former;
 mod framing;
+mod old_spool;
+mod queue_end;
 mod redeliveries;
-mod spool;
 mod store;
 mod subscriptions;
 mod takeovers;
@@ -31,15 +31,16 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
+use tiertrack_depot::IntakeError;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use self::broker::{Args, Broker};
 use self::broker::{Connection, Ids};
 pub use self::dead_letters::{DeadLetters, Unusable};
-use self::forgotten::Forgotten;
+use self::former::Former;
 use self::framing::{Frame, MAX_PACKET, Outgoing};
+use self::queue_end::QueueEnd;
 use self::redeliveries::Redeliveries;
-use self::spool::Spool;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
 use self::takeovers::Takeovers;
@@ -47,10 +48,6 @@ use super::task::Handle;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(1);
-/// Readings leave the spool as their times come, and each pass rewrites it.
-const SPOOL_REST: Duration = Duration::from_millis(400);
-/// Longer, since each attempt reads the whole spool while messages wait.
-const SPOOL_RETRY: Duration = Duration::from_secs(5);
 /// A broker that has sent no retained message for so long, while it was being acknowledged, has no more for a new filter.
 const RETAINED_WITHIN: Duration = Duration::from_secs(2);
 /// A broker begins to send what it has kept within this of a connection.
@@ -80,22 +77,21 @@ pub fn subscribe(
     dead_letters: DeadLetters,
     data: &Path,
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
-    let (spools, redeliveries) = (Spool::open_all(data)?, Redeliveries::open(data));
-    let (topics, unkept, forgotten) = (broker.topics.clone(), Vec::new(), Forgotten::open(broker.topics.clone(), data));
+    let (spool, redeliveries) = (old_spool::Part::all(data)?, Redeliveries::open(data));
+    let (topics, unkept, former) = (broker.topics.clone(), Vec::new(), Former::open(broker.topics.clone(), data));
     let store = Store {
         task: task.clone(),
         topics,
         dead_letters,
-        spools,
         redeliveries,
-        forgotten,
+        former,
         unkept,
         twins: Vec::new(),
         has_all_topics: false,
-        listed: None,
     };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
-    Ok(keep_connected(broker, task, store, subscriptions))
+    let spool = old_spool::take_all(spool, task.clone());
+    Ok(futures_util::future::join(spool, keep_connected(broker, task, store, subscriptions)).map(drop))
 }
 
 async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subscriptions: Subscriptions) {
@@ -113,7 +109,7 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
         let mut held = VecDeque::new();
         let Err(error) = session(&broker, &mut subscriptions, &task, &mut store, &mut takeovers, &mut held).await;
         if error.is::<WantsIds>() {
-            drop(store.take_unrepeated(held).await);
+            take_unrepeated(&mut store, held).await;
             continue;
         }
         let complaint = format!("{error:#}");
@@ -121,8 +117,8 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
             tracing::warn!(broker = broker.address, "MQTT: {complaint}; trying again");
         }
         last_complaint = complaint;
-        store.forgotten.set_queue(true);
-        drop(store.take_unrepeated(held).await);
+        store.former.set_queue(true);
+        take_unrepeated(&mut store, held).await;
         let is_alone = outlasts_retry(bystander).await;
         let must_give_way = takeovers.ended(Instant::now(), is_alone && error.is::<HungUp>());
         if takeovers.are_too_many() {
@@ -133,6 +129,19 @@ async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subs
             sleep(RETRY).await;
         }
     }
+}
+
+async fn take_unrepeated(store: &mut Store, held: VecDeque<Vec<Message>>) {
+    for messages in store.unrepeated(held).await {
+        while store.take(messages.clone()).await.is_err_and(|error| is_not_ready(&error)) {
+            sleep(RETRY / 4).await;
+        }
+    }
+}
+
+/// Whether the depot has logged none of a batch, and will take it later.
+fn is_not_ready(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error| !matches!(error, IntakeError::Log(_) | IntakeError::Retired))
 }
 
 /// Waits until it is time to try again, and says whether nothing has hung up on the bystander too.
@@ -150,7 +159,6 @@ async fn session(
     takeovers: &mut Takeovers,
     held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
-    store.empty_spool_if_confirmed().await?;
     let ids = subscriptions.ids(&*store.vocabulary().await);
     let (mut connection, resumed) =
         timeout(KEEP_ALIVE, broker.connect(task.log_time(), ids)).await.context("no answer")??;
@@ -163,7 +171,8 @@ async fn session(
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
     let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
-    let (mut replies, mut spool_at, mut quiet_at) = (Vec::new(), Instant::now(), Instant::now() + RETAINED_WITHIN);
+    let (mut replies, mut queue_end, mut quiet_at) =
+        (Vec::new(), QueueEnd::default(), Instant::now() + RETAINED_WITHIN);
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
@@ -172,6 +181,7 @@ async fn session(
         if ids == Ids::Needless && !subscriptions.are_for(&vocabulary) {
             ensure!(subscriptions.ids(&vocabulary) == Ids::Needless, WantsIds);
         }
+        let (last_move, queue_taken) = (vocabulary.last_move, queue_end.taken);
         replies.extend(subscriptions.packets(vocabulary));
         store.set_all_topics(subscriptions.has_all_topics()).await;
         if let Some(save) = subscriptions.save()
@@ -187,7 +197,7 @@ async fn session(
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
-        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, task);
+        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end, task);
         let mut has_retained = false;
         if held_bytes >= MOST_HELD {
             drop(receiving);
@@ -207,37 +217,39 @@ async fn session(
                 None => held.extend((!messages.is_empty()).then_some(messages)),
             }
         }
-        if takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
-            && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at)
-        {
-            while let Some(messages) = held.front() {
-                store.take(messages.clone()).await?;
-                store.redeliveries.taken(messages);
-                held.pop_front();
+        let may_take = takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
+            && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at);
+        while let Some(messages) = held.front().filter(|_| may_take && task.is_ready()) {
+            match store.take(messages.clone()).await {
+                Err(error) if is_not_ready(&error) => break,
+                outcome => outcome?,
             }
+            store.redeliveries.taken(messages);
+            held.pop_front();
+        }
+        if may_take && held.is_empty() {
             if has_retained || !subscriptions.is_granted() {
                 quiet_at = Instant::now() + RETAINED_WITHIN;
             } else if Instant::now() >= quiet_at {
                 subscriptions.retained_are_taken();
             }
-            store.forgotten.set_queue(Instant::now() < queue_ends_at);
+            store.former.set_queue(Instant::now() < queue_ends_at);
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {
             quiet_at = Instant::now() + RETAINED_WITHIN;
         }
-        // If the session ended here, the broker would send again what has just been logged.
-        if Instant::now() >= spool_at {
-            let outcome = store.empty_spool_if_confirmed().await;
-            let outcome = outcome.inspect_err(|error| tracing::warn!("MQTT: {error:#}; trying again"));
-            spool_at = Instant::now() + if outcome.is_ok() { SPOOL_REST } else { SPOOL_RETRY };
+        if queue_end.taken != queue_taken {
+            task.note_queue_taken(queue_end.taken).await;
         }
         let is_ping_due = Instant::now() >= ping_at;
         if is_ping_due {
-            ensure!(heard, "the broker fell silent");
+            ensure!(heard || held_bytes >= MOST_HELD, "the broker fell silent");
             (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
         }
-        if is_ping_due || store.redeliveries.wants_ping() {
+        let has_taken_all = may_take && held.is_empty() && subscriptions.is_granted();
+        if is_ping_due || store.redeliveries.wants_ping() || (has_taken_all && queue_end.wants_ping(last_move)) {
+            queue_end.ping_sent(has_taken_all.then_some(last_move));
             store.redeliveries.ping_sent();
             replies.push(Outgoing::Plain(Packet::PingReq));
         }
@@ -257,6 +269,7 @@ async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
     redeliveries: &mut Redeliveries,
+    queue_end: &mut QueueEnd,
     task: &Handle,
 ) -> anyhow::Result<(Vec<Message>, Vec<u16>)> {
     let (mut messages, mut owed, mut bytes) = (Vec::<Message>::new(), Vec::new(), 0);
@@ -265,6 +278,7 @@ async fn receive(
         let frame = frame.map_err(hung_up_if_reset)?;
         if let Frame::Message(message, _) | Frame::Oversized(message) = &frame {
             bytes += message.size();
+            queue_end.message_came();
             owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
         }
         match frame {
@@ -283,7 +297,10 @@ async fn receive(
                 }
             }
             Frame::Other(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
-            Frame::Other(Packet::PingResp) => redeliveries.ping_answered(),
+            Frame::Other(Packet::PingResp) => {
+                redeliveries.ping_answered();
+                queue_end.ping_answered();
+            }
             Frame::Other(_) => bail!("the broker sent a packet that it should not"),
         }
         let room = messages.len() < MAX_GROUP && bytes < MAX_PACKET;

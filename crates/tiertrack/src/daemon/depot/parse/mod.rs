@@ -120,6 +120,7 @@ pub struct Batch {
     pub extras: BTreeSet<String>,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
+    pub is_from_broker: bool,
     pub key: Option<RequestKey>,
     origins: Vec<Arc<Origin>>,
     flaws: usize,

@@ -51,7 +51,7 @@ pub(super) async fn list(
 
 /// Count pending readings now, though they may have counted already.
 ///
-/// Those of a sensor that is retired or has moved away stay pending.
+/// Those of a sensor that has moved away stay pending, and so do those that wait for the clock.
 #[utoipa::path(post, path = "/api/v1/pending/accept", operation_id = "accept_pending", params(Choice),
     responses((status = 200, body = PendingList), (status = "default", body = Refusal)))]
 pub(super) async fn accept(

@@ -31,34 +31,35 @@ fn a_reading_from_the_future_blocks_nothing_and_is_judged_once_the_root_confirms
     network.restart("d1");
     await_subscription(&network);
     network.restart("h1");
-    until("the false one is set aside", || network.metrics("d1").contains("mqtt_unusable_total 1"));
+    network.await_source("d1", "has rejected the false one", |it| {
+        it["rejecting"] == json!(["wrong_clock"]) && it["pending"] == 0
+    });
     assert_eq!(logged(&network), [format!("t1,{time},1")]);
 }
 
+/// Release 0.3.0 left it. One of its readings is false.
 #[test]
-fn a_spool_that_cannot_be_emptied_does_not_end_the_session_in_which_messages_were_logged() {
+fn a_spool_is_taken_in_and_holds_up_no_message_while_it_cannot_be_read() {
     let mut network = Network::start();
+    let (spool, copy) = (network.node("d1").data.join("spool"), network.node("d1").data.join("spool.copy"));
+    let line = |json: String| format!("\n\n{:08x} {json}", crc32fast::hash(json.as_bytes())).repeat(2);
+    let lines = [T, now() + 3_600_000].map(|time| line(json!(["door1", time, 1000]).to_string()));
+    fs::write(&copy, lines.concat()).and_then(|()| fs::create_dir(&spool)).unwrap();
     let mut broker = Mosquitto::start(&mut network, false);
-    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
-    network.restart("d1");
-    await_subscription(&network);
-    broker.publish("readings/door1", json!({ "time": now() + 3_600_000, "value": 1 }));
-    until("it is spooled", || network.metrics("d1").contains("mqtt_messages_total 1"));
-    let (spool, away) = (network.node("d1").data.join("spool"), network.path("spool"));
-    fs::rename(&spool, &away).and_then(|()| fs::create_dir(&spool)).unwrap();
-    network.restart("h1");
     for count in 1..=3 {
         broker.publish("readings/t1", json!({ "time": T + count, "value": 1 }));
         network.await_source("d1", "has it covered", |source| source["readings"] == count);
     }
-    assert!(network.metrics("d1").contains("mqtt_messages_total 4"));
-    fs::remove_dir(&spool).and_then(|()| fs::rename(&away, &spool)).unwrap();
-    until("the spool is emptied", || network.metrics("d1").contains("mqtt_unusable_total 1"));
+    assert!(network.metrics("d1").contains("mqtt_messages_total 3"));
+    fs::remove_dir(&spool).unwrap();
+    until("the spool is gone", || !copy.exists());
+    network
+        .await_source("d1", "has judged both", |it| it["readings"] == 4 && it["rejecting"] == json!(["wrong_clock"]));
 }
 
 /// The sensors are right, and the depot's clock is corrected while it is still cut off.
 #[test]
-fn readings_that_a_slow_clock_took_for_early_are_logged_before_later_ones() {
+fn readings_that_a_slow_clock_took_for_early_count_once_it_is_put_right() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
@@ -66,17 +67,18 @@ fn readings_that_a_slow_clock_took_for_early_are_logged_before_later_ones() {
     await_subscription(&network);
     let time = now() + 600_000;
     (0..3).for_each(|n| broker.publish("readings/t1", json!({ "time": time + n, "value": n })));
-    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 3"));
+    until("they are kept", || network.metrics("d1").contains("mqtt_messages_total 3"));
     assert!(logged(&network).is_empty());
     network.restart_with_clock("d1", 600_000);
     await_subscription(&network);
     broker.publish("readings/t1", json!({ "time": time + 3, "value": 3 }));
-    until("all are logged", || logged(&network).into_iter().eq((0..4).map(|n| format!("t1,{},{n}", time + n))));
+    until("all are logged", || logged(&network).len() == 4);
+    assert!(BTreeSet::from_iter(logged(&network)).into_iter().eq((0..4).map(|n| format!("t1,{},{n}", time + n))));
 }
 
 /// The gateway's clock was fast for a while, and the depot stays cut off until the first of those times has come.
 #[test]
-fn no_reading_leaves_the_spool_before_its_time_and_shuts_out_a_true_one() {
+fn a_reading_that_was_kept_for_the_clock_shuts_out_no_true_one() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
@@ -86,7 +88,7 @@ fn no_reading_leaves_the_spool_before_its_time_and_shuts_out_a_true_one() {
     for (time, value) in [(time, 1), (time + 60_000, 3)] {
         broker.publish("readings/t1", json!({ "time": time, "value": value }));
     }
-    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 2"));
+    until("they are kept", || network.metrics("d1").contains("mqtt_messages_total 2"));
     network.restart_with_clock("d1", 600_000);
     await_subscription(&network);
     until("the first is logged", || !logged(&network).is_empty());
@@ -96,7 +98,6 @@ fn no_reading_leaves_the_spool_before_its_time_and_shuts_out_a_true_one() {
     assert_eq!(letters(), json!([]));
 }
 
-/// They are more than one part of the spool holds.
 #[test]
 fn many_readings_from_the_future_hold_up_no_message() {
     let mut network = Network::start();
@@ -110,16 +111,14 @@ fn many_readings_from_the_future_hold_up_no_message() {
         broker.publish("readings/door1", json!(Vec::from_iter(readings)));
     }
     broker.publish("readings/t1", json!({ "time": T, "value": 1 }));
-    let has_given_up = || fs::read_to_string(&network.node("d1").log).unwrap().contains("stay with the broker");
-    until("it has taken all that it will", || has_given_up() || !logged(&network).is_empty());
-    assert_eq!(logged(&network).len(), 1, "a true reading is left with the broker");
+    until("the true one is logged", || logged(&network).len() == 1);
     network.restart_with_clock("d1", 3_900_000);
     await_subscription(&network);
-    until("all are logged", || network.metrics("d1").contains("readings_accepted_total 270000"));
+    until("all are logged", || logged(&network).len() == 270_001);
 }
 
 #[test]
-fn the_spool_does_not_overtake_the_rest_of_a_message_that_could_not_be_logged() {
+fn a_reading_from_the_future_does_not_cost_the_rest_of_a_message_that_could_not_be_logged() {
     let mut network = Network::start();
     let filler = (0..3000).map(|n| reading("door1", T + n, n * 7919 % 1000)).collect::<serde_json::Value>();
     network.api("d1").post(READINGS, &filler).unwrap();
@@ -137,7 +136,7 @@ fn the_spool_does_not_overtake_the_rest_of_a_message_that_could_not_be_logged() 
 }
 
 #[test]
-fn readings_leave_the_spool_in_order_of_time_whichever_part_they_are_in() {
+fn kept_readings_count_in_order_of_time_however_many_came_between_them() {
     let mut network = Network::start();
     let mut broker = Mosquitto::start(&mut network, false);
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
@@ -150,14 +149,14 @@ fn readings_leave_the_spool_in_order_of_time_whichever_part_they_are_in() {
         let readings = (0..3000).map(|n| json!({ "time": ahead + part * 3000 + n, "value": 1 }));
         broker.publish("readings/door1", json!(Vec::from_iter(readings)));
     }
-    until("they are spooled", || network.metrics("d1").contains("mqtt_messages_total 92"));
+    until("they are kept", || network.metrics("d1").contains("mqtt_messages_total 92"));
     broker.publish("readings/t1", json!({ "time": ahead, "value": 0 }));
     until("so is the last", || network.metrics("d1").contains("mqtt_messages_total 93"));
     network.restart_with_clock("d1", 3_900_000);
     await_subscription(&network);
-    let second_part = network.node("d1").data.join("spool.1");
-    until("the spool is empty", || !second_part.exists());
-    assert!(network.metrics("d1").contains("readings_accepted_total 270003"), "some are rejected");
+    until("all are logged", || logged(&network).len() == 270_003);
+    let own = logged(&network).into_iter().filter(|row| row.starts_with("t1,"));
+    assert!(own.eq((0..3).map(|n| format!("t1,{},{n}", ahead + n))));
 }
 
 /// The depot boots an hour fast with no hub, dates a message of the fridge, and then hears the root.
@@ -176,38 +175,20 @@ fn date_by_a_fast_clock() -> (Network, Mosquitto) {
 }
 
 #[test]
-fn messages_without_times_that_follow_one_dated_by_a_fast_clock_hold_up_no_others() {
-    let (mut network, mut broker) = date_by_a_fast_clock();
-    for value in [2, 3] {
-        broker.publish("zigbee2mqtt/fridge", json!({"temperature": 0}));
-        broker.publish("zigbee2mqtt/freezer7", json!({"temperature": value, "last_seen": T + value}));
-        until("the other sensor is logged", || logged_values(&network).contains(&value));
-    }
-    network.restart_with_clock("d1", 0);
-    let letters = || network.api("d1").get("/api/v1/mqtt/unusable").ok().filter(|it| it[1].is_object());
-    let letters = eventually("the clock is confirmed, and they are dead letters", letters);
-    assert_ne!(letters[0]["payload"], letters[1]["payload"], "one would be taken for a repeat");
-}
-
-#[test]
-fn a_message_without_a_time_that_waits_behind_one_dated_by_a_fast_clock_raises_an_alarm() {
+fn messages_without_times_that_follow_one_dated_by_a_fast_clock_get_true_times() {
     let (network, mut broker) = date_by_a_fast_clock();
-    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
-    network.await_source("d1", "says that it waits", |source| source["rejecting"].to_string().contains("clock"));
-}
-
-#[test]
-#[should_panic(expected = "it is not logged")]
-fn known_issue_a_message_that_a_fast_depot_dated_shuts_out_its_sensor() {
-    let (network, mut broker) = date_by_a_fast_clock();
-    broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
-    until("it is dealt with", || network.metrics("d1").contains("mqtt_messages_total 2"));
-    assert_eq!(logged(&network).len(), 2, "it is not logged");
+    let start = now();
+    (2..=50).for_each(|value| broker.publish("zigbee2mqtt/fridge", json!({ "temperature": value })));
+    assert!(after_messages(&network, "d1", 50).1.is_empty());
+    assert_eq!(logged_values(&network), Vec::from_iter(1..=50));
+    let times =
+        Vec::from_iter(logged(&network).iter().map(|row| row.split(',').nth(1).unwrap().parse::<i64>().unwrap()));
+    assert!(times[1..].is_sorted() && times[1] >= start - 1000 && times[49] <= now(), "{times:?}");
 }
 
 /// The depot stopped before its acknowledgement left, and by its new clock the reading is under a minute ahead.
 #[test]
-fn a_repeat_of_a_spooled_reading_waits_for_its_time_as_that_does() {
+fn a_repeat_of_a_kept_reading_counts_once_and_shuts_out_no_earlier_one() {
     let mut network = Network::start();
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     let (listener, time) = (stand_in_for_broker(&mut network), now() + 600_000);
@@ -222,7 +203,7 @@ fn a_repeat_of_a_spooled_reading_waits_for_its_time_as_that_does() {
     let mut stream = accept_session(&listener, &mut Vec::new());
     send(&mut stream, 1, true, time + 60_000);
     send(&mut stream, 2, false, time);
-    assert_eq!(logged_values(&network), [2]);
+    assert_eq!(logged_values(&network), [1, 2]);
 }
 
 #[test]

@@ -47,19 +47,68 @@ fn await_new_fleet(network: &Network) {
 }
 
 #[test]
-fn readings_that_were_queued_for_a_sensor_that_has_left_are_not_dropped_in_silence() {
-    for to in [Some("d2"), None] {
-        let (network, _broker) = queue_while_the_fridge_leaves(to);
-        let (source, dead_letters) = after_messages(&network, "d1", 2);
-        assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 2), "{to:?}");
-    }
+fn readings_that_were_queued_for_a_sensor_that_is_retired_are_not_dropped_in_silence() {
+    let (network, _broker) = queue_while_the_fridge_leaves(None);
+    let (source, dead_letters) = after_messages(&network, "d1", 2);
+    assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 2));
+}
+
+/// Waits until neither depot has a pending reading, and returns how many count at each.
+fn counted(network: &Network) -> [u64; 2] {
+    let time = now();
+    let is_settled = |it: &serde_json::Value| it["covered_to"].as_i64() > Some(time + 2000) && it["pending"] == 0;
+    let snapshot =
+        network.await_snapshot("nothing is pending", |it| (0..2).all(|depot| is_settled(&it["sources"][depot])));
+    [0, 1].map(|depot| snapshot["sources"][depot]["readings"].as_u64().unwrap())
 }
 
 #[test]
-#[should_panic(expected = "they do not count")]
-fn known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected() {
+fn a_queue_that_a_depot_gets_only_after_it_has_reported_the_move_is_passed_on() {
     let (network, _broker) = queue_while_the_fridge_leaves(Some("d2"));
-    assert_eq!(after_messages(&network, "d1", 2).0["readings"], 2, "they do not count");
+    assert!(after_messages(&network, "d1", 2).1.is_empty());
+    assert_eq!(counted(&network), [0, 2]);
+}
+
+/// It is off during the move, and its queue is far more than the broker sends ahead of acknowledgements.
+#[test]
+fn the_old_depot_takes_its_queue_before_it_reports_the_move() {
+    let (mut network, mut broker) = share_a_broker();
+    network.kill("d1");
+    (0..3000).for_each(|n| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": T + n})));
+    after_messages(&network, "d2", 3000);
+    place_the_fridge(&network, Some("d2"));
+    network.restart("d1");
+    assert!(after_messages(&network, "d1", 3000).1.is_empty());
+    // It has not waited out the time that a broker is given.
+    let start = now();
+    network.api("d2").post(READINGS, &json!([reading("fridge/temperature", T - 1, 0)])).unwrap();
+    assert!(counted(&network) == [3000, 1] && now() - start < 12_000);
+}
+
+#[test]
+fn each_reading_on_a_shared_broker_counts_once_while_its_sensor_goes_to_and_fro_and_depots_are_killed() {
+    let (mut network, mut broker) = share_a_broker();
+    let (is_over, mut sent) = (AtomicBool::new(false), 0);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) && sent < 10_000 {
+                sent += 1;
+                broker.publish("zigbee2mqtt/fridge", json!({"temperature": sent, "last_seen": now()}));
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        for (depot, killed) in [("d2", None), ("d1", Some("d2")), ("d2", Some("d2")), ("d1", Some("h2"))] {
+            thread::sleep(Duration::from_secs(4));
+            killed.into_iter().for_each(|node| network.kill(node));
+            place_the_fridge(&network, Some(depot));
+            thread::sleep(Duration::from_secs(3));
+            killed.into_iter().for_each(|node| network.restart(node));
+        }
+        thread::sleep(Duration::from_secs(5));
+        is_over.store(true, Relaxed);
+    });
+    until("all count", || counted(&network).iter().sum::<u64>() >= sent);
+    assert_eq!(counted(&network).iter().sum::<u64>(), sent);
 }
 
 #[test]
@@ -80,10 +129,9 @@ fn what_has_counted_at_a_sensors_old_depot_does_not_count_again_from_the_queue_o
     network.node_mut("d2").command.push(option);
     network.restart("d2");
     let (source, dead_letters) = after_messages(&network, "d2", 4);
-    assert_eq!(
-        (&source["readings"], &source["rejecting"], dead_letters.len()),
-        (&json!(1), &json!(["out_of_order"]), 3)
-    );
+    assert_eq!((&source["readings"], &source["pending"], dead_letters.len()), (&json!(0), &json!(4), 0));
+    network.restart("d1");
+    assert_eq!(counted(&network), [4, 0]);
 }
 
 #[test]
@@ -108,20 +156,19 @@ fn a_sensor_that_comes_back_to_a_depot_that_was_off_has_each_queued_reading_coun
             network.restart("d2");
         }
         publish(2);
-        let at_d2 = after_messages(&network, "d2", 2).0["readings"].as_u64().unwrap();
+        after_messages(&network, "d2", 2);
         place_the_fridge(&network, Some("d1"));
         network.restart("d1");
         network.await_source("d1", "has the fleet", |source| source["fleet"].as_u64() > moved);
         network.node_mut("d1").command.push(option);
         network.restart("d1");
-        let at_d1 = after_messages(&network, "d1", 2).0["readings"].as_u64().unwrap();
-        assert_eq!((at_d1, at_d2), if d2_takes_the_first { (0, 2) } else { (1, 1) });
+        assert!(after_messages(&network, "d1", 2).1.is_empty());
+        assert_eq!(counted(&network).iter().sum::<u64>(), 2);
     }
 }
 
 /// Moves a sensor, and returns whether its new depot counts a reading that is over ten seconds newer than its last at the old one.
 fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
-    // A depot has no room to bound each of so many sensors that keep no step, and the van comes last.
     let sensors = |depot: &str| {
         let lines = String::from_iter((0..200).map(|no| format!("s{no},d1,door\n")));
         format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{lines}van/temperature,{depot},temperature\n")
@@ -145,7 +192,8 @@ fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
         "zigbee2mqtt/van",
         json!({"temperature": 1, "last_seen": if is_older_than_the_move { before } else { now() }}),
     );
-    after_messages(&network, "d2", 1).0["readings"] == 1
+    after_messages(&network, "d2", 1);
+    counted(&network)[1] == 1
 }
 
 #[test]
@@ -154,14 +202,12 @@ fn another_sensors_fast_clock_does_not_cost_a_moved_sensor_its_next_readings() {
 }
 
 #[test]
-#[should_panic(expected = "it is rejected")]
-fn known_issue_a_loose_bound_costs_a_moved_sensor_readings_from_just_before_its_move() {
+fn a_moved_sensors_reading_from_just_before_its_move_counts() {
     assert!(counts_after_a_move_from_a_busy_depot(true), "it is rejected");
 }
 
 #[test]
-#[should_panic(expected = "it counts twice")]
-fn known_issue_a_reading_that_is_dated_after_its_sensors_move_counts_at_both_depots_of_a_shared_broker() {
+fn a_reading_from_a_fast_clock_that_has_counted_does_not_count_again_after_its_sensors_move() {
     let (mut network, mut broker) = share_a_broker();
     let option = network.node_mut("d2").command.pop().unwrap();
     network.restart("d2");
@@ -172,5 +218,6 @@ fn known_issue_a_reading_that_is_dated_after_its_sensors_move_counts_at_both_dep
     await_new_fleet(&network);
     network.node_mut("d2").command.push(option);
     network.restart("d2");
-    assert_eq!(after_messages(&network, "d2", 1).0["readings"], 0, "it counts twice");
+    after_messages(&network, "d2", 1);
+    assert_eq!(counted(&network), [1, 0]);
 }

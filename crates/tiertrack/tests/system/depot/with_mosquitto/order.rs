@@ -34,8 +34,7 @@ fn a_message_without_a_time_does_not_cost_those_in_a_short_queue_behind_it() {
 
 /// It is far more than the broker sends ahead of acknowledgements.
 #[test]
-#[should_panic(expected = "some are rejected")]
-fn known_issue_a_message_without_a_time_costs_those_in_a_long_queue_behind_it() {
+fn nor_those_in_a_long_one() {
     assert!(queue_behind_one_without_a_time(300) == json!([]), "some are rejected");
 }
 
@@ -84,8 +83,7 @@ fn messages_that_come_together_are_logged_in_order_before_they_are_acknowledged(
 }
 
 #[test]
-#[should_panic(expected = "some are rejected")]
-fn known_issue_a_message_at_qos_0_costs_those_in_a_long_queue_that_it_overtakes() {
+fn a_message_at_qos_0_does_not_cost_those_in_a_long_queue_that_it_overtakes() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let mut stream = accept_session(&stand_in_for_broker(&mut network), &mut Vec::new());
     let timed = |n| (n, QoS::AtLeastOnce, Some(T + n));
@@ -98,8 +96,7 @@ fn known_issue_a_message_at_qos_0_costs_those_in_a_long_queue_that_it_overtakes(
 
 /// Nothing shows that the second is on its way when the first is logged.
 #[test]
-#[should_panic(expected = "the second is rejected")]
-fn known_issue_a_reading_that_comes_late_is_rejected_once_one_without_a_time_has_been_logged() {
+fn a_reading_that_comes_late_counts_though_one_without_a_time_has_been_logged() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let mut broker = Mosquitto::start(&mut network, false);
     broker.publish("zigbee2mqtt/fridge", json!({"temperature": 1}));

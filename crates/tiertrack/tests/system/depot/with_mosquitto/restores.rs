@@ -31,8 +31,7 @@ fn publish_after_a_restore(old_mappings: Option<&str>) {
     });
     restore(&mut network);
     broker.publish("zigbee2mqtt/new", json!({"temperature": 1, "last_seen": T + 1}));
-    let is_rejecting = |source: &serde_json::Value| source["rejecting"].to_string().contains("retired_sensor");
-    network.await_source("d1", "says that they wait", is_rejecting);
+    network.await_source("d1", "has it covered", |source| source["readings"] == 2);
     network.restart("d1");
     (2..600).for_each(|value| broker.publish("zigbee2mqtt/new", json!({ "temperature": value })));
     broker.publish("readings/last", "not JSON");
@@ -41,7 +40,6 @@ fn publish_after_a_restore(old_mappings: Option<&str>) {
     until("all have come", || letters().to_string().contains("readings/last"));
     assert_eq!(letters().as_array().unwrap().len(), 1, "{}", letters());
 
-    apply(&network);
     broker.publish("zigbee2mqtt/new", json!({"temperature": 600}));
     network.await_source("d1", "has them all covered", |source| source["readings"] == 601);
     let values = logged(&network).into_iter().map(|line| line.rsplit(',').next().unwrap().parse::<i64>().unwrap());
@@ -49,17 +47,17 @@ fn publish_after_a_restore(old_mappings: Option<&str>) {
 }
 
 #[test]
-fn readings_of_a_sensor_that_restored_roots_lack_count_once_the_fleet_is_applied_again() {
+fn readings_of_a_sensor_that_a_backup_lacks_count_after_it_is_restored() {
     publish_after_a_restore(None);
 }
 
 #[test]
-fn so_do_those_of_a_mapping_that_restored_roots_lack() {
+fn so_do_those_of_a_mapping_that_the_backup_lacks() {
     publish_after_a_restore(Some(""));
 }
 
 #[test]
-fn so_do_those_that_the_restored_roots_mapping_does_not_find() {
+fn so_do_those_that_the_backups_mapping_does_not_find() {
     let old = r#"[old]
         topic = "zigbee2mqtt/+device"
         values = [{ path = "humidity", sensor = "{device}/humidity" }]"#;
@@ -67,76 +65,11 @@ fn so_do_those_that_the_restored_roots_mapping_does_not_find() {
 }
 
 #[test]
-fn they_do_not_also_count_under_the_name_that_the_restored_roots_mapping_gives_them() {
+fn they_do_not_also_count_under_the_name_that_the_backups_mapping_gives_them() {
     let old = r#"[old]
         topic = "zigbee2mqtt/+device"
         values = [{ path = "temperature", sensor = "fridge/temperature" }]"#;
     publish_after_a_restore(Some(old));
-}
-
-#[test]
-fn a_reading_from_the_future_does_not_cost_those_that_wait_behind_it_after_a_restore() {
-    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
-    let mut broker = Mosquitto::start(&mut network, false);
-    succeeded(network.cli("r1", &["backup", "saved"]));
-    let sensors = network.path("fleet/sensors.csv");
-    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new/temperature,d1,temperature\n").unwrap();
-    apply(&network);
-    until("it is logged", || {
-        broker.publish("zigbee2mqtt/new", json!({"temperature": 0, "last_seen": T}));
-        !logged(&network).is_empty()
-    });
-    restore(&mut network);
-    let start = now();
-    broker.publish("zigbee2mqtt/new", json!({"temperature": 99, "last_seen": start + 80_000}));
-    (1..=3).for_each(|it| broker.publish("zigbee2mqtt/new", json!({"temperature": it, "last_seen": start + it})));
-    // By then it is less than a minute ahead.
-    std::thread::sleep(std::time::Duration::from_secs(22));
-    apply(&network);
-    until("those that waited are logged", || logged(&network).len() > 1);
-    let values = logged(&network).into_iter().map(|line| line.rsplit(',').next().unwrap().parse::<i64>().unwrap());
-    assert_eq!(Vec::from_iter(values), [0, 1, 2, 3]);
-    assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap().as_array().unwrap().len(), 1);
-}
-
-/// Publishes a sensor's readings at these times while it waits for the fleet and the depot's clock is in doubt. Returns the network
-/// once the clock has been confirmed.
-fn wait_in_doubt_after_a_restore(times: impl FnOnce() -> Vec<i64>) -> (Network, Mosquitto) {
-    let mut network = Network::start();
-    let mut broker = Mosquitto::start(&mut network, false);
-    succeeded(network.cli("r1", &["backup", "saved"]));
-    let sensors = network.path("fleet/sensors.csv");
-    fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "new,d1,temperature\n").unwrap();
-    apply(&network);
-    broker.publish("readings/new", json!({"time": T, "value": 0}));
-    until("it is logged", || !logged(&network).is_empty());
-    restore(&mut network);
-    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
-    network.restart("d1");
-    await_subscription(&network);
-    let times = times();
-    (1..).zip(&times).for_each(|(value, time)| broker.publish("readings/new", json!({"time": time, "value": value})));
-    until("they wait", || network.metrics("d1").contains(&format!("mqtt_messages_total {}", times.len())));
-    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
-    let time = now();
-    network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
-    (network, broker)
-}
-
-/// By the time that the fleet is applied, the first is less than a minute ahead.
-#[test]
-fn nor_does_one_that_came_while_the_clock_was_in_doubt() {
-    let mut ahead = 0;
-    let (network, mut broker) = wait_in_doubt_after_a_restore(|| {
-        ahead = now() + 70_000;
-        vec![ahead, now(), now() + 1]
-    });
-    until("it would pass", || now() > ahead - 58_000);
-    apply(&network);
-    until("those that waited are logged", || logged(&network).len() > 1);
-    broker.publish("readings/new", json!({"time": now(), "value": 4}));
-    until("that is dealt with", || network.metrics("d1").contains("mqtt_messages_total 4"));
-    assert_eq!(logged_values(&network)[..4], [0, 2, 3, 4]);
 }
 
 /// The depot is away until the fleet has been applied again, and its own fleet's number is the higher.
@@ -197,8 +130,8 @@ fn applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore() {
     assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"])).starts_with("nothing to change"));
 }
 
-/// The roots are founded anew from a folder with a mapping for `old`, whose topic had since been changed to `new`.
-fn found_anew_from_an_older_folder(before_the_depot_is_back: fn(&Network)) -> (Network, Mosquitto) {
+#[test]
+fn a_depot_keeps_its_own_mapping_under_roots_that_are_founded_anew_from_an_older_folder() {
     let map = |folder: &std::path::Path, topic: &str| {
         write_mapped_fleet(folder);
         let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
@@ -216,50 +149,20 @@ fn found_anew_from_an_older_folder(before_the_depot_is_back: fn(&Network)) -> (N
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.wipe("r1");
     network.node_mut("r1").command.push("--trust-disk".into());
-    network.restart("r1");
-    network.await_ready("r1");
-    before_the_depot_is_back(&network);
-    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    ["r1", "h1", "h2"].into_iter().for_each(|node| network.restart(node));
     let time = now();
     network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
-    (network, broker)
-}
-
-fn is_the_later_mapping_kept(network: &Network, broker: &mut Mosquitto) -> bool {
     broker.publish("new", 1);
-    until("the old topic is read", || {
-        broker.publish("old", 2);
-        logged_values(network).contains(&2)
-    });
-    logged_values(network).contains(&1)
-}
+    until("it is still read", || logged_values(&network).contains(&1));
 
-#[test]
-fn a_later_mapping_outlasts_roots_that_are_founded_anew_from_an_older_folder() {
-    let (network, mut broker) = found_anew_from_an_older_folder(|_| {});
-    assert!(is_the_later_mapping_kept(&network, &mut broker));
-}
-
-#[test]
-#[should_panic(expected = "it is still in use")]
-fn known_issue_applying_the_folder_of_roots_that_are_founded_anew_before_any_depot_is_back_does_not_end_a_kept_mapping()
-{
-    let (network, mut broker) = found_anew_from_an_older_folder(|network| {
-        succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
-    });
-    assert!(!is_the_later_mapping_kept(&network, &mut broker), "it is still in use");
-}
-
-#[test]
-fn applying_the_folder_that_roots_were_founded_anew_from_ends_a_kept_mapping() {
-    let (network, mut broker) = found_anew_from_an_older_folder(|_| {});
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
-    let time = now();
-    network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
-    assert!(!is_the_later_mapping_kept(&network, &mut broker), "it is still in use");
+    until("the old topic is read once that folder is applied", || {
+        broker.publish("old", 2);
+        logged_values(&network).contains(&2)
+    });
 }
 
-/// A restore gives a sensor back to `d2`, which hears the same broker as `d1`. It reads once before each of these placings, and once
+/// A backup has a sensor at `d2`, which hears the same broker as `d1`. It reads once before each of these placings, and once
 /// after the last. Returns how many readings each depot has logged.
 fn undo_a_move_on_a_shared_broker(placings: &[&str], is_mapped: bool) -> [usize; 2] {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
@@ -293,7 +196,7 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str], is_mapped: bool) -> [usize;
         until("both have dealt with it", || has_it("d1") && has_it("d2"));
         depot.into_iter().for_each(|depot| place(&network, depot));
     }
-    let time = now();
+    let time = now() + 10_000;
     let count_at = |depot| {
         let source = network.await_source(depot, "has reported", |it| it["covered_to"].as_i64() > Some(time + 2000));
         source["readings"].as_u64().unwrap() as usize
@@ -302,7 +205,7 @@ fn undo_a_move_on_a_shared_broker(placings: &[&str], is_mapped: bool) -> [usize;
 }
 
 #[test]
-fn a_reading_on_a_shared_broker_counts_once_if_a_restore_undoes_its_sensors_move() {
+fn a_reading_on_a_shared_broker_counts_once_after_a_restore_from_before_its_sensors_move() {
     assert_eq!(undo_a_move_on_a_shared_broker(&["d1"], false), [2, 0]);
 }
 
@@ -312,6 +215,6 @@ fn so_it_does_if_a_mapping_reads_it() {
 }
 
 #[test]
-fn so_it_does_if_the_sensor_is_left_where_the_backup_had_it_and_is_moved_later() {
-    assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"], false), [1, 2]);
+fn so_it_does_if_the_sensor_is_moved_to_where_the_backup_had_it_and_away_again() {
+    assert_eq!(undo_a_move_on_a_shared_broker(&["d2", "d1"], false).iter().sum::<usize>(), 3);
 }

@@ -229,3 +229,34 @@ fn a_proxy_that_hangs_up_on_every_connection_is_not_taken_for_a_copy() {
     let source = network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time));
     assert_eq!(source["rejecting"], json!(null));
 }
+
+/// Its disk is an old image, and its hubs are slow to send what that lacks.
+#[test]
+fn messages_at_qos_0_are_held_while_the_depot_rebuilds_its_log() {
+    let mut network = Network::start();
+    let mut broker = Mosquitto::start(&mut network, false);
+    network.log("d1", "door1", 1.0);
+    network.kill("d1");
+    let (own, image) = (network.node("d1").data.clone(), network.path("image"));
+    assert!(Command::new("cp").arg("-a").args([&own, &image]).status().unwrap().success());
+    network.restart("d1");
+    network.await_ready("d1");
+    let filler = (0..100_000).map(|n| reading("door1", T + n * 7, n * 7919 % 1000)).collect::<serde_json::Value>();
+    let time = network.api("d1").post(READINGS, &filler).unwrap()["logged_at"].as_i64();
+    network.await_source("d1", "is copied", |source| source["copied_to"].as_i64() >= time);
+    ["d1", "h1", "h2"].into_iter().for_each(|node| network.kill(node));
+    fs::remove_dir_all(&own).and_then(|()| fs::rename(&image, &own)).unwrap();
+    network.restart("d1");
+    await_subscription(&network);
+    ["h1", "h2"].into_iter().for_each(|node| network.restart(node));
+    let (mut sent, mut was_refused) = (0, false);
+    while !was_refused || network.api("d1").post(READINGS, &json!([])).is_err() {
+        let message = json!({"time": T + sent, "value": 1}).to_string();
+        broker.send(Packet::Publish(Publish::new("readings/t1", QoS::AtMostOnce, message)));
+        was_refused |= network.api("d1").post(READINGS, &json!([])).is_err();
+        sent += 1;
+        assert!(sent < 30_000, "it was never seen to rebuild");
+        thread::sleep(Duration::from_millis(1));
+    }
+    network.await_source("d1", "has them all", |source| source["readings"] == 100_001 + sent);
+}

@@ -1,0 +1,138 @@
+//! Answers other depots about moved sensors: which readings have counted here, and whether those that they pass on have been taken.
+
+use std::collections::VecDeque;
+use std::io;
+
+use tiertrack_protocol::message::DepotToHub;
+use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{CHECK_TIMEOUT, RELAY_TIMEOUT};
+use tiertrack_protocol::{Conn, Now};
+use tiertrack_query::{Found, Log, Millis, Reading, Time};
+
+use crate::{Depot, IntakeError, Origin};
+
+/// Further questions of each kind go unanswered, and are asked again.
+const MOST_WAITING: usize = 64;
+/// Between reports it searches for one sensor's readings over this much time. That is about two segments of the log.
+const SEARCHED_AT_ONCE: Millis = 3_600_000;
+
+#[derive(Default)]
+pub struct Answering {
+    checks: VecDeque<Check>,
+    /// What was passed on is safe only once the root covers it, so these replies wait for that.
+    unconfirmed: Vec<Unconfirmed>,
+    asked: u64,
+}
+
+struct Check {
+    question: Relayed,
+    came_at: Mono,
+    boot: u64,
+    readings: Vec<(usize, Point)>,
+    /// Of the first so many.
+    outcomes: Vec<Outcome>,
+}
+
+struct Unconfirmed {
+    reply: Relayed,
+    came_at: Mono,
+    boot: u64,
+    through: Time,
+}
+
+impl<L: Log> Depot<L> {
+    pub(crate) fn hear_relayed(&mut self, now: Now, conn: Conn, message: Relayed) {
+        if self.session.as_ref().is_none_or(|session| session.conn != conn) {
+            return;
+        }
+        let outcome = self.check_ready().and_then(|()| match &message.body {
+            Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
+            Body::Pass(parcel) => self.take_parcel(now, &message, parcel),
+            Body::Check(_, parcel) => {
+                let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
+                let check =
+                    parcel.unpack().map(|readings| Check { question, came_at, boot, readings, outcomes: Vec::new() });
+                let checks = &mut self.answering.checks;
+                checks.extend(check.filter(|_| checks.len() < MOST_WAITING));
+                Ok(())
+            }
+        });
+        if let Err(IntakeError::Log(error)) = &outcome {
+            self.note_failure(error, "cannot settle a moved sensor's readings");
+        }
+        if outcome.is_err() && !message.is_reply() {
+            self.send_relayed(now.mono, message.reply(&[]));
+        }
+    }
+
+    fn take_parcel(&mut self, now: Now, message: &Relayed, parcel: &Parcel) -> Result<(), IntakeError> {
+        let Some(points) = parcel.unpack().filter(|_| self.answering.unconfirmed.len() < MOST_WAITING) else {
+            return Ok(());
+        };
+        // It may have yet to hear that a sensor has come, or have heard that it has gone again. The sender keeps those readings.
+        let is_here = |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none());
+        let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
+        let numbers = Vec::from_iter(parcel.names.iter().map(number));
+        let readings = points
+            .iter()
+            .filter_map(|&(name, Point { time, value })| Some(Reading { sensor: numbers[name]?, time, value }));
+        let mut are_judged = self.take_acknowledged(now, &Vec::from_iter(readings), Origin::Passed)?.into_iter();
+        let is_taken = points.iter().map(|it| numbers[it.0].is_some() && are_judged.next() == Some(true));
+        let reply =
+            message.reply(&Vec::from_iter(is_taken.map(|it| if it { Outcome::Taken } else { Outcome::Unknown })));
+        let through = self.log.tip().last_logged_at().unwrap_or(-1);
+        self.answering.unconfirmed.push(Unconfirmed { reply, came_at: now.mono, boot: self.boot, through });
+        Ok(())
+    }
+
+    /// Returns when to call again. After a rebase, what it had found or taken may no longer be in the log.
+    pub(super) fn answer_if_due(&mut self, mono: Mono) -> Mono {
+        let (Answering { checks, unconfirmed, .. }, boot) = (&mut self.answering, self.boot);
+        checks.retain(|it| it.boot == boot && self.session.is_some());
+        unconfirmed.retain(|it| it.boot == boot && mono - it.came_at < RELAY_TIMEOUT);
+        let mut replies =
+            Vec::from_iter(unconfirmed.extract_if(.., |it| it.through <= self.confirmed).map(|it| it.reply));
+        if let Some(mut check) = checks.pop_front() {
+            let searched =
+                self.search_on(&mut check).inspect_err(|error| self.note_failure(error, "cannot search the log"));
+            if searched.is_ok() && check.outcomes.len() < check.readings.len() && mono - check.came_at < CHECK_TIMEOUT {
+                self.answering.checks.push_back(check);
+            } else {
+                replies.push(check.question.reply(&check.outcomes));
+            }
+        }
+        replies.into_iter().for_each(|reply| self.send_relayed(mono, reply));
+        if self.answering.checks.is_empty() { Mono::NEVER } else { mono }
+    }
+
+    fn search_on(&mut self, Check { question, readings, outcomes, .. }: &mut Check) -> io::Result<()> {
+        let (Body::Check(_, parcel), Some(&(name, first))) = (&question.body, readings.get(outcomes.len())) else {
+            return Ok(());
+        };
+        let is_near = |it: &&(usize, Point)| it.0 == name && (it.1.time - first.time).abs() <= SEARCHED_AT_ONCE;
+        for (_, point) in readings[outcomes.len()..].iter().take_while(is_near) {
+            outcomes.push(match self.log.find(self.numbering.all_of_name(&parcel.names[name]), point.time)? {
+                Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
+                Found::Absent => Outcome::Absent,
+                Found::Lacks(gap) => {
+                    self.fetch_gap(gap);
+                    Outcome::Unknown
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// No other process has the same, so a late reply to one is never taken for a reply to this.
+    pub(super) fn next_relay_id(&mut self) -> u64 {
+        self.answering.asked += 1;
+        self.boot.wrapping_add(self.answering.asked)
+    }
+
+    pub(super) fn send_relayed(&mut self, mono: Mono, message: Relayed) {
+        if let Some(session) = &self.session {
+            self.parents.send(mono, session.conn, DepotToHub::Relayed(message), &mut self.out);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Takes pending readings to the other depots that can settle them.
+//!
+//! A reading from before its sensor came here goes round the depots that may have counted it, and counts here if none has. One whose
+//! sensor has left goes to the depot that has that now. Readings with one route travel together, one parcel at a time. None of this is
+//! saved, since a reading stays pending until it is settled.
+
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
+use std::ops::RangeInclusive;
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::pending::Wait;
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::relay::{Body, Outcome, Parcel, Point, Relayed};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
+use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Time, Version};
+
+use crate::pending::{Kept, Position};
+use crate::{Depot, IntakeError, Origin};
+
+/// The readings in a route's first parcel, and in each that follows a failure. So a depot that is away for a week costs little.
+const FIRST_PARCEL: usize = 32;
+/// Parcels that may be on their way at once.
+const MOST_IN_FLIGHT: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Route {
+    /// To each of these in turn, the likeliest first.
+    Check(Vec<DepotId>),
+    Pass(DepotId),
+}
+
+impl Route {
+    fn stop(&self, stop: usize) -> Option<DepotId> {
+        match self {
+            Route::Check(depots) => depots.get(stop).copied(),
+            Route::Pass(depot) => (stop == 0).then_some(*depot),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Errands(BTreeMap<Route, Errand>);
+
+#[derive(Default)]
+struct Errand {
+    in_flight: Option<InFlight>,
+    /// When that is given up, or else the next may go.
+    due_at: Mono,
+    /// How long it last waited after a parcel that settled nothing.
+    rest: Duration,
+    /// Whether the last parcel got to the end of the route.
+    is_open: bool,
+    next: Position,
+}
+
+struct InFlight {
+    id: u64,
+    stop: usize,
+    /// What is absent at every stop may count only under the fleet that the route was made from.
+    fleet: Version,
+    kept: Vec<Kept>,
+    has_settled_any: bool,
+}
+
+impl Errand {
+    fn end(&mut self, mono: Mono, is_open: bool, has_settled_any: bool) {
+        self.rest = if has_settled_any { Duration::ZERO } else { (2 * self.rest).clamp(RELAY_RETRY.0, RELAY_RETRY.1) };
+        (self.in_flight, self.is_open, self.due_at) = (None, is_open || has_settled_any, mono + self.rest);
+    }
+}
+
+impl<L: Log> Depot<L> {
+    pub(crate) fn run_errands(&mut self, now: Now) {
+        if !self.session.as_ref().is_some_and(|session| session.has_reported) {
+            return;
+        }
+        let routes = self.routes(now);
+        self.errands.0.retain(|route, _| routes.contains_key(route));
+        for errand in self.errands.0.values_mut().filter(|it| it.in_flight.is_some() && it.due_at <= now.mono) {
+            (errand.in_flight, errand.is_open) = (None, false);
+        }
+        let room = MOST_IN_FLIGHT.saturating_sub(self.errands.0.values().filter(|it| it.in_flight.is_some()).count());
+        let due_at = |route: &Route| self.errands.0.get(route).map(|it| it.due_at);
+        let mut due = Vec::from_iter(routes.into_iter().filter(|it| due_at(&it.0) <= Some(now.mono)));
+        due.sort_by_key(|it| due_at(&it.0));
+        for (route, ranges) in due.into_iter().take(room) {
+            let errand = self.errands.0.entry(route.clone()).or_default();
+            let most = if errand.is_open { Parcel::MOST_READINGS } else { FIRST_PARCEL };
+            let (kept, fleet) = (self.pending.take_turn(&ranges, &mut errand.next, most), self.numbering.layout.fleet);
+            self.dispatch(now.mono, route, InFlight { id: 0, stop: 0, fleet, kept, has_settled_any: false });
+        }
+    }
+
+    fn routes(&self, now: Now) -> BTreeMap<Route, Vec<(SensorNo, RangeInclusive<Time>)>> {
+        let mut routes = BTreeMap::<_, Vec<_>>::new();
+        for (no, wait, times) in self.all_waits(now) {
+            let Some(stay) = self.latest_stay(self.name_of(no)) else { continue };
+            if let Some(left) = &stay.left {
+                routes.entry(Route::Pass(left.now_at.0)).or_default().push((no, times));
+            } else if wait == Wait::MovedHere {
+                // A depot has counted nothing that is dated after the sensor last left it.
+                let mut earlier = Vec::from_iter(stay.earlier.iter().map(|(&depot, &moved_at)| (moved_at, depot)));
+                earlier.sort_unstable();
+                let mut from = *times.start();
+                for (first, &(moved_at, _)) in earlier.iter().enumerate() {
+                    let part = from..=moved_at.min(*times.end());
+                    from = from.max(moved_at.saturating_add(1));
+                    if self.pending.within(no, part.clone()).next().is_some() {
+                        let depots = earlier[first..].iter().map(|it| it.1).collect();
+                        routes.entry(Route::Check(depots)).or_default().push((no, part));
+                    }
+                }
+            }
+        }
+        routes
+    }
+
+    fn dispatch(&mut self, mono: Mono, route: Route, mut flight: InFlight) {
+        let Some(peer) = route.stop(flight.stop) else { return };
+        let parcel = loop {
+            let readings =
+                flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
+            let parcel = Parcel::pack(&Vec::from_iter(readings));
+            if parcel.size() <= Parcel::MOST_BYTES {
+                break parcel;
+            }
+            flight.kept.truncate(flight.kept.len() * Parcel::MOST_BYTES / parcel.size() * 7 / 8);
+        };
+        let body = if let Route::Check(_) = route { Body::Check(flight.fleet, parcel) } else { Body::Pass(parcel) };
+        flight.id = self.next_relay_id();
+        self.send_relayed(mono, Relayed { peer, id: flight.id, body });
+        let errand = self.errands.0.entry(route).or_default();
+        (errand.in_flight, errand.due_at) = (Some(flight), mono + RELAY_TIMEOUT);
+    }
+
+    pub(super) fn hear_reply(
+        &mut self,
+        now: Now,
+        (peer, id): (DepotId, u64),
+        runs: &[(Outcome, u16)],
+    ) -> Result<(), IntakeError> {
+        let awaited = self.errands.0.iter_mut().find_map(|(route, errand)| {
+            let flight = errand.in_flight.take_if(|it| it.id == id && route.stop(it.stop) == Some(peer))?;
+            Some((route.clone(), flight))
+        });
+        let Some((route, flight)) = awaited else { return Ok(()) };
+        let outcomes = runs.iter().flat_map(|&(outcome, count)| repeat_n(outcome, count.into()));
+        let with = |wanted: Outcome| {
+            Vec::from_iter(flight.kept.iter().zip(outcomes.clone()).filter(|it| it.1 == wanted).map(|it| *it.0))
+        };
+        let conflict =
+            (Reason::Conflict, "another value has counted for this time, at a depot that this sensor has come from");
+        let mut settled =
+            self.resolve(now, &with(Outcome::Taken))? + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
+        let absent = with(Outcome::Absent);
+        if matches!(route, Route::Check(_)) && flight.fleet == self.numbering.layout.fleet && !absent.is_empty() {
+            if route.stop(flight.stop + 1).is_some() {
+                let has_settled_any = flight.has_settled_any || settled > 0;
+                self.dispatch(
+                    now.mono,
+                    route,
+                    InFlight { stop: flight.stop + 1, kept: absent, has_settled_any, ..flight },
+                );
+                return Ok(());
+            }
+            settled += self.judge_again(now, &absent, Origin::Cleared(Doubt::Move))?;
+        }
+        self.errands.0.entry(route).or_default().end(now.mono, !runs.is_empty(), flight.has_settled_any || settled > 0);
+        self.look_at_pending(now.mono);
+        Ok(())
+    }
+}

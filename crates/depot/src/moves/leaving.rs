@@ -1,0 +1,88 @@
+//! The end of a stay at the depot that its sensor has left.
+//!
+//! A depot that hears of a move late may have logged readings that are dated after it. The root has covered none of those. So the
+//! depot rebases at the root's cursor, and intake keeps them as pending this time. A covered log then never holds a reading that does
+//! not count, and nothing that reads a log has to know of moves.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::ControlFlow;
+
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{REDIAL_EVERY, RELEASE_WAIT};
+use tiertrack_protocol::{Cursor, Now};
+use tiertrack_query::{Log, Record, SensorNo, Time, Version};
+
+use super::stays_of;
+use crate::Depot;
+
+#[derive(Default)]
+pub struct Releasing {
+    /// If it has a broker: that has no more messages from before the depot heard of this version.
+    queue_taken: Option<Version>,
+    /// When it stops waiting for the broker.
+    until: Option<Mono>,
+    /// After a failure.
+    retry_at: Mono,
+}
+
+impl<L: Log> Depot<L> {
+    /// Call if it has a broker: with zero at the start, and then whenever it has taken all that was queued when it heard of a fleet.
+    pub fn note_queue_taken(&mut self, fleet: Version) {
+        self.releasing.queue_taken = Some(fleet);
+    }
+
+    /// Returns when to call again.
+    pub(super) fn release_if_due(&mut self, now: Now) -> Mono {
+        let (layout, released) = (&self.numbering.layout, self.log.tip().facts.released);
+        let Some(version) = layout.departures().map(|it| it.version).max().filter(|&it| it > released) else {
+            self.releasing.until = None;
+            return Mono::NEVER;
+        };
+        let until = *self.releasing.until.get_or_insert(now.mono + RELEASE_WAIT);
+        if self.releasing.queue_taken.is_some_and(|fleet| fleet < version) && now.mono < until {
+            return until;
+        }
+        if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_ready().is_ok() {
+            let Err(error) = self.log_records(now, vec![Record::Release(version)]) else { return now.mono };
+            self.note_failure(&error, "cannot release the sensors that have moved away");
+            self.releasing.retry_at = now.mono + 2 * REDIAL_EVERY;
+        }
+        now.mono + REDIAL_EVERY
+    }
+
+    /// Whether the log goes on from `cursor` with a reading that must not count here.
+    pub(crate) fn outruns_a_move(&self, cursor: Cursor) -> io::Result<bool> {
+        // The latest time that each number's readings may have.
+        let (mut limits, numbering) = (BTreeMap::<SensorNo, Time>::new(), &self.numbering);
+        let firsts = numbering
+            .layout
+            .stays
+            .iter()
+            .filter(|it| it.1.left.as_ref().is_some_and(|it| it.version > cursor.released));
+        for sensor in firsts.filter_map(|(&no, _)| numbering.layout.sensors.get(usize::from(no))) {
+            for (numbers, stay) in stays_of(numbering, &sensor.name) {
+                let limit = stay.left.as_ref().map(|left| if left.closed.is_some() { -1 } else { left.moved_at });
+                limits.extend(numbers.iter().filter_map(|&no| Some((no, limit?))));
+            }
+        }
+        let last = |no: SensorNo| self.log.tip().last.get(usize::from(no)).copied().flatten();
+        if !limits.iter().any(|(&no, &limit)| last(no).is_some_and(|last| last.time > limit)) {
+            return Ok(false);
+        }
+        let mut outruns = false;
+        self.log.batches(cursor.time, self.log.last_time().unwrap_or(-1), &mut |_, batch| {
+            let late = batch
+                .others
+                .iter()
+                .filter_map(|it| if let Record::Late { reading, .. } = it { Some(reading) } else { None });
+            outruns = batch
+                .readings
+                .iter()
+                .chain(late)
+                .any(|it| limits.get(&it.sensor).is_some_and(|&limit| it.time > limit));
+            if outruns { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(outruns)
+    }
+}

@@ -1,0 +1,177 @@
+//! Judges pending readings again, once nothing is left for them to wait for.
+//!
+//! What one waits for is worked out afresh each time, and not read from its record: a reading that a hole held back may meet a move next.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::pending::Wait;
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::READING_AHEAD;
+use tiertrack_query::{Batch, Found, Log, Reading, Record, SensorNo, Time};
+
+use super::index::{Kept, Position};
+use crate::intake::EARLY;
+use crate::{Depot, Incoming, IntakeError, Origin};
+
+/// So many readings share a sync, and hold up a report by only a few milliseconds.
+pub const AT_ONCE: usize = 2048;
+/// Between looks at the pending readings, while none can be judged. A look costs a few searches for each sensor that has any.
+const REST: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Judging {
+    due_at: Mono,
+    /// Some may be left pending again, and must not hold up those behind them.
+    next: Position,
+}
+
+impl<L: Log> Depot<L> {
+    /// Returns when to call again.
+    pub(crate) fn tend_pending(&mut self, now: Now) -> Mono {
+        if self.log.tip().facts.pending.count() == 0 {
+            (self.pending, self.errands) = Default::default();
+            return Mono::NEVER;
+        }
+        if now.mono >= self.judging.due_at {
+            self.judging.due_at = now.mono + REST;
+            match self.judge_some(now) {
+                Ok(0) => {}
+                Ok(_) => self.look_at_pending(now.mono),
+                Err(IntakeError::Log(error)) => self.note_failure(&error, "cannot judge pending readings"),
+                Err(_) => {}
+            }
+        }
+        self.judging.due_at
+    }
+
+    pub(crate) fn look_at_pending(&mut self, at: Mono) {
+        self.judging.due_at = self.judging.due_at.min(at);
+    }
+
+    fn judge_some(&mut self, now: Now) -> Result<usize, IntakeError> {
+        self.check_ready()?;
+        self.follow_pending()?;
+        let early = self.reject_early(now)?;
+        if early > 0 {
+            return Ok(early);
+        }
+        if self.session.is_some() {
+            self.log.tip().facts.pending.to_read().into_iter().for_each(|(from, to)| _ = self.fetch_log(now, from, to));
+        }
+        self.run_errands(now);
+        // Only intake can tell whether a gap matters to a reading, and it has that fetched.
+        let free = self.all_waits(now).filter(|it| matches!(it.1, Wait::Hole | Wait::Judging));
+        let free = Vec::from_iter(free.map(|it| (it.0, it.2)));
+        let kept = self.pending.take_turn(&free, &mut self.judging.next, AT_ONCE);
+        self.judge_again(now, &kept, Origin::Offered)
+    }
+
+    /// Rejects some of those that were kept for the clock, and that no clock can now explain. Returns how many.
+    fn reject_early(&mut self, now: Now) -> io::Result<usize> {
+        let limit = self.clock.doubtful(now).end + READING_AHEAD;
+        let early = self.pending.sensors().flat_map(|no| self.pending.within(no, limit + 1..=Time::MAX));
+        let early = Vec::from_iter(early.filter(|it| it.was_ahead).take(AT_ONCE));
+        self.reject_pending(now, (Reason::WrongClock, EARLY), &early)
+    }
+
+    pub(crate) fn reject_pending(&mut self, now: Now, why: (Reason, &str), kept: &[Kept]) -> io::Result<usize> {
+        let count = self.resolve(now, kept)?;
+        for &Kept { sensor, time, value, .. } in kept {
+            let sensor = &self.name_of(sensor).to_owned();
+            self.note_rejected(now, why, Incoming { sensor, time, value });
+        }
+        Ok(count)
+    }
+
+    /// For each sensor that has pending readings, in order, the ranges of their times that wait for one thing.
+    pub(crate) fn all_waits(&self, now: Now) -> impl Iterator<Item = (SensorNo, Wait, RangeInclusive<Time>)> {
+        let (can_judge_to, newest_in_gap) =
+            (self.can_judge_to(now), self.log.gaps().iter().map(|gap| gap.newest).max().unwrap_or(-1));
+        let ranges = self.pending.sensors().flat_map(move |no| {
+            let mut after = -1;
+            self.waits(no, can_judge_to, newest_in_gap).map(|(wait, to)| {
+                let from = after + 1;
+                after = to.clamp(after, Time::MAX - 1);
+                (no, wait, from..=after)
+            })
+        });
+        ranges.filter(|(no, _, times)| self.pending.within(*no, times.clone()).next().is_some())
+    }
+
+    /// A sensor's reading waits for the first of these whose time it is not past.
+    fn waits(&self, no: SensorNo, can_judge_to: Time, newest_in_gap: Time) -> [(Wait, Time); 5] {
+        let stay = self.latest_stay(self.name_of(no));
+        [
+            (Wait::MovedAway, if stay.is_some_and(|it| it.left.is_some()) { can_judge_to } else { -1 }),
+            (Wait::MovedHere, stay.and_then(|it| it.came).unwrap_or(-1).min(can_judge_to)),
+            (Wait::Hole, newest_in_gap.min(can_judge_to)),
+            (Wait::Judging, can_judge_to),
+            (Wait::Clock, Time::MAX),
+        ]
+    }
+
+    /// Offers those that are still pending to intake, and ends the wait of each that then counts, has counted or is rejected. Returns how many.
+    pub(crate) fn judge_again(&mut self, now: Now, kept: &[Kept], origin: Origin) -> Result<usize, IntakeError> {
+        self.follow_pending()?;
+        let kept = Vec::from_iter(kept.iter().copied().filter(|it| self.pending.has(it)));
+        let readings =
+            Vec::from_iter(kept.iter().map(|&Kept { sensor, time, value, .. }| Reading { sensor, time, value }));
+        let are_judged = self.take_acknowledged(now, &readings, origin)?;
+        let judged = Vec::from_iter(kept.into_iter().zip(are_judged).filter(|it| it.1).map(|it| it.0));
+        Ok(self.resolve(now, &judged)?)
+    }
+
+    /// Returns for each whether it now counts, had counted or is rejected.
+    pub(crate) fn take_acknowledged(
+        &mut self,
+        now: Now,
+        readings: &[Reading],
+        origin: Origin,
+    ) -> Result<Vec<bool>, IntakeError> {
+        let mut are_judged = Vec::with_capacity(readings.len());
+        for some in readings.chunks(AT_ONCE) {
+            let receipt = self.offer(now, origin, None, some)?;
+            // No report can end inside a log time, and each of these may be in windows of its own.
+            self.sealed = self.sealed.max(receipt.logged_at.unwrap_or(-1));
+            for (index, reading) in some.iter().enumerate() {
+                let numbers = self.numbering.all_of_name(self.name_of(reading.sensor));
+                let is_rejected = receipt.rejected.binary_search_by_key(&index, |it| it.0).is_ok();
+                are_judged.push(
+                    receipt.pending == 0
+                        || is_rejected
+                        || matches!(self.log.find(numbers, reading.time)?, Found::There(_)),
+                );
+            }
+        }
+        Ok(are_judged)
+    }
+
+    /// Logs the end of these readings' wait, and returns how many were still pending. One that counts has been logged already, so a
+    /// crash before this only has it found to be a duplicate.
+    pub(crate) fn resolve(&mut self, now: Now, kept: &[Kept]) -> io::Result<usize> {
+        self.follow_pending()?;
+        let records = self.pending.resolutions(kept);
+        let count = records.iter().map(|it| it.count as usize).sum();
+        if count > 0 {
+            self.log_records(now, records.into_iter().map(Record::Resolved).collect())?;
+            self.follow_pending()?;
+        }
+        Ok(count)
+    }
+
+    pub(crate) fn log_records(&mut self, now: Now, others: Vec<Record>) -> io::Result<()> {
+        let clock = self.clock.at(now);
+        self.clock.commit();
+        self.log_heard(clock)?;
+        let logged_at = clock.max(self.sealed + 1).max(self.log.last_time().unwrap_or(0));
+        let batch = Batch { logged_at, boot: self.boot, readings: Vec::new(), others };
+        self.log.append_batch(batch).inspect_err(|error| self.note_if_full(error))
+    }
+
+    pub(crate) fn name_of(&self, no: SensorNo) -> &str {
+        self.numbering.layout.sensors.get(usize::from(no)).map_or("", |sensor| &sensor.name)
+    }
+}

@@ -1,0 +1,72 @@
+//! Pending readings outlast whatever happens to their depot's disk, and are kept once.
+
+use tiertrack_query::Time;
+
+use super::after;
+use super::fixtures::{COLD, hushed, now, play};
+use super::loans::{NEW, OLD, at_rest, dump, move_truck, plan, send, tallies};
+use crate::action::Action;
+use crate::clock::HOUR;
+use crate::plan::Plan;
+use crate::world::World;
+
+/// The new depot has kept a dump, and the old one is cut off.
+fn waiting() -> (World, Vec<(Time, i64)>) {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    let dump = dump(&world);
+    send(&mut world, 0, &dump[..4]);
+    after(&mut world, Action::cut(OLD, None), 1000);
+    move_truck(&mut world, (0, 1), 5000);
+    after(&mut world, Action::Backup { depot: 1 }, 0);
+    send(&mut world, 1, &dump);
+    world.run_for(5000).unwrap();
+    (world, dump)
+}
+
+#[test]
+fn they_survive_a_restart_a_lost_disk_and_an_old_image_and_are_not_kept_twice() {
+    for fault in [Action::Kill { node: NEW }, Action::Wipe { depot: 1 }, Action::Restore { depot: 1 }] {
+        let (mut world, dump) = waiting();
+        play(&mut world, &[(fault, 0), (Action::Start { node: NEW }, 30_000)]);
+        assert_eq!(tallies(&world)[1], (0, 10), "{fault:?}");
+        let receipt = send(&mut world, 1, &dump[..5]);
+        assert_eq!((receipt.pending, receipt.logged_at), (5, None), "{fault:?}");
+        after(&mut world, Action::Mend { node: OLD }, 30_000);
+        assert_eq!(at_rest(&mut world), [(4, 0), (6, 0), (0, 0)], "{fault:?}");
+    }
+}
+
+/// The depot restarts while it is cut off, so it cannot tell whose clock is wrong. The move makes it rebase before it can.
+#[test]
+fn one_from_the_future_is_rejected_once_the_clock_is_confirmed_even_after_a_rebase() {
+    for is_moved in [false, true] {
+        let mut world = hushed(Plan { true_clocks: false, ..plan() });
+        play(
+            &mut world,
+            &[(Action::cut(OLD, None), 0), (Action::Kill { node: OLD }, 0), (Action::Start { node: OLD }, 5000)],
+        );
+        is_moved.then(|| move_truck(&mut world, (0, 1), 5000));
+        let time = now(&world);
+        let receipt = send(&mut world, 0, &[(time, COLD), (time + HOUR, COLD)]);
+        assert_eq!((receipt.accepted, receipt.pending), (1, 1));
+        after(&mut world, Action::Mend { node: OLD }, 40_000);
+        assert_eq!(tallies(&world), [((!is_moved).into(), 0), (is_moved.into(), 0), (0, 0)]);
+        assert_eq!(world.shown.0.sources[0].rejecting.len(), 1);
+    }
+}
+
+/// The oracle sees to it that no depot is stale meanwhile, and that the traffic limit holds.
+#[test]
+fn a_month_from_a_moved_logger_is_settled_in_minutes() {
+    let mut world = hushed(plan());
+    let month = Vec::from_iter((0..43_200).rev().map(|age| (now(&world) - age * 60_000, 4000 + age / 7 % 5 * 100)));
+    month[..30_000].chunks(5000).for_each(|part| drop((send(&mut world, 0, part), world.run_for(60_000).unwrap())));
+    move_truck(&mut world, (0, 1), 5000);
+    assert_eq!(send(&mut world, 1, &month).pending, month.len());
+    let start = world.now;
+    while tallies(&world) != [(30_000, 0), (13_200, 0), (0, 0)] {
+        assert!(world.now - start < 180_000, "{:?}", tallies(&world));
+        world.run_for(1000).unwrap();
+    }
+    println!("settled after {} s", (world.now - start) / 1000);
+}
