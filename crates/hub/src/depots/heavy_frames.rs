@@ -7,17 +7,16 @@
 
 use std::collections::BTreeSet;
 
+use super::channel::Messages;
 use crate::Hub;
 use tiertrack_protocol::message::DepotToHub;
-use tiertrack_protocol::wire::{Decoder, WireError};
+use tiertrack_protocol::wire::Decoder;
 use tiertrack_protocol::{Conn, Effects, Event, Now};
 
 /// Bytes in a beat. They take 0.1 s at the very worst, and a usual report has under a hundred.
 const LIGHT: usize = 8 << 10;
 /// The same for a link that has not been welcomed. It has little to say, and can be opened again at will.
 const LIGHT_BEFORE_WELCOME: usize = 512;
-
-type Messages = Result<Vec<(DepotToHub, usize)>, WireError>;
 
 #[derive(Default)]
 pub(crate) struct HeavyFrames {
@@ -50,10 +49,10 @@ impl Hub {
 
     pub fn next_heavy_frame(&mut self) -> Option<HeavyFrame> {
         let HeavyFrames { waiting, out } = self.heavy_frames.as_mut()?;
-        waiting.retain(|conn| self.links.get(conn).is_some_and(|link| link.decoder.has_left_over()));
+        waiting.retain(|conn| self.links.get(conn).is_some_and(|link| link.channel.has_left_over()));
         let conn = *waiting.iter().find(|conn| !out.contains(self.links[conn].name()))?;
         let link = self.links.get_mut(&conn)?;
-        let frame = HeavyFrame { conn, depot: link.name().to_owned(), decoder: link.decoder.lend()? };
+        let frame = HeavyFrame { conn, depot: link.name().to_owned(), decoder: link.channel.lend()? };
         out.insert(frame.depot.clone());
         Some(frame)
     }
@@ -62,7 +61,7 @@ impl Hub {
         self.clock = now.mono + self.offset;
         self.heavy_frames.get_or_insert_default().out.remove(&frame.depot);
         if let Some(link) = self.links.get_mut(&frame.conn) {
-            link.decoder.take_back(frame.decoder);
+            link.channel.take_back(frame.decoder);
             self.hear_decoded(frame.conn, messages);
         }
         self.step(now, Event::Received(frame.conn, &[]))
@@ -71,12 +70,11 @@ impl Hub {
     /// `None` if there is no such link.
     pub(super) fn decode_light_frames(&mut self, conn: Conn, bytes: &[u8]) -> Option<Messages> {
         let (beat, link) = (self.beat(), self.links.get_mut(&conn)?);
-        let Some(heavy_frames) = &mut self.heavy_frames else { return Some(link.decoder.decode(bytes)) };
-        if link.decoding_left.0 != beat {
-            link.decoding_left = (beat, if link.was_welcomed() { LIGHT } else { LIGHT_BEFORE_WELCOME });
-        }
-        let messages = link.decoder.decode_within(bytes, &mut link.decoding_left.1);
-        heavy_frames.waiting.extend(link.decoder.has_left_over().then_some(conn));
+        let Some(heavy_frames) = &mut self.heavy_frames else {
+            return Some(link.channel.decode(bytes, beat, usize::MAX));
+        };
+        let messages = link.channel.decode(bytes, beat, if link.was_welcomed() { LIGHT } else { LIGHT_BEFORE_WELCOME });
+        heavy_frames.waiting.extend(link.channel.has_left_over().then_some(conn));
         Some(messages)
     }
 }
@@ -108,7 +106,7 @@ mod tests {
             drop(hub.step(now, Event::Accepted(conn, Peer { name: name.into(), serial: 1, is_hub: false })));
             drop(hub.step(now, Event::Received(conn, bytes)));
         };
-        let heard = |hub: &Hub| hub.links.get(&2).map(|link| link.messages.1);
+        let heard = |hub: &Hub| hub.links.get(&2).map(|link| link.channel.messages_in_beat());
 
         send(&mut hub, 2, "thief", &frames.concat());
         let frame = hub.next_heavy_frame().unwrap();

@@ -44,15 +44,17 @@ impl Hub {
     pub(crate) fn announce_if_due(&mut self) -> Mono {
         let mut due = Mono::NEVER;
         for link in self.links.values_mut() {
-            if link.retry_at.take_if(|at| *at <= self.clock).is_some() {
+            if link.application.end_wait(self.clock) {
                 self.announcer.requests.note(self.clock);
             }
-            due = due.min(link.retry_at.unwrap_or(due));
+            due = due.min(link.application.retry_at().unwrap_or(due));
         }
-        let is_complete =
-            !self.links.values().any(|link| link.called_at.is_some_and(|at| self.clock - at < BURST_WAIT));
-        let mut asking = self.links.values().filter(|link| link.stage == Stage::Idle && link.need != Need::Standby);
-        let are_newcomers = asking.all(|link| link.need == Need::Seeking(None));
+        let is_complete = !self
+            .links
+            .values()
+            .any(|link| link.application.called_at().is_some_and(|at| self.clock - at < BURST_WAIT));
+        let mut asking = self.links.values().filter(|link| link.stage() == Stage::Idle && link.application.is_asking());
+        let are_newcomers = asking.all(|link| link.application.need() == Need::Seeking(None));
         match self.announcer.requests.due_at(is_complete, are_newcomers) {
             Some(at) if at > self.clock => due = due.min(at),
             Some(_) => self.announce(),
@@ -69,19 +71,19 @@ impl Hub {
         let holders: BTreeMap<&str, _> = self.members.values().map(|it| (it.name(), it.process())).collect();
         let mut present: BTreeMap<String, Option<Standby>> = BTreeMap::new();
         let (mut asking, mut twins) = (BTreeMap::new(), BTreeMap::new());
-        for link in self.links.values().filter(|link| link.stage != Stage::New) {
+        for link in self.links.values().filter(|link| link.stage() != Stage::New) {
             let (name, holder) = (link.name(), holders.get(link.name()));
-            if link.stage == Stage::Idle && holder != Some(&Some(link.process)) {
-                let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.process));
+            if link.stage() == Stage::Idle && holder != Some(&Some(link.hello.process)) {
+                let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.hello.process));
                 let is_alone = holder.is_some() && !self.links.values().any(has_holder);
-                let standby = link.standby(is_alone, !self.announcer.refused.contains(&link.process), self.clock);
+                let standby = link.standby(is_alone, !self.announcer.refused.contains(&link.hello.process), self.clock);
                 let known = present.entry(name.to_owned()).or_default();
                 if standby.request.is_some()
                     && let Some((other, theirs)) = asking.insert(name, (link, standby))
                 {
-                    if link.runs_beside(other) {
+                    if link.liveness.runs_beside(&other.liveness) {
                         twins.insert(name, [theirs, standby]);
-                    } else if other.heard_at <= link.hello_at {
+                    } else if other.liveness.heard_at() <= link.liveness.hello_at() {
                         // The earlier process has not been heard since this one started, and has most likely died.
                         *known = None;
                     }
@@ -93,7 +95,7 @@ impl Hub {
         // welcome goes unanswered and another process asks.
         for link in self.links.values().filter(|link| link.is_arriving(&self.members)) {
             let has_rival = present.get(link.name()).is_some_and(|it| it.is_some_and(|it| it.request.is_some()));
-            if has_rival && link.place.is_some() && self.clock - link.prompted_at >= LEADERLESS {
+            if has_rival && link.session.place().is_some() && self.clock - link.session.prompted_at() >= LEADERLESS {
                 continue;
             }
             present.extend(self.announcer.told.get(link.name()).map(|&told| (link.name().to_owned(), told)));
@@ -118,23 +120,19 @@ impl Hub {
     /// Asks depots whether they can come to this hub.
     pub(crate) fn call(&mut self, names: &[String]) {
         // One whose word of a hole is on the way will ask again at once.
-        let crossing = self.links.values_mut().filter(|link| link.stage == Stage::Welcomed);
+        let crossing = self.links.values_mut().filter(|link| link.stage() == Stage::Welcomed);
         for link in crossing.filter(|link| names.iter().any(|name| name == link.name())) {
-            link.lost.iter_mut().for_each(|(_, times)| *times = 1);
+            link.application.forgive_losses();
         }
-        let is_called = |link: &DepotLink| link.stage == Stage::Idle && names.iter().any(|name| name == link.name());
+        let is_called = |link: &DepotLink| link.stage() == Stage::Idle && names.iter().any(|name| name == link.name());
         // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
         let round_trip = self.uplink.slow_round_trip(self.clock, &mut self.out).unwrap_or_default();
         let called_at = self.clock - self.root_delay.max(round_trip).min(2 * ANSWER);
         for conn in self.conns(is_called) {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
-            if let Some(retry_at) = &mut link.retry_at {
-                // It has a hole, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
-                (*retry_at, link.lost) = (self.clock, None);
-                continue;
+            if link.application.call(self.clock, called_at) {
+                self.send(conn, &HubToDepot::Call);
             }
-            link.called_at = link.called_at.or(Some(called_at));
-            self.send(conn, &HubToDepot::Call);
         }
     }
 
@@ -145,7 +143,7 @@ impl Hub {
             return;
         };
         member.admit(process);
-        self.hang_up_on(|_, link| link.speaks_for(depot) && link.process != process);
+        self.hang_up_on(|_, link| link.speaks_for(depot) && link.hello.process != process);
     }
 
     /// Passes up how far retired depots have logged. They are asked again after a sync, in case that is lost.
@@ -166,8 +164,10 @@ impl Hub {
             tracing::warn!(depot = name, "this depot is not in the fleet");
             // The root has kept nothing, so the depot's next link is news even if it looks like this one.
             self.announcer.repeat(name);
-            for conn in self.conns(|link| link.name() == name && link.stage == Stage::Idle) {
-                self.links.entry(conn).and_modify(|link| (link.stage, link.retired) = (Stage::Unknown, retired));
+            for conn in self.conns(|link| link.name() == name && link.stage() == Stage::Idle) {
+                let link = self.links.get_mut(&conn).expect("it was there a moment ago");
+                link.session.disown();
+                link.retired = retired;
                 if is_retired {
                     self.send(conn, &HubToDepot::Retired);
                 }
@@ -178,8 +178,8 @@ impl Hub {
             self.take_up_revisions();
             return place.config.into_iter().for_each(|config| self.reconfigure(place.depot, config));
         };
-        let is_named = |link: &DepotLink| link.name() == name && link.stage != Stage::New;
-        let conn = self.conns(|link| is_named(link) && link.process == process).pop();
+        let is_named = |link: &DepotLink| link.name() == name && link.stage() != Stage::New;
+        let conn = self.conns(|link| is_named(link) && link.hello.process == process).pop();
         if verdict == Verdict::Copy {
             tracing::warn!(depot = name, "refusing a second process with this depot's key");
             if let Some(conn) = conn {
@@ -197,11 +197,11 @@ impl Hub {
         }
         // The same place again would only start the move afresh.
         let from = (place.cohort, place.cursor.time);
-        let is_under_way = |link: &DepotLink| match link.depot.and_then(|depot| self.members.get(&depot)) {
+        let is_under_way = |link: &DepotLink| match link.depot().and_then(|depot| self.members.get(&depot)) {
             Some(member) => member.adopting_from() == Some(from) && member.config().digest == place.digest,
             None => link
-                .place
-                .as_ref()
+                .session
+                .place()
                 .is_some_and(|it| (it.cohort, it.cursor, it.digest) == (place.cohort, place.cursor, place.digest)),
         };
         if conn.is_some_and(|conn| is_under_way(&self.links[&conn])) {
@@ -211,7 +211,7 @@ impl Hub {
             Some(member) if member.is_adopted() => {
                 member.admit(process);
                 self.announcer.forget(Some(name));
-                return self.hang_up_on(|_, link| is_named(link) && link.process != process);
+                return self.hang_up_on(|_, link| is_named(link) && link.hello.process != process);
             }
             // The answer to its adoption is on the way.
             Some(member) if member.is_adoption_sent() => return,
@@ -219,7 +219,7 @@ impl Hub {
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
             // Another process may stand by under that name. To announce it again would only bring the same place again.
-            if self.links.values().any(|link| is_named(link) && link.need == Need::Standby) {
+            if self.links.values().any(|link| is_named(link) && !link.application.is_asking()) {
                 return self.call(&[name.to_owned()]);
             }
             self.announcer.repeat(name);
@@ -227,8 +227,11 @@ impl Hub {
         };
         link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
         // It has found another hub since it asked here. Or it may have, if the move is so old that the root has given up on it.
-        let has_withdrawn = link.withdrew_at.take().is_some_and(|at| self.clock - at < LEADERLESS);
-        if (has_withdrawn || self.root_delay >= LEADERLESS) && link.need == Need::Standby && link.stage == Stage::Idle {
+        let has_withdrawn = link.application.take_withdrawal(self.clock);
+        if (has_withdrawn || self.root_delay >= LEADERLESS)
+            && !link.application.is_asking()
+            && link.stage() == Stage::Idle
+        {
             self.announcer.repeat(name);
             return self.announcer.requests.note(self.clock);
         }
@@ -237,28 +240,22 @@ impl Hub {
             return self.announcer.requests.note(self.clock);
         }
         self.arrivals.peers.insert(place.cohort, place.peers);
-        link.place = Some(place);
+        link.session.set_place(place);
         self.welcome(conn, None);
-        self.hang_up_on(|_, link| is_named(link) && link.process != process && link.stage != Stage::Idle);
+        self.hang_up_on(|_, link| is_named(link) && link.hello.process != process && link.stage() != Stage::Idle);
     }
 }
 
 impl DepotLink {
-    /// Whether each has gone on talking since the other's hello. The last words of a dead process can come late, but not
-    /// with a pause between them.
-    fn runs_beside(&self, other: &DepotLink) -> bool {
-        self.heard_before >= other.hello_at && other.heard_before >= self.hello_at
-    }
-
     fn standby(&self, is_alone: bool, is_first: bool, clock: Mono) -> Standby {
         // One that is seeking says so at least every 10 s. A dead process's request would keep its successor waiting.
-        let is_dead = matches!(self.need, Need::Seeking(_)) && clock - self.heard_at > 2 * REDIAL_EVERY + 2 * ANSWER;
-        let request = (self.need != Need::Standby && self.retry_at.is_none() && !is_dead).then(|| Request {
-            applicant: Applicant { process: self.process, is_alone, has_waiting: self.has_waiting },
-            is_invited: matches!(self.need, Need::Called(_)),
-            lost_at: self.lost.map(|lost| lost.0),
+        let is_dead = self.application.is_seeking() && clock - self.liveness.heard_at() > 2 * REDIAL_EVERY + 2 * ANSWER;
+        let request = (self.application.is_due() && !is_dead).then(|| Request {
+            applicant: Applicant { process: self.hello.process, is_alone, has_waiting: self.hello.has_waiting },
+            is_invited: matches!(self.application.need(), Need::Called(_)),
+            lost_at: self.application.lost_at(),
             is_first,
         });
-        Standby { rank: self.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
+        Standby { rank: self.hello.rank, config: self.config.as_ref().map(|config| tag(config.digest)), request }
     }
 }

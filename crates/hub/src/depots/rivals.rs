@@ -13,7 +13,7 @@ use tiertrack_query::DepotId;
 use super::{DepotLink, Stage};
 use crate::Hub;
 use tiertrack_protocol::Conn;
-use tiertrack_protocol::message::{HubToDepot, HubToRoot, Need, ProcessId};
+use tiertrack_protocol::message::{HubToDepot, HubToRoot, ProcessId};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{ANSWER, GIVE_UP, HUB_DOUBTED, OWNER_HOLD};
 
@@ -45,27 +45,29 @@ impl Hub {
         }
         self.rivals.looked_at = self.clock;
         self.rivals.told_at.retain(|_, at| self.clock - *at < OWNER_HOLD / 2);
-        let asking = self.links.iter().filter(|(_, link)| link.stage == Stage::Idle && link.need != Need::Standby);
+        let asking = self.links.iter().filter(|(_, link)| link.stage() == Stage::Idle && link.application.is_asking());
         let mut by_name: BTreeMap<&str, Vec<(Conn, &DepotLink)>> = BTreeMap::new();
         for (&conn, link) in asking.filter(|(_, link)| !self.rivals.told_at.contains_key(link.name())) {
             by_name.entry(link.name()).or_default().push((conn, link));
         }
         let mut unproven = BTreeSet::new();
-        for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage != Stage::New) {
+        for (&conn, link) in self.links.iter().filter(|(_, link)| link.stage() != Stage::New) {
             let rivals = by_name.get(link.name()).into_iter().flatten();
-            for &(other, rival) in rivals.filter(|(_, rival)| rival.process != link.process) {
+            for &(other, rival) in rivals.filter(|(_, rival)| rival.hello.process != link.hello.process) {
                 // A dead process's last words can come very late, but it cannot answer what was asked after both had started.
-                let since = link.hello_at.max(rival.hello_at).max(self.clock - OWNER_HOLD / 2);
-                let in_doubt = [(conn, link), (other, rival)].into_iter().filter(|it| it.1.echoed_at < Some(since));
+                let since = link.liveness.hello_at().max(rival.liveness.hello_at()).max(self.clock - OWNER_HOLD / 2);
+                let in_doubt =
+                    [(conn, link), (other, rival)].into_iter().filter(|it| !it.1.liveness.has_echoed_since(since));
                 if in_doubt.clone().count() == 0 && self.rivals.untold.len() < MOST_PAIRS {
-                    self.rivals.untold.insert(link.name().to_owned(), [link.process, rival.process]);
+                    self.rivals.untold.insert(link.name().to_owned(), [link.hello.process, rival.hello.process]);
                 }
-                unproven.extend(in_doubt.filter(|it| it.1.challenged_at.is_none()).map(|it| it.0));
+                unproven.extend(in_doubt.map(|it| it.0));
             }
         }
         for conn in unproven {
-            self.links.entry(conn).and_modify(|link| link.challenged_at = Some(self.clock));
-            self.send(conn, &HubToDepot::Challenge(self.clock));
+            if self.links.get_mut(&conn).is_some_and(|link| link.liveness.challenge(self.clock)) {
+                self.send(conn, &HubToDepot::Challenge(self.clock));
+            }
         }
     }
 
@@ -74,19 +76,19 @@ impl Hub {
         // A depot that may not report says that it is alive this often, and has that long to be heard.
         let patience = self.tuning.heartbeat() + self.tuning.beat / 2 + HUB_DOUBTED;
         let is_unconfirmed = |link: &DepotLink| {
-            let depot = link.depot.filter(|_| self.clock - link.bytes_at < patience)?;
+            let depot = link.depot().filter(|_| self.clock - link.liveness.bytes_at() < patience)?;
             let confirmed = self.members.get(&depot).filter(|member| member.is_adopted())?.confirmed();
             let is_vouched = self.rivals.vouched.binary_search(&depot).is_ok();
             let is_old = |at: Mono| match is_vouched {
                 true => self.clock - at >= self.tuning.depot_overdue(),
-                false => self.clock - at >= OWNER_HOLD / 2 && link.bytes_at - at >= self.tuning.beat,
+                false => self.clock - at >= OWNER_HOLD / 2 && link.liveness.bytes_at() - at >= self.tuning.beat,
             };
-            is_old(confirmed.unwrap_or(link.prompted_at)).then_some(depot)
+            is_old(confirmed.unwrap_or(link.session.prompted_at())).then_some(depot)
         };
         let is_fetching = |link: &DepotLink| {
-            let is_at_work = link.alive_at > link.prompted_at && self.clock - link.alive_at < GIVE_UP;
-            let depot = link.depot.or(link.place.as_ref().map(|place| place.depot));
-            depot.filter(|_| link.stage == Stage::Welcomed && is_at_work)
+            let is_at_work = link.liveness.alive_at() > link.session.prompted_at()
+                && self.clock - link.liveness.alive_at() < GIVE_UP;
+            link.session.welcomed_as().filter(|_| link.stage() == Stage::Welcomed && is_at_work)
         };
         let mut vouched = Vec::from_iter(self.links.values().filter_map(|it| is_fetching(it).or(is_unconfirmed(it))));
         vouched.sort_unstable();

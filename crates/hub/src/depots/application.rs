@@ -1,0 +1,125 @@
+//! What a depot on an idle link wants of this hub, and when the root is to hear of that.
+
+use tiertrack_protocol::Digest;
+use tiertrack_protocol::message::Need;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{ANSWER, HELD_RETRY, LEADERLESS, REDIAL_EVERY};
+use tiertrack_query::Time;
+
+#[derive(Default)]
+pub(super) struct Application {
+    need: Need,
+    /// When it last took back a request, until a place has been passed over for that.
+    withdrew_at: Option<Mono>,
+    /// When it was called, if it has yet to answer.
+    called_at: Option<Mono>,
+    /// The cursor at which it last said that it has no values, and how often it has said so. If that has not helped, it is waiting
+    /// for other depots, and asks again at `retry_at`.
+    lost: Option<(Time, u32)>,
+    retry_at: Option<Mono>,
+    /// It has turned down its config, and waits for `retry_at` too.
+    is_held: bool,
+    /// It came seeking a hub, in this beat.
+    has_just_arrived: bool,
+}
+
+impl Application {
+    pub fn need(&self) -> Need {
+        self.need
+    }
+
+    pub fn is_asking(&self) -> bool {
+        self.need != Need::Standby
+    }
+
+    pub fn is_seeking(&self) -> bool {
+        matches!(self.need, Need::Seeking(_))
+    }
+
+    /// Whether it is asking, and not waiting to.
+    pub fn is_due(&self) -> bool {
+        self.is_asking() && self.retry_at.is_none()
+    }
+
+    pub fn called_at(&self) -> Option<Mono> {
+        self.called_at
+    }
+
+    pub fn retry_at(&self) -> Option<Mono> {
+        self.retry_at
+    }
+
+    pub fn lost_at(&self) -> Option<Time> {
+        self.lost.map(|lost| lost.0)
+    }
+
+    /// A depot that is slow to answer a call would be no better off here.
+    pub fn hear_need(&mut self, clock: Mono, need: Need, is_welcomed: bool) {
+        let is_prompt = self.called_at.take().is_some_and(|at| clock - at <= ANSWER) || is_welcomed;
+        if need == Need::Standby && self.is_asking() {
+            self.withdrew_at = Some(clock);
+        }
+        self.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
+    }
+
+    /// It is to be welcomed again, and has this config.
+    pub fn invite(&mut self, config: Option<Digest>) {
+        self.need = Need::Called(config);
+    }
+
+    /// Returns whether to send it the call, which is timed from `called_at`.
+    pub fn call(&mut self, clock: Mono, called_at: Mono) -> bool {
+        match &mut self.retry_at {
+            // It has a hole, and is here waiting to ask again. It must say that afresh, since it may be a copy that has gone.
+            Some(retry_at) => (*retry_at, self.lost) = (clock, None),
+            None => self.called_at = self.called_at.or(Some(called_at)),
+        }
+        self.retry_at.is_none()
+    }
+
+    /// Whether it has taken back a request so lately that a place may be the answer to that.
+    pub fn take_withdrawal(&mut self, clock: Mono) -> bool {
+        self.withdrew_at.take().is_some_and(|at| clock - at < LEADERLESS)
+    }
+
+    pub fn note_welcome(&mut self) {
+        self.has_just_arrived |= self.is_seeking();
+        (self.need, self.called_at) = (Need::Standby, None);
+    }
+
+    pub fn take_arrival(&mut self) -> bool {
+        std::mem::take(&mut self.has_just_arrived)
+    }
+
+    pub fn note_opening(&mut self) {
+        self.lost = None;
+    }
+
+    /// It has no values at the cursor with this time.
+    pub fn note_lost(&mut self, clock: Mono, time: Option<Time>) {
+        let times = self.lost.filter(|lost| Some(lost.0) == time).map_or(0, |lost| lost.1) + 1;
+        self.lost = time.map(|time| (time, times));
+        self.retry_at = Some(if times <= 2 { clock } else { clock.next_multiple(REDIAL_EVERY) });
+    }
+
+    /// If it says so once more, it will ask again at once.
+    pub fn forgive_losses(&mut self) {
+        self.lost.iter_mut().for_each(|(_, times)| *times = 1);
+    }
+
+    pub fn note_held(&mut self, clock: Mono) {
+        // All are tried at once, so that they share their messages.
+        (self.is_held, self.retry_at) = (true, Some(clock.next_multiple(HELD_RETRY)));
+    }
+
+    pub fn retry_if_held(&mut self, clock: Mono) {
+        if std::mem::take(&mut self.is_held) {
+            self.retry_at = self.retry_at.map(|_| clock);
+        }
+    }
+
+    /// Returns whether its wait has just ended.
+    pub fn end_wait(&mut self, clock: Mono) -> bool {
+        self.retry_at.take_if(|at| *at <= clock).is_some()
+    }
+}

@@ -1,0 +1,100 @@
+//! Heartbeats, which answer a depot's questions and tell it whether to hold or to look elsewhere.
+
+use super::{DepotLink, Stage};
+use crate::Hub;
+use crate::cohort::member::Member;
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::message::{HubHeartbeat, HubToDepot};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{CLOCK_GRAIN, GIVE_UP, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE};
+use tiertrack_query::DepotId;
+
+#[derive(Default)]
+pub(super) struct Heartbeats {
+    told: News,
+    is_owed: bool,
+    /// Until when it is told that this hub has no root, on the root's own word.
+    stranded_until: Mono,
+}
+
+/// What a depot is told at once when it changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct News {
+    hold: bool,
+    no_root: bool,
+}
+
+impl Heartbeats {
+    pub fn owe(&mut self) {
+        self.is_owed = true;
+    }
+
+    /// The depot holds of its own accord, until it is told that it need not.
+    pub fn note_holding(&mut self) {
+        (self.told.hold, self.is_owed) = (true, true);
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.told.hold
+    }
+}
+
+impl Hub {
+    /// Sends the heartbeats that are owed or have news, and closes links that have gone quiet. Returns when to call again.
+    pub(crate) fn heartbeat(&mut self) -> Mono {
+        let clock = self.clock;
+        self.hang_up_on(|_, link| link.expires_at() <= clock);
+        let has_news = |link: &DepotLink| link.heartbeats.is_owed || link.heartbeats.told != self.news(link);
+        for conn in self.conns(|link| link.stage() != Stage::New && has_news(link)) {
+            // The depot needs only a lower bound, and a round one is nearly free to send.
+            let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
+            self.send(conn, &HubToDepot::Heartbeat(heartbeat));
+        }
+        self.links.values().map(DepotLink::expires_at).min().unwrap_or(Mono::NEVER)
+    }
+
+    pub(super) fn make_heartbeat(&mut self, conn: Conn) -> HubHeartbeat {
+        let news = self.news(&self.links[&conn]);
+        let link = self.links.get_mut(&conn).expect("it was there a moment ago");
+        let mut member = link.depot().and_then(|depot| self.members.get_mut(&depot));
+        if let Some(member) = member.as_mut().filter(|_| news.hold || link.heartbeats.told.hold) {
+            member.hear(self.clock); // It is not absent for doing as it was told.
+        }
+        (link.heartbeats.told, link.heartbeats.is_owed) = (news, false);
+        let confirmed = member.map_or(-1, |member| member.acknowledged());
+        HubHeartbeat {
+            clock: self.clock,
+            wall_offset: self.wall_offset,
+            confirmed,
+            hold: news.hold,
+            no_root: news.no_root,
+        }
+    }
+
+    fn news(&self, link: &DepotLink) -> News {
+        let is_its_turn = |member: &Member| {
+            !self.is_far_behind(member.latest())
+                || self.has_spare_budget()
+                || self.clock - member.reported_at() >= LONGEST_WAIT_FOR_SPARE
+        };
+        let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
+        let hold = link.depot().and_then(|depot| self.members.get(&depot)).is_some_and(waits);
+        News {
+            hold,
+            no_root: self.has_no_root()
+                || link.stage() == Stage::Unknown
+                || self.clock < link.heartbeats.stranded_until,
+        }
+    }
+
+    /// Whether a member has over an hour of its log to report.
+    pub(crate) fn is_far_behind(&self, member: &Member) -> bool {
+        self.root_time().is_some_and(|time| time > member.cursor().time + LONG_BACKLOG)
+    }
+
+    /// Sends members looking for another hub, for long enough to find that their standbys are dead and to dial past them.
+    pub(crate) fn strand(&mut self, depots: &[DepotId]) {
+        let links = self.links.values_mut().filter(|link| link.depot().is_some_and(|depot| depots.contains(&depot)));
+        links.for_each(|link| link.heartbeats.stranded_until = self.clock + GIVE_UP);
+    }
+}

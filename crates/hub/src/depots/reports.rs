@@ -1,0 +1,81 @@
+//! Sessions that are open: their reports, and the slices that those are made under.
+
+use super::Stage;
+use crate::Hub;
+use tiertrack_protocol::Conn;
+use tiertrack_protocol::backlog::Items;
+use tiertrack_protocol::message::{DepotReport, HubToDepot};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::{GATHER, LEND_EVERY};
+use tiertrack_protocol::validate::Fault;
+
+impl Hub {
+    pub(super) fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
+        let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
+        let pieces = self.links[&conn].depot().and_then(|depot| self.take_pieces(depot));
+        let is_overdrawn = pieces.is_none() && self.links[&conn].depot().is_some_and(|it| !self.charge(it, &report));
+        let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
+        let (today, time) = (self.uplink.heartbeat().map_or(0, |it| it.today), report.cursor.time);
+        let is_holding = report.behind;
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let member = link.depot().and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
+        let (depot, member) = member.ok_or("it is not a member")?;
+        let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
+        member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
+        // One that has missed the gathering would be two beats old before the next report, with no time left to move.
+        let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
+        let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
+        // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
+        let is_hurried = link.session.has_reported_in(beat) && clock - link.session.prompted_at() < self.tuning.beat;
+        if link.stage() == Stage::Opened || is_hurried || was_behind || (is_straggler && has_spare) {
+            self.arrivals.burst.note(clock);
+        }
+        link.session.note_report(beat);
+        if is_holding {
+            link.heartbeats.note_holding();
+            self.post(conn, &HubToDepot::Taken(time), true);
+        }
+        Ok(())
+    }
+
+    /// Has depots report out of turn when the leader is lost, unless they are about to report anyway. What they
+    /// said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
+    pub(crate) fn hurry_depots(&mut self) {
+        let (beat, into_beat) = (self.tuning.beat, self.clock - self.clock.round_down(self.tuning.beat));
+        if into_beat >= beat - GATHER / 4 || self.uplink.is_blocked() {
+            return;
+        }
+        for conn in self.conns(|link| link.stage() == Stage::Flowing && !link.heartbeats.is_holding()) {
+            self.links.entry(conn).and_modify(|link| link.session.hurry(self.clock));
+            self.send(conn, &HubToDepot::Hurry);
+        }
+    }
+
+    /// Whether every depot that reported in the last beat has reported in this one.
+    pub(crate) fn has_gathered(&self) -> bool {
+        !self.links.values().any(|link| link.stage() == Stage::Flowing && link.session.has_reported_in(self.beat() - 1))
+    }
+
+    /// Adjusts the slices of the depots that are reporting.
+    pub(crate) fn lend(&mut self) {
+        self.allowances.review_if_due(self.clock, self.tuning, &mut self.members);
+        let mut messages = Vec::new();
+        for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting()) {
+            let Some(depot) = link.depot() else { continue };
+            let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
+            // The reports that are held back carry their own copy of the loan.
+            let Some(member) = member.filter(|member| !member.is_staging()) else { continue };
+            let slices =
+                self.allowances.relend(depot, member, self.tuning, self.clock - link.session.lent_at() >= LEND_EVERY);
+            if !slices.is_empty() {
+                link.session.note_loan(self.clock);
+                messages.push((conn, HubToDepot::Lend { number: member.loan.number, slices }));
+            }
+        }
+        // Unless the root is waiting for this hub to narrow, a loan can share the next heartbeat's packet.
+        let can_wait = self.allowances.is_within_latest();
+        for (conn, message) in messages {
+            self.post(conn, &message, can_wait);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Starting and ending sessions.
+
+use super::{DepotLink, Stage};
+use crate::Hub;
+use crate::cohort::member::Member;
+use std::sync::Arc;
+use tiertrack_protocol::Silent;
+use tiertrack_protocol::message::{HubToDepot, Welcome};
+use tiertrack_protocol::timing::{ANSWER, BURST_WAIT, GATHER};
+use tiertrack_protocol::validate::Fault;
+use tiertrack_protocol::{Conn, DepotConfig};
+use tiertrack_query::DepotId;
+use tiertrack_query::{MeasureNo, Spans};
+
+impl Hub {
+    /// Welcomes the members that ask to resume. The root need not be asked, since it has them here already.
+    pub(crate) fn resume_members(&mut self) {
+        if self.uplink.active().is_none() {
+            return;
+        }
+        for conn in self.conns(|link| link.stage() == Stage::Idle && link.application.is_due()) {
+            let link = &self.links[&conn];
+            let is_ready = |member: &Member| member.is_run_by(link.name(), link.hello.process) && member.can_resume();
+            if let Some((&depot, _)) = self.members.iter().find(|(_, member)| is_ready(member)) {
+                self.welcome(conn, Some(depot));
+            }
+        }
+    }
+
+    /// Tells a depot to restart from a member's cursor, or else from the place that the root gave.
+    pub(crate) fn welcome(&mut self, conn: Conn, depot: Option<DepotId>) {
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let has = link.has();
+        // One that has never had a config, or only needs a new one, is not recovering from anything.
+        if has.is_some() && (depot.is_none() || link.application.is_seeking()) {
+            self.out.send_tail_probe(conn);
+        }
+        link.session.welcome(self.clock, depot);
+        link.application.note_welcome();
+        let (cursor, per_depot, home) = match (depot.and_then(|it| self.members.get_mut(&it)), link.session.place()) {
+            (Some(member), _) => {
+                member.resume(self.clock);
+                link.config = Some(member.config().clone());
+                let latest = member.latest();
+                (latest.cursor(), latest.spans(self.tuning, true).collect(), member.home().clone())
+            }
+            (None, Some(place)) => (place.cursor, place.per_depot.clone(), place.home.clone()),
+            (None, None) => unreachable!("a depot is welcomed as a member or from a place"),
+        };
+        let member = depot.and_then(|it| self.members.get(&it));
+        let came_through = link.session.place().and_then(|place| place.came_through.clone());
+        let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
+        let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
+        let config = link.config.clone().expect("a member and a place each come with a config");
+        let (digest, config) = (config.digest, Some(config).filter(|config| has != Some(config.digest)));
+        let (session, tuning, restore_id) = (link.session(), self.tuning, self.restore_id);
+        let received = depot.or(link.session.place().map(|place| place.depot)).and_then(|it| self.offer_pieces(it));
+        let (has_archive, heartbeat) = (self.archive.is_some(), self.make_heartbeat(conn));
+        let welcome = Welcome {
+            session,
+            cursor,
+            per_depot,
+            digest,
+            config,
+            home,
+            tuning,
+            restore_id,
+            has_archive,
+            heartbeat,
+            received,
+            is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
+            came_through,
+            staged_through,
+        };
+        self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
+    }
+
+    pub(super) fn hear_opening(&mut self, conn: Conn, values: Spans<MeasureNo>, silent: Silent) -> Result<(), Fault> {
+        let (clock, horizon) = (self.clock, self.horizon());
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let member = link.depot().and_then(|depot| self.members.get_mut(&depot));
+        if let Some(member) = member {
+            member.open(values, silent, self.tuning, horizon)?;
+        } else if let Some((place, config)) = link.session.place().cloned().zip(link.config.clone()) {
+            let depot = place.depot;
+            let mut member = Member::new(link.peer.name.clone(), place, config, self.tuning, clock);
+            member.open(values, silent, self.tuning, horizon)?;
+            self.members.insert(depot, member);
+            link.session.join();
+            self.arrivals.burst.note(clock);
+        }
+        link.session.open();
+        link.application.note_opening();
+        self.open_copy(conn);
+        self.open_archive(conn);
+        Ok(())
+    }
+
+    pub(super) fn hear_lost(&mut self, conn: Conn) {
+        let clock = self.clock;
+        let link = self.links.get_mut(&conn).expect("the caller found it");
+        let mut member = link.depot().and_then(|depot| self.members.get_mut(&depot));
+        // It may still have the cursor from before its backlog, which is the one that the root could hold.
+        if member.as_mut().is_some_and(|member| member.drop_backlog()) {
+            link.invite();
+            return;
+        }
+        let placed_at = link.session.take_place().map(|place| place.cursor.time);
+        let time = member.as_ref().map(|member| member.cursor().time).or(placed_at);
+        link.application.note_lost(clock, time);
+        link.invite();
+        if let Some(member) = member {
+            member.leave();
+            self.arrivals.burst.note(clock);
+        }
+    }
+
+    /// Takes a member's new config. The depot is then welcomed again, under it.
+    pub(crate) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>) {
+        if let Some(member) = self.members.get_mut(&depot).filter(|member| member.is_adopted()) {
+            member.reconfigure(config);
+            self.invite(depot);
+        }
+    }
+
+    /// Has a member welcomed again, if it is here.
+    pub(crate) fn invite(&mut self, depot: DepotId) {
+        self.links.values_mut().filter(|link| link.depot() == Some(depot)).for_each(DepotLink::invite);
+    }
+
+    /// A depot that leaves before its adoption was even asked for is none of this hub's business.
+    pub(super) fn end_session(&mut self, conn: Conn) {
+        let Some(link) =
+            self.links.get_mut(&conn).filter(|link| link.stage() == Stage::Welcomed || link.is_reporting())
+        else {
+            return;
+        };
+
+        let depot = link.session.end().filter(|depot| self.members.get(depot).is_some_and(Member::is_adoption_unsent));
+        if depot.and_then(|depot| self.members.remove(&depot)).is_some() || link.session.take_place().is_some() {
+            self.announcer.repeat(&link.peer.name);
+        }
+    }
+
+    /// Ends the session of a member that is leaving, so that the hub's last word of it stands.
+    pub(crate) fn stop_hearing(&mut self, depot: DepotId) {
+        for conn in self.conns(|link| link.depot() == Some(depot)) {
+            self.end_session(conn);
+            self.send(conn, &HubToDepot::Released);
+        }
+    }
+
+    /// Forgets a depot that the root says is not in this cohort.
+    pub(crate) fn dismiss(&mut self, depot: DepotId) {
+        self.follow_for_archive(depot);
+        let Some(member) = self.members.get(&depot) else { return };
+        if member.is_adopted() {
+            self.stop_hearing(depot);
+        } else {
+            // Its adoption was refused, because its cursor had moved. It is still here, and has left its last hub.
+            self.invite(depot);
+        }
+        let member = self.members.remove(&depot).expect("it was there a moment ago");
+        let name = member.name().to_owned();
+        if !member.is_adopted() {
+            // Even if it has gone back, the root must hear that its link here can be tried again.
+            self.announcer.repeat(&name);
+            self.announcer.requests.note(self.clock);
+        }
+        if self.links.values().any(|link| link.name() == name && link.application.is_asking()) {
+            self.announcer.requests.note(self.clock);
+        }
+    }
+
+    /// Whether depots have been welcomed or hurried, and may yet report in time to go with the others.
+    pub(crate) fn is_expecting(&self) -> bool {
+        let is_recent = |link: &DepotLink| self.clock - link.session.prompted_at() < BURST_WAIT + GATHER / 4;
+        self.links.values().any(|link| matches!(link.stage(), Stage::Welcomed | Stage::Opened) && is_recent(link))
+    }
+
+    /// Whether a member has had time to answer its last welcome, and has not.
+    pub(crate) fn ignores_welcome(&self, depot: DepotId) -> bool {
+        let is_late = |link: &DepotLink| {
+            link.stage() == Stage::Welcomed && self.clock - link.session.prompted_at() >= ANSWER + GATHER
+        };
+        self.links.values().any(|link| link.depot() == Some(depot) && is_late(link))
+    }
+}
