@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tiertrack_depot::{Incoming, Receipt};
 use tiertrack_query::{Log, Mark, Millis, Reading, SensorNo, Version};
 
-use super::clock::{DAY, EPOCH, NEVER};
+use super::clock::{DAY, EPOCH, HOUR, NEVER};
 use super::net::Host;
 use super::oracle::Oracle;
 use super::receipts::Exchange;
@@ -42,12 +42,7 @@ impl World {
         }
         let site = &mut self.sites[depot];
         match receipt {
-            Some(Receipt { logged_at, .. }) => {
-                site.resends = false;
-                if logged_at.is_some() && std::mem::take(&mut site.sensors.history) > 0 {
-                    site.history_logged_at = logged_at;
-                }
-            }
+            Some(_) => (site.resends, site.sensors.history) = (false, 0),
             None => site.delivery.iter_mut().for_each(|delivery| delivery.retry(&batch)),
         }
         self.survives_its_write(depot);
@@ -169,6 +164,8 @@ impl World {
             let key = (sensor.context("an unknown sensor was logged")?.id, reading.time);
             ledger.write(key, reading.value).context(node)?;
             site.holdings.add(key, line.logged_at);
+            site.history_logged_at =
+                site.history_logged_at.max((reading.time < EPOCH + line.at - HOUR).then_some(line.logged_at));
         }
         for &mark in marks.iter().filter(|_| self.is_traced()) {
             let line = self.oracle.truths[depot].events.written.get(mark).expect("it was just read");

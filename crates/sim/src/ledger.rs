@@ -21,7 +21,7 @@ pub struct Ledger {
     sent: HashMap<Key, Vec<Value>>,
     /// What the covered logs have, as readings that count and as pending ones.
     counted: HashMap<Key, i64>,
-    kept: HashMap<Key, Doubt>,
+    kept: HashMap<Key, Option<Doubt>>,
     /// What counted at roots that have since been restored.
     once_counted: HashSet<Key>,
 }
@@ -53,7 +53,8 @@ impl Ledger {
         Ok(())
     }
 
-    pub fn keep(&mut self, key: Key, doubt: Doubt) {
+    /// It has no doubt if it may yet be rejected, once the depot is sure of the time.
+    pub fn keep(&mut self, key: Key, doubt: Option<Doubt>) {
         self.kept.insert(key, doubt);
     }
 
@@ -74,7 +75,7 @@ impl Ledger {
     /// Those that have been pending and do not count yet, each with the last reason.
     pub fn pending(&self) -> Vec<(Key, Doubt)> {
         let uncounted = self.kept.iter().filter(|it| !self.counted.contains_key(it.0));
-        let mut pending = Vec::from_iter(uncounted.map(|(&key, &doubt)| (key, doubt)));
+        let mut pending = Vec::from_iter(uncounted.filter_map(|(&key, &doubt)| Some((key, doubt?))));
         pending.sort_unstable_by_key(|it| it.0);
         pending
     }

@@ -177,8 +177,11 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others = others.chain(plan.with_overload());
     let plans = Vec::from_iter([plan].into_iter().chain(others));
     let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
-    let mut outcome =
-        plans.map(|plan| run_plan(args, plan.without(&args.without))).fold(Outcome::default(), Outcome::and);
+    let mut outcome = Outcome::default();
+    for plan in plans {
+        let next = run_plan(args, plan.without(&args.without), &outcome.violations);
+        outcome = outcome.and(next);
+    }
     if args.without.is_empty() {
         outcome = outcome.and(rewind(args, seed));
     }
@@ -205,11 +208,13 @@ fn count(met: &BTreeSet<impl Debug>) -> Counts {
     met.iter().map(|it| (format!("{it:?}"), 1)).collect()
 }
 
-fn run_plan(args: &Args, mut plan: Plan) -> Outcome {
+fn run_plan(args: &Args, mut plan: Plan, earlier: &[(u64, Violation)]) -> Outcome {
     let seed = plan.seed;
     if args.shrink {
-        // A seed has several plans, and only those that fail are of interest then.
-        let Err(violation) = trial::run(&plan, false) else { return Outcome::default() };
+        // A seed has several plans, and only the first to fail in each way is of interest then.
+        let violation =
+            trial::run(&plan, false).err().filter(|it| earlier.iter().all(|earlier| earlier.1.kind != it.kind));
+        let Some(violation) = violation else { return Outcome::default() };
         plan = trial::shrink(plan, &violation.kind);
     }
     if args.trace || args.shrink {

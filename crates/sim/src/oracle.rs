@@ -124,6 +124,7 @@ impl Oracle {
             let cursor = state.cursor(depot as DepotId);
             let outcome = truth.follow(covered.as_ref().unwrap_or(source), cursor, entry, &mut self.ledger);
             outcome.with_context(|| format!("{source:?}"))?;
+            truth.is_let_go |= released >> depot & 1 == 1;
             truth.receipts.check(source, &self.ledger)?;
             if released >> depot & 1 == 1 {
                 ensure!(is_retired, "a working depot is listed as retired: {source:?}");

@@ -264,7 +264,10 @@ impl World {
             let is_in_reach = match node {
                 Node::Root(root) => self.control.roots[root].is_in_touch(now),
                 Node::Hub(_) => self.reaches_the_roots(node) && !is_throttled,
-                Node::Depot(depot) | Node::Copy(depot) => !self.has_own_checker && self.shown.1.fresh >> depot & 1 == 1,
+                Node::Depot(depot) | Node::Copy(depot) => {
+                    let has_its_place = self.oracle.truths[depot].speaker == self.sites[depot].disk_number;
+                    !self.has_own_checker && self.shown.1.fresh >> depot & 1 == 1 && has_its_place
+                }
             };
             let error = self.clock_error(node) - used;
             let standings = &mut self.timekeeping.standings;

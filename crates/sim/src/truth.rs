@@ -12,11 +12,11 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::Source;
-use tiertrack_query::{Gap, Mark, Reading, Record, RuleTerms, Time, Version};
+use tiertrack_query::{Doubt, Gap, Mark, Reading, Record, RuleTerms, Time, Version};
 
 pub use self::stays::{Fact, Stay};
 pub use self::written::{Line, Written};
-use super::clock::Instant;
+use super::clock::{EPOCH, Instant};
 use super::ledger::Ledger;
 use super::receipts::Receipts;
 use super::roster;
@@ -93,6 +93,8 @@ pub struct DepotTruth {
     /// The disk that was last counted from, and how often that has changed.
     pub speaker: usize,
     pub takeovers: usize,
+    /// The roots have let it go, and have covered nothing since.
+    pub is_let_go: bool,
     pub receipts: Receipts,
     pub confirmed_at: Option<Instant>,
     /// When its log time was `covered_to`, whether or not that report confirmed in.
@@ -204,6 +206,10 @@ impl DepotTruth {
             let sender =
                 sender.with_context(|| format!("the covered readings are in no log that reported: {cursor:?}"))?;
             self.takeovers += usize::from(std::mem::replace(&mut self.speaker, sender) != sender);
+            // The runs that were cut when it was let go may go on in what it had logged by then.
+            if std::mem::take(&mut self.is_let_go) {
+                self.stays.iter_mut().for_each(|stay| stay.came_in_order = false);
+            }
             self.count(cursor, entry, ledger)?;
             let least = self.facts.last().map_or(0, |fact| fact.logged.fleet).max(self.version_at(self.covered_to));
             ensure!(least <= source.fleet, "a source's fleet is wrong: not {least} or later");
@@ -237,7 +243,9 @@ impl DepotTruth {
             ensure!(logged_at > self.covered_to, "a reading appeared in covered time: {line:?}");
             let sensor = &entry.sensors[usize::from(reading.sensor)];
             if let Err(Record::Pending { doubt, .. }) = line.record {
-                ledger.keep((sensor.id, reading.time), doubt);
+                // Clocks that are called true are up to a second out.
+                let is_from_the_future = doubt == Doubt::Clock && reading.time > EPOCH + at + 58_000;
+                ledger.keep((sensor.id, reading.time), (!is_from_the_future).then_some(doubt));
                 continue;
             }
             ledger.count((sensor.id, reading.time), reading.value).with_context(|| format!("{line:?}"))?;

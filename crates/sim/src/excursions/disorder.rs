@@ -100,9 +100,15 @@ impl Runs<'_> {
         ensure!(pair.is_none(), "two excursions overlap: {pair:?}");
 
         let runs = self.runs(&readings);
+        // What ends a stay or a rule is dated by the root, and the depot may have followed the run for longer.
+        let last_cut = listed
+            .values()
+            .max_by_key(|it| it.start)
+            .filter(|it| it.is_cut && self.is_over)
+            .map_or(Time::MAX, |it| it.start);
         for run in runs.iter().filter(|run| self.is_due(run)) {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
-            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last));
+            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last)) || last_cut <= last;
             ensure!(is_listed, "a true run is not listed: from {:?} to {last}, among {listed:?}", readings[run.start]);
             let over_it = uncut.iter().filter(|it| it.overlaps(first, last)).count();
             ensure!(over_it <= 1, "a true run is listed twice: from {first} to {last}, among {listed:?}");

@@ -21,7 +21,7 @@ pub struct Stay {
     pub breaks: usize,
     /// Indexes into its depot's facts, by the readings' own times.
     pub by_time: Vec<usize>,
-    /// No reading came late, or under labels that its depot had given up.
+    /// No reading came late, under labels that its depot had given up, or after the roots had let that go.
     pub came_in_order: bool,
 }
 
