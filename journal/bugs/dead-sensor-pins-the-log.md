@@ -19,3 +19,5 @@ A disk that is full before then spends its reserve on a remnant, if that is smal
 
 **What is left** is such a disk, with no copies to give up, and a remnant of over 3,000 readings or several that are missing. Spending the reserve on those would leave none for the note that retires the sensors.
 A reserve for every sensor's remnant would take 0.8 MB each. Trimming without one would have the next query with `for` reset the depot.
+
+**Since then** [remnants have gone](../rebasing-a-log.md#remnants-went), since what is trimmed can be fetched.

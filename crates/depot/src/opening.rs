@@ -94,7 +94,7 @@ impl<L: Log> Depot<L> {
         } else {
             return Ok(Fit::Fits);
         };
-        self.rebase(switch)?;
+        self.rebase(switch, cursor)?;
         Ok(Fit::NotYet)
     }
 

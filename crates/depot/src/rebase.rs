@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Depot;
 use super::fetch::{FetchId, Fetched, Want};
+use super::full_disk::is_full;
 use super::numbering::Numbering;
 use super::standing::Standing;
 
@@ -80,7 +81,7 @@ impl<L: Log> Depot<L> {
         };
         let mut records = self.losses_after(now, time)?;
         records.extend((!is_same_disk).then_some(Record::Reset { at: time }));
-        self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records })?;
+        self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }
 
@@ -94,14 +95,18 @@ impl<L: Log> Depot<L> {
         Ok(has_had)
     }
 
-    pub(super) fn rebase(&mut self, switch: Switch) -> io::Result<()> {
+    pub(super) fn rebase(&mut self, switch: Switch, cursor: Cursor) -> io::Result<()> {
         let Switch { shared, base, fetched: mut batches, sealed, records } = switch;
         let promised = self.sealed.max(self.log.last_time().unwrap_or(-1));
         // Its records may be of sensors that only the note in memory has.
         self.save_unsaved_note()?;
         self.start_boot();
         batches.push(Batch { logged_at: sealed + 1, boot: self.boot, readings: Vec::new(), others: records });
-        self.write(true, |log| log.rebase(shared, base.as_ref(), &batches))?;
+        let switched = self.write(true, |log| log.rebase(shared, base.as_ref(), &batches));
+        if switched.as_ref().is_err_and(is_full) {
+            self.make_room_for_rebase(shared, cursor);
+        }
+        switched?;
         tracing::info!(shared, at = sealed, "rebased the log");
         if let Some(Base { time, totals: Some(totals), .. }) = base
             && let Err(error) = self.log.save_totals(time, &totals)

@@ -1,10 +1,9 @@
 //! Forgetting old readings: only those that no answer needs, and that are in the archive unless the disk is full.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Time};
+use tiertrack_query::{Evaluator, Log, Time};
 
 use super::Depot;
 use super::full_disk::is_full;
@@ -15,8 +14,6 @@ use tiertrack_protocol::{Cursor, Now};
 
 /// A full disk gives up one part in this many of what is expired but not archived, so that it loses little at a time.
 const PARTS: i64 = 16;
-/// A remnant of so many readings fits in the reserve with its copy, and leaves room for a note. That is a day of one reading in 30 s.
-const FIT_IN_RESERVE: usize = 3000;
 
 /// The date that readings expire by. It is saved, so that no restart lets it leap.
 pub(super) struct Ageing {
@@ -25,15 +22,13 @@ pub(super) struct Ageing {
     advanced_at: Mono,
     /// What goes in the note.
     pub saved: Calendar,
-    /// The newest reading of each remnant that is known to be on disk.
-    remnants: BTreeMap<SensorNo, Logged>,
 }
 
 impl Ageing {
     pub fn new(now: Mono, saved: Calendar, last_logged: Option<Time>) -> Ageing {
         let mut calendar = saved;
         calendar.start_from(last_logged.unwrap_or(0));
-        Ageing { calendar, started_at: now, advanced_at: now, saved, remnants: BTreeMap::new() }
+        Ageing { calendar, started_at: now, advanced_at: now, saved }
     }
 }
 
@@ -101,7 +96,7 @@ impl<L: Log> Depot<L> {
     }
 
     /// A time before which every reading has expired, and none is needed for an answer from this confirmed cursor on.
-    fn trimmable(&mut self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
+    fn trimmable(&self, now: Now, is_full: bool) -> io::Result<Option<(Time, Cursor)>> {
         // An older layout cannot say what this one's windows need.
         let confirmed = self.snapshots.at_or_before(self.confirmed);
         let Some((evaluator, cursor)) = confirmed.filter(|(evaluator, _)| evaluator.is_of(&self.numbering.layout))
@@ -115,36 +110,12 @@ impl<L: Log> Depot<L> {
         // A gap's newest reading is all that is known of it, so trimming past one would make more of the log look as new.
         let reaching = log.gaps().into_iter().filter(|gap| gap.newest >= expired).map(|gap| gap.after);
         let expired = reaching.fold(expired.min(log.before(expired)), Time::min);
-        let mut silent = evaluator.long_silent(log, cursor.fleet, expired, self.longest_for)?;
-        // A remnant is made while there is still room for it. One is made each time, since that is slow.
-        let (remnants, mut new) = (&mut self.ageing.remnants, None);
-        for &(sensor, last) in &silent {
-            if remnants.get(&sensor) == Some(&last)
-                || log.remnant(sensor)?.is_some_and(|it| it.readings.first() == Some(&last))
-            {
-                remnants.insert(sensor, last);
-            } else if new.is_none() {
-                new = Some((sensor, last, evaluator.remnant(log, sensor, last, self.longest_for)?));
-            }
-        }
-        if let Some((sensor, last, remnant)) = new {
-            // The reserve gets its room back only if the log can then be trimmed, so it goes only to the last that is missing.
-            let missing = silent.iter().filter(|(sensor, last)| remnants.get(sensor) != Some(last)).count();
-            let may_use_reserve = is_full && missing == 1 && remnant.readings.len() <= FIT_IN_RESERVE;
-            let mut saved = self.log.save_remnant(sensor, &remnant);
-            if saved.is_err() && may_use_reserve && self.log.release_reserve() {
-                saved = self.log.save_remnant(sensor, &remnant);
-            }
-            match saved {
-                Ok(()) => drop(remnants.insert(sensor, last)),
-                Err(error) => tracing::warn!(%error, "cannot set aside the last readings of a silent sensor"),
-            }
-        }
-        // The log is of more use than a remnant, which only queries read.
-        let is_short = is_full || self.log.is_short_of_room();
-        silent.retain(|(sensor, last)| is_short && remnants.get(sensor) == Some(last));
-        let evaluator = &evaluator.sparing(&Vec::from_iter(silent.iter().map(|it| it.0)));
-        let log = &self.log;
+        let expired = self.before_pending(expired);
+        // A query that wants a dead sensor's last readings must then fetch them, so they stay while there is room.
+        let evaluator = &match is_full || log.is_short_of_room() {
+            true => evaluator.without_long_silent(log, cursor.fleet, expired, self.longest_for)?,
+            false => evaluator.clone(),
+        };
         let search = if is_full { Evaluator::most_trimmable } else { Evaluator::trimmable };
         let time = search(evaluator, log, cursor.version, cursor.fleet, expired, self.longest_for)?;
         Ok(time.map(|time| (time, *cursor)))
@@ -158,8 +129,36 @@ impl<L: Log> Depot<L> {
         if !is_full || safe >= time {
             return Ok(());
         }
-        let mut start = time;
-        self.log.replay(safe - 1, time, &mut |logged_at, _| {
+        if self.log.gaps() == gaps {
+            self.trim_a_little(time)?;
+        }
+        if let Some(trimmed) =
+            self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))
+        {
+            tracing::error!(to = trimmed.to, "the disk is full, so readings were trimmed before they were archived");
+        }
+        Ok(())
+    }
+
+    /// A depot cannot report until it has rebased, so a full disk gives up some of what the archive has, though that has not expired.
+    /// What is not `shared` with the covered log may be nowhere else.
+    pub(super) fn make_room_for_rebase(&mut self, shared: Time, cursor: Cursor) {
+        if cursor.archival.is_on
+            && let Err(error) = self.trim_a_little(self.before_pending(shared.min(cursor.archival.to) + 1))
+        {
+            self.note_failure(&error, "cannot trim the log");
+        }
+    }
+
+    /// The log is the only list of pending readings.
+    fn before_pending(&self, time: Time) -> Time {
+        self.log.tip().facts.pending.since().map_or(time, |since| time.min(since))
+    }
+
+    /// Trims the oldest part of what was logged before `time`.
+    fn trim_a_little(&mut self, time: Time) -> io::Result<()> {
+        let (gaps, mut start) = (self.log.gaps(), time);
+        self.log.replay(-1, time, &mut |logged_at, _| {
             start = logged_at;
             ControlFlow::Break(())
         })?;
@@ -169,11 +168,6 @@ impl<L: Log> Depot<L> {
                 break;
             }
             self.log.trim(start + (time - start) * part / PARTS)?;
-        }
-        if let Some(trimmed) =
-            self.log.gaps().first().filter(|gap| gap.after < 0 && gap.to >= safe && gaps.first() != Some(gap))
-        {
-            tracing::error!(to = trimmed.to, "the disk is full, so readings were trimmed before they were archived");
         }
         Ok(())
     }

@@ -39,15 +39,6 @@ pub struct Replayed {
     pub previous: Option<Logged>,
 }
 
-/// The readings of a silent sensor that a new query could need, kept so that the log around them can be trimmed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Remnant {
-    /// Each is the `previous` of the one before it here.
-    pub readings: Vec<Logged>,
-    /// The oldest has no `previous`.
-    pub is_whole: bool,
-}
-
 /// Where counting last started afresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Break {
@@ -228,9 +219,7 @@ pub trait Log {
     }
 
     /// The same for every kept batch, with its other records.
-    fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
-        self.replay(after, to, &mut |logged_at, readings| visit(logged_at, readings, &[]))
-    }
+    fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()>;
 
     /// The same for the batches as they were written, with all their records.
     fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()>;
@@ -240,14 +229,10 @@ pub trait Log {
     fn before(&self, reading_time: Time) -> Time;
 
     /// The nearest among the kept readings, late ones included. It is cheap when called for one neighbour after another.
-    fn nearest_kept(&self, _sought: Sought) -> io::Result<Option<Logged>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+    fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>>;
 
     /// A sensor's last reading in the checkpoint that ends one of the gaps.
-    fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
-        Ok(self.tip_at(gap.to)?.last_of(sensor))
-    }
+    fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>>;
 
     /// Looks for a reading by its own time, anywhere on the line. Like the next two, it needs all the numbers of a [stay](crate::Relabels).
     fn find(&self, stay: &[SensorNo], time: Time) -> io::Result<Found> {
@@ -281,47 +266,31 @@ pub trait Log {
     }
 
     /// The last mark of any of these boots that the line is known to have.
-    fn last_mark_of(&self, _boots: &[u64]) -> io::Result<Option<Mark>> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+    fn last_mark_of(&self, boots: &[u64]) -> io::Result<Option<Mark>>;
 
     /// In one atomic switch, leaves behind what was logged after `shared`, jumps over a gap to `base`, and appends `batches`. With no
     /// base, the log time goes back to `shared`. [`Rebased::plan`] says what is refused.
-    fn rebase(&mut self, _shared: Time, _base: Option<&Base>, _batches: &[Batch]) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+    fn rebase(&mut self, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<()>;
 
     /// Shrinks or closes each gap whose end is reached by `batches`, which follow `base`. Returns whether there was one.
-    fn fill(&mut self, _base: &Base, _batches: &[Batch]) -> io::Result<bool> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
+    fn fill(&mut self, base: &Base, batches: &[Batch]) -> io::Result<bool>;
 
     /// The branches that have yet to be offered, in the order in which they were logged and left. Each fits in memory.
-    fn branches(&self) -> Vec<u64> {
-        Vec::new()
-    }
+    fn branches(&self) -> Vec<u64>;
 
     /// As much of a branch as can be read, without seals.
-    fn branch(&self, _id: u64) -> io::Result<Vec<Batch>> {
-        Ok(Vec::new())
-    }
+    fn branch(&self, id: u64) -> io::Result<Vec<Batch>>;
 
     /// Until the next [`Log::mark_offered`], a crash may take back the last appends. So none of them may be acknowledged or reported.
     fn defer_syncs(&mut self) {}
 
     /// It stays on the disk, and is offered again if a rebase leaves behind a gap, in which its readings may have been.
-    fn mark_offered(&mut self, _id: u64) -> io::Result<()> {
-        Ok(())
-    }
+    fn mark_offered(&mut self, id: u64) -> io::Result<()>;
 
     /// In order. They stand until they are forgotten.
-    fn cuts(&self) -> Vec<Cut> {
-        Vec::new()
-    }
+    fn cuts(&self) -> Vec<Cut>;
 
-    fn forget_cuts(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    fn forget_cuts(&mut self) -> io::Result<()>;
 
     /// Lets the log forget batches logged before `time`. Tips at `time` and later are unaffected.
     fn trim(&mut self, time: Time) -> io::Result<()>;
@@ -336,21 +305,12 @@ pub trait Log {
         false
     }
 
-    /// Atomically replaces a sensor's remnant.
-    fn save_remnant(&mut self, _sensor: SensorNo, _remnant: &Remnant) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    fn remnant(&self, _sensor: SensorNo) -> io::Result<Option<Remnant>> {
-        Ok(None)
-    }
-
     /// Atomically replaces a small blob that is kept beside the readings.
     fn save_note(&mut self, note: &[u8]) -> io::Result<()>;
 
     fn note(&self) -> Option<&[u8]>;
 
-    /// Comes before a report. Makes durable any second copy of what has been logged, so that damage to one file changes no answer
+    /// Comes before a report that overtakes its records. Makes durable any second copy of what has been logged, so that damage to one file changes no answer
     /// even after a power cut.
     fn harden(&mut self) {}
 
@@ -361,37 +321,6 @@ pub trait Log {
 
     /// In order, and apart. What was trimmed is the first, and is after -1.
     fn gaps(&self) -> Vec<Gap>;
-
-    /// Stretches in which damage may have taken batches off what was then the end of the log. They hold none now, and the log
-    /// goes on as if they never had.
-    fn cut_ends(&self) -> Vec<Gap> {
-        Vec::new()
-    }
-
-    /// Whether one more such stretch has begun. It ends just before whatever is logged or sealed next.
-    fn has_open_cut(&self) -> bool {
-        false
-    }
-
-    /// The latest log time of any reading that was lost in that stretch, if it is known. Nothing should be logged by then.
-    fn open_cut_reaches(&self) -> Option<Time> {
-        None
-    }
-
-    /// In order, the sensors whose readings from before some time count only after a newer one, since a backup brought them back.
-    fn outdated_before(&self) -> Vec<(SensorNo, Time)> {
-        Vec::new()
-    }
-
-    /// The sensors and times of readings that newer ones of another disk have overtaken, in order. A run ends with such a one.
-    fn overtaken(&self) -> Vec<(SensorNo, Time)> {
-        Vec::new()
-    }
-
-    /// Adds one log time to the [`Log::cut_ends`]. It must be sealed, and hold no batch.
-    fn add_cut(&mut self, _time: Time) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
 
     /// If `error` came from this log and reports damage, repairs that or turns it into a gap. Returns whether it did.
     fn recover(&mut self, _error: &io::Error) -> io::Result<bool> {

@@ -6,11 +6,14 @@ mod own_time_index;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub use self::own_time_index::OwnTimeIndex;
 use crate::{
-    Base, Batch, BatchVisitor, Cut, Filling, Gap, KeptBatch, Log, Logged, Mark, Rebased, RecordVisitor, Remnant,
-    SensorNo, Sought, Time, Tip, gone,
+    Base, Batch, BatchVisitor, Cut, Filling, Gap, KeptBatch, Log, Logged, Mark, Rebased, RecordVisitor, SensorNo,
+    Sought, Time, Tip, gone,
 };
 
 /// Few, so that a crash can come between the branches of one rebase.
@@ -28,7 +31,8 @@ pub struct MemoryLog {
     damaged_files: u16,
     totals: Option<Vec<u8>>,
     note: Option<Vec<u8>>,
-    remnants: BTreeMap<SensorNo, Remnant>,
+    /// How many records replays have shown, in this log and its clones.
+    replayed: Arc<AtomicU64>,
 }
 
 /// Consecutive batches: all that the line has from `start` up to the log time `to`.
@@ -97,7 +101,7 @@ impl Default for MemoryLog {
             damaged_files: 0,
             totals: None,
             note: None,
-            remnants: BTreeMap::new(),
+            replayed: Arc::default(),
         }
     }
 }
@@ -128,9 +132,20 @@ impl MemoryLog {
         Some(gap)
     }
 
+    /// As if damage had run to the end of the last file, and nothing showed whether it took any batch.
+    pub fn cut_at_end(&mut self) {
+        let after = self.last_run().to;
+        self.cuts.push(Cut { after, to: after, is_open: true });
+    }
+
     /// As if its note, and perhaps its totals, had been deleted.
     pub fn without_note(self, or_totals: bool) -> MemoryLog {
         MemoryLog { note: None, totals: self.totals.filter(|_| !or_totals), ..self }
+    }
+
+    /// How many records have been read out of it since this was last called.
+    pub fn take_replayed(&self) -> u64 {
+        self.replayed.swap(0, Relaxed)
     }
 
     fn remove(&mut self, after: Time, to: Time) -> Option<Gap> {
@@ -192,12 +207,18 @@ impl Log for MemoryLog {
     }
 
     fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
-        let _ = self.between(after, to).try_for_each(|batch| visit(batch.logged_at, &batch.readings, &batch.others));
+        let _ = self.between(after, to).try_for_each(|batch| {
+            self.replayed.fetch_add((batch.readings.len() + batch.others.len()) as u64, Relaxed);
+            visit(batch.logged_at, &batch.readings, &batch.others)
+        });
         Ok(())
     }
 
     fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
-        let _ = self.between(after, to).try_for_each(|batch| visit(batch.before.0, &batch.as_written()));
+        let _ = self.between(after, to).try_for_each(|batch| {
+            self.replayed.fetch_add((batch.readings.len() + batch.others.len()) as u64, Relaxed);
+            visit(batch.before.0, &batch.as_written())
+        });
         Ok(())
     }
 
@@ -273,15 +294,6 @@ impl Log for MemoryLog {
         self.remove(-1, time - 1);
         self.branches.retain(|_, (batches, is_offered)| !*is_offered || batches.iter().any(|it| it.logged_at >= time));
         Ok(())
-    }
-
-    fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
-        self.remnants.insert(sensor, remnant.clone());
-        Ok(())
-    }
-
-    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
-        Ok(self.remnants.get(&sensor).cloned())
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {

@@ -3,18 +3,17 @@
 use std::io;
 
 use tiertrack_query::{
-    Base, Batch, BatchVisitor, Cut, Gap, Log, Logged, Mark, MemoryLog, Reading, RecordVisitor, Remnant, SensorNo,
-    Sought, Time, Tip,
+    Base, Batch, BatchVisitor, Cut, Gap, Log, Logged, Mark, MemoryLog, RecordVisitor, SensorNo, Sought, Time, Tip,
 };
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     log: MemoryLog,
     pub full: bool,
+    /// It is no longer full once something has been trimmed. Otherwise something else takes that room.
+    pub is_freed_by_trimming: bool,
     pub is_nearly_full: bool,
-    /// It has no room for a remnant, whatever else fits.
-    pub refuses_remnants: bool,
-    /// The same for a seal.
+    /// It has no room for a seal, whatever else fits.
     pub refuses_seals: bool,
     /// For want of room it has refused its last note, or the first seal of an empty log.
     pub has_refused: bool,
@@ -27,30 +26,17 @@ pub struct Disk {
     pub spared_writes: usize,
     /// The power has failed, so the process must be killed and what it last did thrown away.
     pub failed: bool,
-    /// A batch that reached the disk, but whose sender was never told.
-    pub unacknowledged: Option<(Time, Vec<Reading>)>,
     pub trimmed: bool,
     /// The log time of its saved totals.
     pub saved_to: Option<Time>,
-    /// Damage has taken the end of its log. The stretch for that ends with the next write, whose log time is then noted.
-    pub has_open_cut: bool,
-    pub cut_ended_at: Option<Time>,
     /// Damaged files that are not its own, as when a backup is copied over a damaged folder. Negative if its own have been removed.
     pub stray_files: i16,
-    /// Of each record that is not a reading: its log time, its mark, and the boot of the last reading before it.
-    others: Vec<(Time, Mark, u64)>,
 }
 
 impl Disk {
     /// A backup, on a disk that has nothing wrong with it.
     pub fn copy(&self) -> Disk {
-        Disk {
-            log: self.log.clone(),
-            trimmed: self.trimmed,
-            saved_to: self.saved_to,
-            others: self.others.clone(),
-            ..Disk::default()
-        }
+        Disk { log: self.log.clone(), trimmed: self.trimmed, saved_to: self.saved_to, ..Disk::default() }
     }
 
     pub fn copy_without_note(&self, or_totals: bool) -> Disk {
@@ -63,19 +49,12 @@ impl Disk {
 
     #[cfg(test)]
     pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
-        let before = self.log.tip().mark.count;
-        let gap = self.log.damage_at_end(after, to)?;
-        self.others.retain(|it| !gap.holds(it.0));
-        let later = self.others.iter_mut().filter(|it| it.0 > gap.to);
-        later.for_each(|it| it.1.count -= before - self.log.tip().mark.count);
-        Some(gap)
+        self.log.damage_at_end(after, to)
     }
 
-    /// What one of its marks would be if the log had only its readings, which are all that the truth follows.
-    pub fn of_readings(&self, mark: Mark) -> Mark {
-        let others = &self.others[..self.others.partition_point(|it| it.1.count <= mark.count)];
-        let boot = others.last().filter(|last| last.1 == mark).map_or(mark.boot, |last| last.2);
-        Mark { count: mark.count - others.len() as u64, boot }
+    #[cfg(test)]
+    pub fn cut_at_end(&mut self) {
+        self.log.cut_at_end();
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
@@ -103,20 +82,10 @@ impl Disk {
 
 impl Log for Disk {
     fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
-        let (logged_at, readings) = (batch.logged_at, &batch.readings);
         if self.refuses_seals && batch.is_empty() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.write(|disk| {
-            disk.unacknowledged = (disk.failed && !readings.is_empty()).then(|| (logged_at, readings.to_vec()));
-            disk.cut_ended_at = std::mem::take(&mut disk.has_open_cut).then_some(logged_at).or(disk.cut_ended_at);
-            let last = disk.log.tip().mark.after(&batch.part(0, readings.len()));
-            let boot = disk.of_readings(last).boot;
-            let marks =
-                (1..=batch.others.len() as u64).map(|place| Mark { count: last.count + place, boot: batch.boot });
-            disk.others.extend(marks.map(|mark| (logged_at, mark, boot)));
-            disk.log.append_batch(batch.clone())
-        })
+        self.write(|disk| disk.log.append_batch(batch))
     }
 
     fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
@@ -137,18 +106,6 @@ impl Log for Disk {
         self.is_nearly_full
     }
 
-    fn save_remnant(&mut self, sensor: SensorNo, remnant: &Remnant) -> io::Result<()> {
-        if self.refuses_remnants {
-            self.is_reserve_released = false;
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.write(|disk| disk.log.save_remnant(sensor, remnant))
-    }
-
-    fn remnant(&self, sensor: SensorNo) -> io::Result<Option<Remnant>> {
-        self.log.remnant(sensor)
-    }
-
     fn release_reserve(&mut self) -> bool {
         self.is_reserve_released = self.has_reserve && !self.failed;
         self.is_reserve_released
@@ -156,7 +113,9 @@ impl Log for Disk {
 
     fn trim(&mut self, time: Time) -> io::Result<()> {
         self.check_power()?;
+        let gaps = self.log.gaps();
         self.log.trim(time)?;
+        self.full &= !self.is_freed_by_trimming || self.log.gaps() == gaps;
         self.trimmed = self.log.tip_at(0).is_err();
         Ok(())
     }
@@ -232,10 +191,6 @@ impl Log for Disk {
 
     fn gaps(&self) -> Vec<Gap> {
         self.log.gaps()
-    }
-
-    fn has_open_cut(&self) -> bool {
-        self.has_open_cut
     }
 
     fn damaged_files(&self) -> u16 {

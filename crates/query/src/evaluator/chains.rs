@@ -115,7 +115,7 @@ impl Chains {
         }
         for chain in &mut self.chains {
             if let Some(chain) = chain.take_if(|chain| chain.head().logged_at > after) {
-                read += chain.follow_remnant(log, self.floor, &mut visit)?;
+                visit(chain.head(), None);
             }
         }
         self.to = next_to_read(&self.chains);
@@ -168,25 +168,6 @@ impl Chain {
             }
         }
         visit(reading, Some(next)) && next.is_some()
-    }
-
-    /// Visits what is left of a chain whose head is in a gap. Returns how many readings that took.
-    fn follow_remnant(self, log: &dyn Log, floor: Floor, visit: &mut impl Visit) -> io::Result<u64> {
-        let head = self.head();
-        let remnant = log.remnant(head.sensor)?.unwrap_or_default();
-        let mut older = remnant.readings.iter().copied().skip_while(|&it| it != head.logged);
-        let is_whole = older.next().is_some() && remnant.is_whole;
-        let mut older = BTreeMap::from_iter(older.map(|logged| (logged.time, Numbered { logged, ..head })));
-        let from = if is_whole { Time::MIN } else { older.keys().next().copied().unwrap_or(head.time) };
-        older.extend(self.late.range(from..));
-        let (mut older, mut next) = (older.into_values().rev(), Some(head));
-        while let Some(reading) = next {
-            let above = |it: Numbered| admitted(Some(it.logged), floor).and(Some(it));
-            let previous = older.next().map(above).or(is_whole.then_some(None));
-            let goes_on = visit(reading, previous.map(|it| it.map(|it| it.logged)));
-            next = previous.flatten().filter(|_| goes_on);
-        }
-        Ok(remnant.readings.len() as u64)
     }
 }
 

@@ -3,60 +3,33 @@
 //! What is kept must serve queries that nobody has asked yet. Whatever its `WHERE`, a query over `latest` with a `for` of
 //! `d` is decided by a sensor's readings back to the first that is `d` older than its last. So each working sensor keeps
 //! its readings back to one that is older than its last by the longest `for` there can be. Its last reading only gets
-//! newer, so that is enough for ever. A sensor that has fallen silent would so hold the whole log, unless it has a [`Remnant`].
+//! newer, so that is enough for ever. A sensor that has fallen silent so holds the whole log, unless a disk that is short of room spares it.
 
 use std::io;
 
-use super::chains::{Chains, STRETCH};
 use super::excursions::last_checkpoint;
 use super::latest::admitted;
 use super::{Evaluator, first_open, first_unsent};
-use crate::{Log, Logged, Millis, Numbered, Remnant, SensorNo, Time, Tip, Version, is_gone};
+use crate::{Log, Logged, Millis, SensorNo, Time, Version, is_gone};
 
 impl Evaluator {
-    /// The working sensors that logged nothing for `longest_for` up to `time`, with their last readings before that.
-    pub fn long_silent(
+    /// One that is good only for saying what may be trimmed. It keeps nothing for sensors that logged nothing for `longest_for` up to `time`.
+    pub fn without_long_silent(
         &self,
         log: &dyn Log,
-        fleet: Version,
+        _fleet: Version,
         time: Time,
         longest_for: Millis,
-    ) -> io::Result<Vec<(SensorNo, Logged)>> {
+    ) -> io::Result<Evaluator> {
+        let mut evaluator = self.clone();
         let tip = match log.tip_at(time.min(self.time)) {
-            Err(error) if is_gone(&error) => return Ok(Vec::new()),
+            Err(error) if is_gone(&error) => return Ok(evaluator),
             tip => tip?,
         };
         let lasts = (0..=SensorNo::MAX).zip(tip.last).filter_map(|(no, last)| Some((no, admitted(last, self.floor)?)));
         let is_silent = |last: &Logged| last.logged_at < time.min(self.time) - longest_for;
-        Ok(lasts.filter(|(no, last)| is_silent(last) && !self.plan.layout.is_over(*no, fleet, self.time)).collect())
-    }
-
-    /// A sensor's readings from `last` back to one that is `longest_for` older, and that one's `previous`.
-    pub fn remnant(&self, log: &dyn Log, sensor: SensorNo, last: Logged, longest_for: Millis) -> io::Result<Remnant> {
-        let mut remnant = Remnant { readings: vec![last], is_whole: false };
-        let tip = log
-            .tip_at(last.logged_at)
-            .or_else(|error| if is_gone(&error) { Ok(Tip::default()) } else { Err(error) })?;
-        let mut lasts = tip.last;
-        lasts.resize(lasts.len().max(usize::from(sensor) + 1), None);
-        lasts[usize::from(sensor)] = Some(last);
-        let mut chains = Chains::new((&self.plan.relabels, self.floor), (&lasts, &tip.facts.late), [sensor]);
-        while !chains.is_done() {
-            chains.follow(log, STRETCH, |reading: Numbered, previous: Option<Option<Logged>>| {
-                remnant.readings.extend(previous.flatten());
-                remnant.is_whole = previous == Some(None);
-                last.time - reading.time < longest_for
-            })?;
-        }
-        Ok(remnant)
-    }
-
-    /// One that is good only for saying what may be trimmed, and that keeps nothing for these sensors.
-    #[must_use]
-    pub fn sparing(&self, sensors: &[SensorNo]) -> Evaluator {
-        let mut evaluator = self.clone();
-        sensors.iter().for_each(|&sensor| evaluator.latest.forget(sensor));
-        evaluator
+        lasts.filter(|(_, last)| is_silent(last)).for_each(|(sensor, _)| evaluator.latest.forget(sensor));
+        Ok(evaluator)
     }
 
     /// A log time, no later than `wish`, before which the log may be trimmed. [`Evaluator::at`] can then still rebuild

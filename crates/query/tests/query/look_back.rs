@@ -1,14 +1,12 @@
 //! Looking back in slices gives what one pass would, and no slice is long.
 
-use std::cell::Cell;
-use std::io;
 use std::sync::Arc;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tiertrack_query::{
-    Batch, BatchVisitor, Catalog, Evaluator, ExcursionEvent, Floor, Gap, Layout, Log, LookBack, MemoryLog, Queries,
-    QueryText, Reading, RuleText, SensorNo, Stage, Time, Tip, Visitor,
+    Catalog, Evaluator, ExcursionEvent, Floor, Layout, Log, LookBack, MemoryLog, Queries, QueryText, Reading, RuleText,
+    SensorNo, Stage,
 };
 
 use crate::random;
@@ -69,61 +67,6 @@ proptest! {
     }
 }
 
-/// Counts the readings that are taken out of it.
-struct Metered {
-    log: MemoryLog,
-    read: Cell<u64>,
-}
-
-impl Log for Metered {
-    fn replay(&self, after: Time, to: Time, visit: &mut Visitor) -> io::Result<()> {
-        self.log.replay(after, to, &mut |logged_at, batch| {
-            self.read.set(self.read.get() + batch.len() as u64);
-            visit(logged_at, batch)
-        })
-    }
-
-    fn append_batch(&mut self, batch: Batch) -> io::Result<()> {
-        self.log.append_batch(batch)
-    }
-
-    fn last_time(&self) -> Option<Time> {
-        self.log.last_time()
-    }
-
-    fn tip(&self) -> &Tip {
-        self.log.tip()
-    }
-
-    fn tip_at(&self, time: Time) -> io::Result<Tip> {
-        self.log.tip_at(time)
-    }
-
-    fn batches(&self, _: Time, _: Time, _: &mut BatchVisitor) -> io::Result<()> {
-        unreachable!("that would not be counted")
-    }
-
-    fn before(&self, reading_time: Time) -> Time {
-        self.log.before(reading_time)
-    }
-
-    fn trim(&mut self, time: Time) -> io::Result<()> {
-        self.log.trim(time)
-    }
-
-    fn save_note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.log.save_note(note)
-    }
-
-    fn note(&self) -> Option<&[u8]> {
-        self.log.note()
-    }
-
-    fn gaps(&self) -> Vec<Gap> {
-        self.log.gaps()
-    }
-}
-
 /// Half of the sensors have been warm throughout. The log has an upload of history, a long quiet, and then live readings.
 #[test]
 fn no_slice_is_long_and_little_is_read_twice_at_twenty_thousand_sensors() {
@@ -131,7 +74,7 @@ fn no_slice_is_long_and_little_is_read_twice_at_twenty_thousand_sensors() {
     const AIM: u64 = 60_000;
     let sensors = Vec::from_iter((0..SENSORS).map(|no| format!("s{no} d1 temperature dairy")));
     let mut catalog = Catalog::found(&fleet(&[DEPOTS[0].to_owned()], &sensors), &Queries::new()).unwrap();
-    let mut log = Metered { log: MemoryLog::new(), read: Cell::new(0) };
+    let mut log = MemoryLog::new();
     let uploaded = (0..40).map(|no| (1_000_000 + no, 1000 * no));
     for (logged_at, time) in uploaded.chain((0..20).map(|no| 5_000_000 + 1000 * no).map(|time| (time, time))) {
         let reading = |sensor| Reading { sensor, time, value: if sensor % 2 == 0 { 9000 } else { 4000 } };
@@ -146,15 +89,15 @@ fn no_slice_is_long_and_little_is_read_twice_at_twenty_thousand_sensors() {
 
     let mut present = old.under(&log, &layout.looked_back_to(0)).unwrap();
     let mut look_back = LookBack::new(&log, &present, &layout, 0).unwrap();
-    assert_eq!(log.read.take(), 0);
+    assert_eq!(log.take_replayed(), 0);
     present.advance(&log, 5_020_000, usize::MAX, u64::MAX).unwrap();
-    let (mut slices, _) = (Vec::new(), log.read.take());
+    let (mut slices, _) = (Vec::new(), log.take_replayed());
     while !look_back.has_reached(&layout, present.time()) {
         look_back.work(&log, &layout, present.time(), AIM).unwrap();
-        slices.push(log.read.take());
+        slices.push(log.take_replayed());
     }
     let (whole, events) = look_back.hand_over(&log, &present, &layout).unwrap().unwrap();
-    assert_eq!(log.read.take(), 0);
+    assert_eq!(log.take_replayed(), 0);
     assert!(slices.iter().all(|&read| read <= AIM * 3 / 2 + 2 * u64::from(SENSORS)), "{slices:?}");
     // One pass for the query and one for both rules.
     assert!(slices.iter().sum::<u64>() <= 2 * log.tip().mark.count * 5 / 4, "{slices:?}");
@@ -190,14 +133,14 @@ fn a_sensor_that_is_added_meanwhile_loses_no_excursion() {
 #[test]
 fn a_query_that_is_the_first_to_read_previous_needs_no_log() {
     let mut catalog = Catalog::found(&fleet(&DEPOTS, &["s1 d1 door dairy"]), &Queries::new()).unwrap();
-    let mut log = Metered { log: MemoryLog::new(), read: Cell::new(0) };
+    let mut log = MemoryLog::new();
     let mut evaluator = Evaluator::at(&log, catalog.compiler().layout(0).into(), Floor::NONE, 0).unwrap();
     [(1000, 0), (2000, 1000)]
         .into_iter()
         .for_each(|(time, value)| log.append(time, 1, &[Reading { sensor: 0, time, value }]).unwrap());
     evaluator.advance(&log, 9_000_000, usize::MAX, u64::MAX).unwrap();
     catalog.put_query("opened", &exact("SELECT count(*) FROM latest WHERE value = 1 AND previous = 0"), 0).unwrap();
-    log.read.take();
+    log.take_replayed();
     let evaluator = evaluator.under(&log, &catalog.compiler().layout(0).into()).unwrap();
-    assert_eq!((evaluator.open(0).into_values().next().unwrap().low, log.read.take()), (1, 0));
+    assert_eq!((evaluator.open(0).into_values().next().unwrap().low, log.take_replayed()), (1, 0));
 }

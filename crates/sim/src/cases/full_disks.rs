@@ -8,7 +8,7 @@ use super::fixtures::{
     running, source,
 };
 use crate::action::Action;
-use crate::clock::EPOCH;
+use crate::clock::{EPOCH, HOUR};
 use crate::gap::Gap;
 use crate::plan::Plan;
 use crate::question::{Condition, Question};
@@ -56,20 +56,13 @@ fn a_dead_sensor_does_not_keep_a_disk_that_fills_at_once_from_being_trimmed() {
 }
 
 #[test]
-fn a_sensor_that_dies_as_the_disk_fills_gets_its_remnant_from_the_reserve() {
-    die_as_the_disk_fills(true);
+fn a_sensor_that_dies_as_the_disk_fills_does_not_keep_the_log_from_being_trimmed() {
+    [true, false].into_iter().for_each(die_as_the_disk_fills);
 }
 
-/// There is no room for its remnant.
-#[test]
-#[should_panic(expected = "the log is not trimmed")]
-fn known_issue_a_sensor_that_dies_as_the_disk_fills_keeps_the_log_from_being_trimmed() {
-    die_as_the_disk_fills(false);
-}
-
-fn die_as_the_disk_fills(fits_in_reserve: bool) {
+fn die_as_the_disk_fills(has_reserve: bool) {
     let mut world = running(Plan { retention: 0, ..plan() });
-    world.sites[1].disk().has_reserve = fits_in_reserve;
+    world.sites[1].disk().has_reserve = has_reserve;
     world.sites[1].sensors.kill_first();
     let died_at = now(&world);
     world.run_for(10_000).unwrap();
@@ -141,6 +134,17 @@ fn a_depot_that_has_no_room_for_a_change_of_its_sensors_stays_current() {
 }
 
 #[test]
+fn a_full_disk_gives_up_a_little_of_what_is_archived_to_rebase() {
+    let mut world = running(Plan { retention: HOUR, has_archive: true, ..plan() });
+    world.run_for(200_000).unwrap();
+    play(&mut world, &[(BACKUP, 20_000), (RESTORE, 0), (Action::FillDisk { depot: 1 }, 0)]);
+    world.sites[1].disk().is_freed_by_trimming = true;
+    after(&mut world, START, 30_000);
+    assert!(!source(&mut world).stale && world.sites[1].disk().gaps()[0].to < EPOCH + 30_000);
+    crate::trial::come_to_rest(&mut world).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_a_new_depot_whose_disk_is_full_is_stale() {
     let mut world = World::new(plan(), false).unwrap();
@@ -150,7 +154,7 @@ fn known_issue_a_new_depot_whose_disk_is_full_is_stale() {
 
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_that_has_no_room_for_a_reset_is_stale() {
+fn known_issue_a_depot_that_has_no_room_for_a_rebase_is_stale() {
     let mut world = running(plan());
     play(&mut world, &[(BACKUP, 20_000), (RESTORE, 0), (Action::FillDisk { depot: 1 }, 0), (START, 0)]);
     world.run_for(60_000).unwrap();

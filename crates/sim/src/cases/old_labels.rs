@@ -138,7 +138,7 @@ fn demand_an_open_door_despite(trouble: impl Fn(&mut World), relief: impl Fn(&mu
 
 #[test]
 fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_after_damage_to_the_end_of_its_log() {
-    demand_an_open_door_despite(|world| world.sites[1].disk().has_open_cut = true, |_| ());
+    demand_an_open_door_despite(|world| world.sites[1].disk().cut_at_end(), |_| ());
 }
 
 /// Nothing may be reported on the strength of a seal that a restart would forget.
@@ -258,7 +258,7 @@ fn retire_after_damage(restarts: bool) {
     world.has_own_checker = true;
     play(&mut world, &[(CUT, 30_000)]);
     read(&mut world, 0, WARM, 15_000);
-    world.sites[1].disk().has_open_cut = true;
+    world.sites[1].disk().cut_at_end();
     play(&mut world, &[(Action::Retire { node }, 15_000), (MEND, 90_000)]);
     assert!(world.sites[1].process.as_ref().unwrap().config().unwrap().is_retired());
     play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000)][..usize::from(restarts)]);

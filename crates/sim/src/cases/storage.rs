@@ -2,12 +2,14 @@
 
 use fastrand::Rng;
 use tiertrack_protocol::answers::Source;
+use tiertrack_protocol::timing::TRIM_EVERY;
 use tiertrack_query::Log;
 
 use super::{after, calm};
 use crate::action::Action;
 use crate::clock::{EPOCH, HOUR};
 use crate::excursions::Rule;
+use crate::hub_disks::DiskFault;
 use crate::net::Host;
 use crate::plan::Plan;
 use crate::question::Question;
@@ -16,6 +18,11 @@ use crate::trial::come_to_rest;
 use crate::world::World;
 
 const DEPOT: Node = Node::Depot(0);
+const LOSE_THE_HUBS_DISK: [(Action, i64); 3] = [
+    (Action::Kill { node: Node::Hub(0) }, 0),
+    (Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0),
+    (Action::Start { node: Node::Hub(0) }, 20_000),
+];
 
 /// Acts, lets the network come to rest, and returns the first depot's source.
 fn outcome(mut world: World, actions: &[(Action, i64)]) -> Source {
@@ -38,16 +45,13 @@ fn damage_to_covered_readings_is_neither_a_loss_nor_a_reset() {
 }
 
 #[test]
-fn a_full_disk_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
+fn a_log_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
     let mut world = running(Plan { retention: 0, ..calm(1, 2) }, 20_000);
     let trimmed_to = |world: &mut World| world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to);
-    world.sites[0].disk().has_reserve = true;
-    world.sites[0].disk().refuses_remnants = true;
     world.sites[0].sensors.kill_first();
     world.run_for(400_000).unwrap();
-    after(&mut world, Action::FillDisk { depot: 0 }, 20_000);
     assert!(trimmed_to(&mut world) < EPOCH + 30_000);
-    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 40_000);
+    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 40_000 + TRIM_EVERY.as_millis());
     assert!(trimmed_to(&mut world) > EPOCH + 200_000);
 }
 
@@ -83,15 +87,30 @@ fn losses_that_a_cursor_no_longer_lists_cause_no_reset() {
 }
 
 #[test]
-fn roots_that_are_restored_from_before_a_trim_list_what_was_trimmed_and_reset_the_depot() {
+fn roots_that_are_restored_from_before_a_trim_count_what_was_trimmed_from_the_hubs_copy() {
     let actions = [(Action::BackupRoots, 400_000), (Action::RestoreRoots, 45_000)];
     let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 20_000), &actions);
-    assert!(source.lost.len() == 1 && source.reset_at.is_some(), "{source:?}");
+    assert!(source.lost.is_empty() && (source.reset_at, source.broke_at) == (None, None), "{source:?}");
+}
+
+#[test]
+fn roots_that_are_restored_from_before_a_trim_list_what_no_hub_has_and_break_the_depot() {
+    let actions =
+        [&[(Action::BackupRoots, 400_000)][..], &LOSE_THE_HUBS_DISK, &[(Action::RestoreRoots, 45_000)]].concat();
+    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 20_000), &actions);
+    assert!(source.lost.len() == 1 && source.broke_at.is_some(), "{source:?}");
+}
+
+#[test]
+fn roots_that_start_anew_count_all_that_a_hub_has_kept() {
+    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 400_000), &[(Action::RestoreRoots, 45_000)]);
+    assert!(source.lost.is_empty() && source.reset_at.is_none(), "{source:?}");
 }
 
 #[test]
 fn roots_that_start_anew_count_all_that_a_depot_has_kept() {
-    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 400_000), &[(Action::RestoreRoots, 45_000)]);
+    let actions = [&LOSE_THE_HUBS_DISK[..], &[(Action::RestoreRoots, 45_000)]].concat();
+    let source = outcome(running(Plan { retention: 0, ..calm(1, 2) }, 400_000), &actions);
     assert!(matches!(source.lost[..], [(0, _)]) && source.reset_at.is_none(), "{source:?}");
 }
 

@@ -1,12 +1,12 @@
 //! A depot whose log is damaged beyond repair, or whose disk refuses writes.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use serde_json::{Value, json};
 
 use super::{covering, list, log, rows, source, start};
-use crate::common::{DEPOTS, Flow, Network, SENSORS, now, until};
+use crate::common::{DEPOTS, Flow, Network, SENSORS, eventually, now, until};
 
 const QUERIES: &str = "[day]\nsql = 'SELECT count(*) FROM readings'\nevery = '1d'\nwithin = 0\n\
                        [total]\nsql = 'SELECT sum(value) FROM latest'\nwithin = 0\n\
@@ -42,6 +42,10 @@ fn state(network: &Network) -> (Value, [i64; 3]) {
     (source(&snapshot, "d1").clone(), ["day", "total", "rises"].map(sum))
 }
 
+fn export(network: &Network) -> String {
+    eventually("the log can be read", || io::read_to_string(network.api("d1").stream("/api/v1/readings").ok()?).ok())
+}
+
 fn await_alarm(network: &Network, stands: bool) {
     until(&format!("it is {stands} that the alarm stands"), || {
         let Ok(reply) = network.api("r1").get("/api/v1/alarms") else { return false };
@@ -74,6 +78,7 @@ fn damage_to_covered_readings_changes_no_answer_and_raises_an_alarm() {
     network.restart("d1");
     let (d1, values) = state(&network);
     assert_eq!((&d1["lost"], &d1["reset_at"], values), (&json!([]), &Value::Null, [3 * SEGMENT + 1, 5, 1]));
+    until("its readings are fetched", || export(&network).lines().count() as i64 == 3 * SEGMENT + 2);
     fs::remove_file(aside).unwrap();
     await_alarm(&network, false);
 }
@@ -105,16 +110,27 @@ fn readings_that_are_damaged_before_they_are_covered_are_listed_as_lost_and_left
 
 #[test]
 fn damage_to_readings_that_were_covered_a_moment_ago_changes_no_answer() {
+    damage_what_was_just_covered(ruin_segment);
+}
+
+#[test]
+fn covered_readings_that_are_destroyed_with_their_mirror_come_back_from_a_hub() {
+    damage_what_was_just_covered(ruin);
+}
+
+fn damage_what_was_just_covered(ruin: fn(&Network, u32) -> PathBuf) {
     let mut network = start(DEPOTS, SENSORS, QUERIES);
     log(&network, "d1", &[("door1", now(), 70.0)]);
     let from = now() - 1000;
     (0..50).for_each(|n| _ = log(&network, "d1", &[("t1", from + n, 1.0)]));
     let (_, before) = state(&network);
+    let logged = export(&network);
     network.kill("d1");
-    ruin_segment(&network, 0);
+    ruin(&network, 0);
     network.restart("d1");
     let (d1, after) = state(&network);
     assert_eq!((&d1["lost"], &d1["reset_at"], after), (&json!([]), &Value::Null, before));
+    assert_eq!(export(&network), logged);
     await_alarm(&network, true);
 }
 
@@ -150,6 +166,36 @@ fn damage_that_runs_to_the_end_of_the_log_is_listed_but_a_torn_write_is_not() {
     let [[first, last]]: [[i64; 2]; 1] = serde_json::from_value(d1["lost"].clone()).unwrap();
     assert!(lost.iter().all(|at| (first..=last).contains(at)), "{lost:?}: {d1}");
     assert_eq!((&d1["reset_at"], values[0]), (&Value::Null, 3));
+}
+
+#[test]
+fn readings_after_damage_in_an_outage_count_at_their_own_log_times_and_only_the_rest_are_listed() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    let (relays, from) = (network.relay("d1", ["h1", "h2"]), now() - 1000);
+    state(&network);
+    relays.iter().for_each(|relay| relay.set(Flow::Cut));
+    for n in 0..100 {
+        let logged_at = log(&network, "d1", &[("t1", from + n, 1.0)]);
+        until("the next has its own log time", || now() > logged_at);
+    }
+    let logged = export(&network);
+    network.kill("d1");
+    for file in ["log", "mirror"].map(|it| network.node("d1").data.join(format!("0000000000.{it}"))) {
+        let mut bytes = fs::read(&file).unwrap();
+        let half = bytes.len() / 2;
+        bytes[half..half + 100].fill(0);
+        fs::write(file, bytes).unwrap();
+    }
+    network.restart("d1");
+    network.await_ready("d1");
+    relays.iter().for_each(|relay| relay.set(Flow::Open));
+
+    let (d1, _) = state(&network);
+    let [[first, last]]: [[i64; 2]; 1] = serde_json::from_value(d1["lost"].clone()).unwrap();
+    let is_lost = |line: &str| line.split(',').next().unwrap().parse().is_ok_and(|at| (first..=last).contains(&at));
+    let due = Vec::from_iter(logged.lines().filter(|line| !is_lost(line)));
+    assert_eq!(Vec::from_iter(export(&network).lines()), due);
+    assert!(due.len() > 90 && d1["readings"] == due.len() - 1 && d1["reset_at"].is_null(), "{d1}");
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn state(network: &Network) -> (Value, [f64; 2]) {
 }
 
 #[test]
-fn an_empty_disk_loses_only_what_was_not_covered_and_starts_latest_afresh_each_time() {
+fn an_empty_disk_loses_only_what_was_not_covered_and_latest_carries_on_each_time() {
     let mut network = start(DEPOTS, SENSORS, &format!("{QUERIES}{FIRSTS}"));
     let relays = network.relay("d1", ["h1", "h2"]);
     let window = now() / 10_000 * 10_000 - 100_000;
@@ -42,15 +42,14 @@ fn an_empty_disk_loses_only_what_was_not_covered_and_starts_latest_afresh_each_t
 
         let (after, values) = state(&network);
         assert!((before["covered_to"].as_i64()..Some(lost)).contains(&after["reset_at"].as_i64()), "{after}");
-        assert_eq!((&after["readings"], values), (&json!(2 * round), [0.0, 0.0]));
+        assert_eq!((&after["readings"], values), (&json!(3 * round - 1), [2.0, 0.0]));
         let receipt = post(&network, "d1", &[("t1", time, 2.0), ("t1", time - 1, 1.0), ("t1", time + 1, 7.0)]);
-        assert_eq!((&receipt["accepted"], list(&receipt["rejected"]).len()), (&json!(1), 2), "{receipt}");
-        assert_eq!(state(&network).1, [7.0, 1.0]);
+        assert_eq!((&receipt["accepted"], &receipt["duplicate"]), (&json!(2), &json!(1)), "{receipt}");
+        assert_eq!(state(&network).1, [7.0, 0.0]);
     }
-    assert_eq!(settled(&network, "readings", window, now()), Some(5.0));
-    // Another sensor's floor is its own.
+    assert_eq!(settled(&network, "readings", window, now()), Some(7.0));
     assert_eq!(post(&network, "d1", &[("door1", window - 10_000, 1.0)])["accepted"], 1);
-    assert_eq!(state(&network).0["readings"], 6);
+    assert_eq!(state(&network).0["readings"], 8);
 }
 
 #[test]
@@ -61,7 +60,7 @@ fn an_old_copy_counts_nothing_twice_even_if_it_logs_before_it_connects() {
         (now() / 10_000 * 10_000 - 100_000, network.node("d1").data.clone(), network.path("copy"));
     log(&network, "d1", &[("t1", window, 1.0)]);
     succeeded(Command::new("cp").arg("-r").args([&data, &copy]).output().unwrap());
-    log(&network, "d1", &[("t1", window + 1, 2.0), ("t1", window + 2, 3.0)]);
+    let counted = log(&network, "d1", &[("t1", window + 1, 2.0), ("t1", window + 2, 3.0)]);
     let (before, _) = state(&network);
 
     set(&relays, Flow::Cut);
@@ -70,19 +69,19 @@ fn an_old_copy_counts_nothing_twice_even_if_it_logs_before_it_connects() {
     network.restart("d1");
     network.await_ready("d1");
     // As many readings as were lost, so that their number alone does not give the old copy away.
-    log(&network, "d1", &[("t1", window + 2, 3.0), ("t1", window + 3, 4.0)]);
+    let own = log(&network, "d1", &[("t1", window + 2, 3.0), ("t1", window + 3, 4.0)]);
     set(&relays, Flow::Open);
 
     let (after, values) = state(&network);
     assert!(after["reset_at"].as_i64() >= before["covered_to"].as_i64(), "{after}");
-    assert_eq!((&after["readings"], values), (&json!(4), [4.0, 1.0]));
+    assert_eq!((&after["readings"], values), (&json!(4), [4.0, 0.0]));
     assert_eq!(settled(&network, "readings", window, now()), Some(4.0));
 
-    // The repeated reading is kept and listed, and the log shows the new one where it counts.
-    let [from, to] = [0, 1].map(|end| after["lost"][0][end].as_i64().unwrap());
+    // The log shows each reading once, where it counts.
+    assert_eq!(after["lost"], json!([]));
     let dump =
         succeeded(Command::new(env!("CARGO_BIN_EXE_tiertrack")).args(["log", "dump"]).arg(data).output().unwrap());
-    let expected = [format!("{from},t1,{},3", window + 2), format!("{},t1,{},4", to + 1, window + 3)];
+    let expected = [(counted, 1), (counted, 2), (own, 3)].map(|(at, n)| format!("{at},t1,{},{}", window + n, n + 1));
     assert_eq!(Vec::from_iter(dump.lines().skip(2)), expected);
 }
 
@@ -98,7 +97,7 @@ fn a_depot_and_its_hub_may_lose_their_disks_together() {
     network.await_ready("d1");
     network.log("d1", "t1", 300.0);
     let (d1, values) = state(&network);
-    assert_eq!((&d1["readings"], d1["reset_at"].is_i64(), values), (&json!(2), true, [320.0, 2.0]));
+    assert_eq!((&d1["readings"], d1["reset_at"].is_i64(), values), (&json!(2), true, [320.0, 1.0]));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod damaged_disks;
 mod exactly_once;
+mod long_logs;
 mod lost_disks;
 mod operating;
 mod rows;

@@ -206,8 +206,7 @@ fn a_lost_end_is_listed_in_full_though_a_slow_clock_dates_the_next_reading() {
 
 /// Nothing is left to show how far the log had got.
 #[test]
-#[should_panic(expected = "the range ends before the loss does")]
-fn known_issue_a_cut_ends_early_by_a_slow_clock_if_the_note_of_the_logs_length_is_gone_too() {
+fn a_lost_end_is_listed_in_full_by_a_slow_clock_though_the_note_of_the_logs_length_is_gone_too() {
     lose_a_reading_and_boot_slow(false);
 }
 
