@@ -56,6 +56,10 @@ pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Vec<Cut>> {
     Ok(cuts)
 }
 
+pub fn add(disk: &dyn Disk, cut: Cut) -> io::Result<()> {
+    folder::mark(disk, &name(cut))
+}
+
 pub fn forget(disk: &dyn Disk, cuts: &[Cut]) -> io::Result<()> {
     cuts.iter().try_for_each(|&cut| folder::if_there(disk.remove(&name(cut))).and_then(|()| disk.sync()))
 }

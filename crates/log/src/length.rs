@@ -15,7 +15,7 @@ use crate::names::SegmentId;
 use crate::segment::{Head, MAX_FILE, Segment};
 use crate::{Disk, DiskFile, Fault, copies, cut, folder, frame, mirror};
 
-const NAME: &str = "length";
+pub const NAME: &str = "length";
 /// Its name from the start of a recovery, which may shorten the segment, until any cut is complete.
 const FORMER: &str = "length.former";
 /// No reading is logged longer than this after the time that a power cut would leave in the note. A reboot takes longer, so

@@ -27,6 +27,7 @@ mod recent;
 mod recovery;
 mod repair;
 mod reserve;
+mod rewrite;
 mod scan;
 mod scrub;
 mod sealed;

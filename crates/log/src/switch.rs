@@ -9,7 +9,7 @@ use std::io;
 use crate::{Disk, Fault, folder, recovery};
 
 const LIST: &str = "switch";
-const STAGED: &str = ".new";
+pub const STAGED: &str = ".new";
 
 #[derive(Default)]
 pub struct Switch {

@@ -145,6 +145,13 @@ impl DiskLog {
         (self.note, self.unsaved_totals) = (note.or(self.note.take()), totals);
     }
 
+    /// Records damage that this log's own files do not show. It needs no room.
+    pub fn note_cut(&mut self, after: Time, to: Time) -> io::Result<()> {
+        let new = Cut { after, to, is_open: false };
+        let Err(place) = self.cuts.binary_search(&new) else { return Ok(()) };
+        cut::add(&*self.synced.disk, new).map(|()| self.cuts.insert(place, new))
+    }
+
     /// The log as it is now, for reading on another thread.
     pub fn reader(&self) -> Reader {
         self.synced.clone()

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Fleet, Time, Version};
-use tiertrack_root::{Change, Command, Outcome, Reached, State};
+use serde::Deserialize;
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::message::CohortId;
+use tiertrack_query::{Cell, DepotId, Fleet, Time, Version};
+use tiertrack_root::{Change, Command, Outcome, Reached, Remnant, State};
 
 use crate::{Error, Release, Value, first_release};
 
@@ -30,13 +33,39 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     if release == Release::V0_1 {
         return first_release::state(&snapshot[1..]);
     }
-    let mut state = release.decode("State", &snapshot[1..])?.read::<State>()?;
-
+    let stored = release.decode("State", &snapshot[1..])?;
+    let remnants = read_remnants(stored.copy("remnants")?);
+    let earlier = stored.copy::<BTreeMap<u64, _>>("holds.remnants")?.into_iter();
+    let earlier = earlier.map(|(version, all)| (version, read_remnants(all))).collect();
+    let mut state = stored.read::<State>()?;
     if release == Release::V0_2 {
         state.keep_excursion_ids();
     }
     state.begin_history();
-    Ok(state.rederived())
+    let mut state = state.rederived();
+    state.hold_remnants(&remnants, &earlier);
+    Ok(state)
+}
+
+#[derive(Deserialize)]
+struct StoredRemnant {
+    depot: DepotId,
+    cohort: Option<CohortId>,
+    cursor: Cursor,
+    withheld: Withheld,
+}
+
+#[derive(Deserialize)]
+struct Withheld {
+    #[serde(rename = "until")]
+    _until: Time,
+    cells: Vec<(Cell, Cell)>,
+}
+
+fn read_remnants(stored: Vec<StoredRemnant>) -> Vec<Remnant> {
+    let read =
+        |StoredRemnant { depot, cohort, cursor, withheld }| Remnant { depot, cohort, cursor, withheld: withheld.cells };
+    stored.into_iter().map(read).collect()
 }
 
 /// Makes a state from a root's snapshot and the entries after it. What hubs said in those is left out, since this release

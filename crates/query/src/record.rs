@@ -79,6 +79,8 @@ pub enum Record {
     NewRoots { id: u64, shared: Version },
     /// Another disk had the log up to this log time. Whatever else it had, and no other holds, is gone.
     Reset { at: Time },
+    /// In a migrated log, it keeps the place of a reading that did not count.
+    Void,
 }
 
 /// Why a reading is pending.

@@ -42,7 +42,7 @@ pub use self::state::alarms::{
     ALARM_MEMORY, AlarmRecord, Alarms, Breach, Description, Episode, RowName, Side, Subject, Trouble, Verdicts,
 };
 pub use self::state::alerts::{Account, Alert, AlertId, Cause};
-pub use self::state::assembly::{CohortParts, DepotParts, Parts};
+pub use self::state::assembly::{CohortParts, DepotParts, Parts, Remnant};
 pub use self::state::backlog::WindowRun;
 pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;

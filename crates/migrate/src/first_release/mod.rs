@@ -13,6 +13,7 @@ use tiertrack_root::{CohortParts, DepotParts, Parts, State};
 
 use self::format4 as old;
 use crate::Error;
+use crate::depot::mark_of_cursor;
 
 pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     let old: old::State = postcard::from_bytes(snapshot).map_err(Error::new)?;
@@ -75,7 +76,10 @@ fn span(old::Span { low, high, count }: old::Span) -> Span {
 }
 
 fn cursor(old::Cursor { time, version, readings, newest, mark, floor, freshness }: old::Cursor) -> Cursor {
-    let (mark, broke_at) = (mark.map(|(count, boot)| Mark { count, boot }), (floor.0 >= 0).then_some(floor.0));
+    let (mark, broke_at) = (
+        Some(mark_of_cursor(mark.map(|(count, boot)| Mark { count, boot }), floor.0, None)),
+        (floor.0 >= 0).then_some(floor.0),
+    );
     Cursor { time, version, readings, newest, mark, broke_at, freshness: FreshnessLimit(freshness), ..Cursor::START }
 }
 

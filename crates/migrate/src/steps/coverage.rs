@@ -1,8 +1,9 @@
 //! Cursors, and what the roots keep of each depot's log and of who holds its place.
 
-use tiertrack_query::{Time, Version};
+use tiertrack_query::{Mark, Time, Version};
 
 use super::{Step, Steps};
+use crate::depot::{mark_of_cursor, new_mark};
 use crate::{Error, Value};
 
 pub const STEPS: Steps = &[
@@ -26,9 +27,15 @@ fn vacate(ownership: &mut Value) -> Result<(), Error> {
     Ok(())
 }
 
+/// It also lends the cursor the `last_mark` before its floor.
 fn move_reset_to_cursor(depot: &mut Value) -> Result<(), Error> {
     let reset_at: Option<Time> = depot.copy("losses.reset_at")?;
     depot.set("reported.cursor.reset_at", reset_at)?;
+    if let Some(era) = depot.get("chronicle.past")?.items().last() {
+        let (marks, floor): (Vec<(Mark, Time)>, _) = (era.copy("marks")?, era.copy("floor.logged_at")?);
+        let last = marks.last().map(|&(mark, _)| new_mark(mark, floor));
+        depot.set("reported.cursor.last_mark", last.map(|it| Value::from_iter([it.count, it.boot])))?;
+    }
     // Release 0.2.0 kept no list of them.
     if depot.get("losses.last_words")?.items().next().is_none() {
         let forgotten: Vec<(Version, Time)> = depot.copy("losses.forgotten")?;
@@ -42,6 +49,9 @@ fn move_reset_to_cursor(depot: &mut Value) -> Result<(), Error> {
 fn break_at_floor(cursor: &mut Value) -> Result<(), Error> {
     let floor: Time = cursor.copy("floor.logged_at")?;
     cursor.set("broke_at", (floor >= 0).then_some(floor))?;
+    let mark = cursor.take("last_mark").map_or(Ok(None), Value::read)?;
+    let Mark { count, boot } = mark_of_cursor(cursor.copy("mark")?, floor, mark);
+    cursor.set("mark", Value::record([("count", count.into()), ("boot", boot.into())]))?;
     cursor.set("damaged_files", cursor.get("losses.damaged_files")?.clone())
 }
 

@@ -4,10 +4,13 @@
 //! the ledger. Every cohort is an orphan, just as if its hub had died, so depots are adopted and carry on from their cursors
 //! in the usual way. A row that is too wide to show is held, like any other. Alarms whose cause remains are raised again.
 
+mod remnants;
+
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::{Cursor, Silent, Token, Tuning};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Span, Time, Version};
 
+pub use self::remnants::Remnant;
 use super::State;
 use super::access::Access;
 use super::loss_history::LossHistory;

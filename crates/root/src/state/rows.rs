@@ -63,6 +63,21 @@ impl Holds {
         self.before_sensors.get(&depot)?.iter().rev().find(|it| it.version < added).map(|it| it.time)
     }
 
+    /// Changes how far held rows cover some depots, given each one's cell and version. It takes new versions after `last`, and
+    /// returns the last of those.
+    pub fn restate_coverage(&mut self, mut last: u64, changes: impl Fn(Cell, u64) -> Vec<(DepotId, Covered)>) -> u64 {
+        for (key, (_, version)) in &mut self.rows {
+            let changes = changes(key.id, *version);
+            if !changes.is_empty() {
+                let mut coverage = self.coverage[version].clone();
+                changes.into_iter().for_each(|(depot, covered)| coverage[depot as usize] = covered);
+                (last, *version) = (last + 1, last + 1);
+                self.coverage.insert(last, coverage);
+            }
+        }
+        last
+    }
+
     /// The version of the earliest range that this row is in.
     fn held_for_good(&self, key: Key<Cell>) -> Option<u64> {
         let (window, ranges) = (key.window?, self.ranges.get(&key.id)?);

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use tiertrack_log::DiskLog;
 
 use super::launch::Folder;
 use super::operator::ClientArgs;
@@ -104,9 +103,7 @@ fn entries(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
 fn convert_node(folder: &Path, kind: Kind, as_restore: bool) -> anyhow::Result<()> {
     let converted = match kind {
         Kind::Root => root::convert(folder, as_restore),
-        Kind::Depot => {
-            DiskLog::open(folder).and_then(|mut log| tiertrack_migrate::depot::convert(&mut log)).map_err(Into::into)
-        }
+        Kind::Depot => tiertrack_migrate::depot::open(folder).map(|(_, was_older)| was_older).map_err(Into::into),
         Kind::Nothing => return Ok(()),
     };
     // Whatever was written is the node's to use, even if the rest failed.

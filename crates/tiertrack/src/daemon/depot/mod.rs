@@ -30,7 +30,6 @@ use std::{fs, thread};
 
 use anyhow::{Context, bail};
 use tiertrack_depot::{Config, Depot};
-use tiertrack_log::DiskLog;
 use tiertrack_protocol::Route;
 use tiertrack_protocol::enrolment::Reply;
 use tiertrack_query::Millis;
@@ -79,8 +78,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         look_back: Default::default(),
     };
     refuse_anothers_folder(&node.data, &node.name)?;
-    let log = crate::predecessor::outwait(|| DiskLog::open(&node.data));
-    let log = log.and_then(|mut log| tiertrack_migrate::depot::convert(&mut log).map(|_| log));
+    let log = crate::predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)).map(|(log, _)| log);
     let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
     if broker.is_some() {

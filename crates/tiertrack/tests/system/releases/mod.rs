@@ -5,6 +5,7 @@
 //! sample of a new release.
 
 mod early_package;
+mod harm;
 mod killed;
 mod network;
 mod network_recording;
