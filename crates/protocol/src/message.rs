@@ -540,7 +540,7 @@ pub enum RootToHub {
     Relayed(DepotId, Relayed, Option<Box<CoveredLog>>),
 }
 
-/// Asks for a retired depot's exact values at its last cursor.
+/// Asks for the exact values of a depot that is retired or absent, at its last cursor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WantValues {
     pub name: String,

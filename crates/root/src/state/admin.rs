@@ -128,7 +128,8 @@ impl State {
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_addresses(&diff.hubs_readdressed);
-                return (format!("applied a fleet: {}", json(&diff)), Outcome::Fleet(diff.into()));
+                let what = json(&diff).replace(r#""moved_at":null,"#, "");
+                return (format!("applied a fleet: {what}"), Outcome::Fleet(diff.into()));
             }
             Act::PutQuery { name, text, .. } => {
                 let (id, query) = self.catalog.query(name).expect("it has just been put");

@@ -45,7 +45,7 @@ pub(crate) struct Depot {
     pub uncounted: Option<(Time, Time)>,
     /// The time of a cursor at which it has said that its values cannot be worked out.
     pub breaks_at: Option<Time>,
-    /// When a hub was last asked for its values, and how many have been since it was retired.
+    /// When a hub was last asked for its values, and how many have been asked in vain.
     pub values_asked: Option<(Mono, u32)>,
     /// While it is retired.
     pub last_values: Option<Shared<LastValues>>,

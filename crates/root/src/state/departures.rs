@@ -3,19 +3,23 @@
 //! A depot breaks when nobody in reach holds the log that its values at the cursor depend on. They are then dropped, and in the same
 //! command its cursor moves on to one at which it has none. So no other disk, though it has that log, can subtract them again.
 //!
-//! Only a hub can part a depot's values from its cohort's. If that hub is gone, the depot waits for the rest of the cohort to be adopted. A
-//! retired one seldom has to, since any hub can work out its exact values from a copy of its log. Those also let its last windows settle.
+//! Its values must first be parted from its cohort's. Its hub does that by parking it. If that hub is gone, any other can work out a
+//! depot's exact values from a copy of its log: those of a retired depot, which also lets its last windows settle, or else those of
+//! each absent neighbour. Failing that, it waits for the neighbours to be adopted.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::message::{CohortId, RootToHub, WantValues};
-use tiertrack_protocol::timing::{VALUES_RETRY, VALUES_WAIT};
+use tiertrack_protocol::timing::{STALE_AFTER, VALUES_RETRY, VALUES_WAIT};
 use tiertrack_protocol::validate::has_few_windows;
 use tiertrack_protocol::{DepotConfig, Digest, Intervals, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
 
 use super::State;
+
+/// Each ask carries a config, so they are spaced further and further apart, up to so many times [`VALUES_RETRY`].
+const MOST_BACKOFF: u32 = 20;
 
 /// What a retired depot had in the answers. If it is brought back, so is this, and it carries on as if it had been away.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +52,8 @@ impl State {
     /// Has hubs park the depots that are departing, and lets go each cohort that has no others.
     pub(super) fn release_departing(&mut self) {
         let departing = self.departing();
-        departing.iter().for_each(|&depot| self.ask_for_values(depot));
+        let wanted = Vec::from_iter(departing.iter().flat_map(|&depot| self.values_wanted_for(depot)));
+        wanted.into_iter().for_each(|depot| self.ask_for_values(depot));
         for &depot in &departing {
             let Some(id) = self.depots[depot as usize].cohort else {
                 if self.is_departing(depot) {
@@ -67,15 +72,31 @@ impl State {
         }
     }
 
-    /// Asks the hubs in turn for a retired depot's exact values, unless its own hub is about to give them or they are known.
+    /// The depots whose exact values would let this departing one go, or go with exact windows.
+    fn values_wanted_for(&self, id: DepotId) -> Vec<DepotId> {
+        let cohort = self.depots[id as usize].cohort.map(|id| &self.cohorts[&id]);
+        let Some(cohort) = cohort.filter(|it| !self.is_live(it)) else { return Vec::new() };
+        let is_inexact = |(key, span): (Key<Cell>, Span)| key.window.is_some() && span.width() > 0;
+        if cohort.members.len() == 1 && !cohort.intervals.iter().any(is_inexact) {
+            return Vec::new();
+        }
+        let is_retired = self.catalog.depots[id as usize].retired_at.is_some();
+        let may_have_copy = is_retired && (self.depots[id as usize].values_asked.is_none() || self.awaits_values(id));
+        // One that has only lost its hub is about to be adopted.
+        let is_absent = |other: DepotId| self.depots[other as usize].liveness.is_older(self.now, STALE_AFTER);
+        let is_wanted = |&other: &DepotId| match other == id {
+            true => is_retired,
+            false => !may_have_copy && is_absent(other) && !self.is_departing(other),
+        };
+        cohort.members.iter().copied().filter(is_wanted).collect()
+    }
+
+    /// Asks the hubs in turn.
     fn ask_for_values(&mut self, id: DepotId) {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-        let Some(cohort) = depot.cohort.map(|id| &self.cohorts[&id]).filter(|it| !self.is_live(it)) else { return };
-        let is_inexact = |(key, span): (Key<Cell>, Span)| key.window.is_some() && span.width() > 0;
-        let is_due = depot.values_asked.is_none_or(|(at, _)| self.now - at >= VALUES_RETRY);
-        if entry.retired_at.is_none()
-            || !is_due
-            || (cohort.members.len() == 1 && !cohort.intervals.iter().any(is_inexact))
+        if depot
+            .values_asked
+            .is_some_and(|(at, times)| self.now - at < i64::from(times.min(MOST_BACKOFF)) * VALUES_RETRY)
         {
             return;
         }
@@ -94,7 +115,7 @@ impl State {
         self.depots[id as usize].values_asked.is_some_and(|(at, times)| times == 1 && self.now - at < VALUES_WAIT)
     }
 
-    /// Takes a retired depot out of its cohort, as an adoption would, and lets it go.
+    /// Parks a depot, by taking its values out of its cohort as an adoption would.
     pub(super) fn hear_values(&mut self, depot: DepotId, at: (Time, Digest), values: Spans<MeasureNo>) {
         let record = self.depots.get(depot as usize).filter(|it| it.values_asked.is_some());
         let Some(from) = record.and_then(|it| it.cohort).filter(|id| !self.is_live(&self.cohorts[id])) else { return };
@@ -117,7 +138,8 @@ impl State {
         let remaining = self.drop_residue(from);
         self.close_accounts(from, &remaining);
         self.fence(from);
-        self.dissolve(to);
+        self.depots[depot as usize].values_asked = None;
+        self.release_departing();
     }
 
     /// The depots that cannot depart, each with the absent depots that it is waiting for.

@@ -143,7 +143,7 @@ impl State {
             self.placement.adopted(depot, hub);
             let opened_at = self.witnessed_at(hub);
             let depot = &mut self.depots[depot as usize];
-            depot.breaks_at = None;
+            (depot.breaks_at, depot.values_asked) = (None, None);
             depot.ownership.adopted(opened_at);
             // Its first report is due as soon as its hub has heard of this, and not a beat later.
             let head_start = self.tuning.depot_overdue() - 2 * GATHER;

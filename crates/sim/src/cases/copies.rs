@@ -1,4 +1,4 @@
-//! Copies of a depot that is connected, but is not confirming in. The simulation fails as soon as a copy is welcomed.
+//! Two processes with one depot's key, and which of them has its place.
 
 use super::budget::{costly, network_of};
 use super::{HOME, after, calm, network};
@@ -7,7 +7,14 @@ use crate::net::Host;
 use crate::plan::Plan;
 use crate::roster::Node;
 use crate::sensors::Temper;
+use crate::trial::come_to_rest;
 use crate::world::World;
+
+/// Whether the original has the place.
+fn is_reporting(world: &World, depot: usize) -> bool {
+    let site = &world.sites[depot];
+    site.process.as_ref().unwrap().status(site.clock.now(world.now)).hub.is_some()
+}
 
 /// Runs a copy of the first depot for a while, and waits for the alarm.
 fn copy_raises_alarm(world: &mut World, runs_for: i64) -> bool {
@@ -37,15 +44,18 @@ fn a_copy_does_not_displace_a_depot_that_is_sending_a_backlog() {
         }
         assert!(world.shown.0.sources[0].stale, "the backlog has gone too quickly");
         assert!(copy_raises_alarm(&mut world, 20_000), "{hubs} hubs");
+        assert_eq!(world.shown.0.sources[0].reset_at, None);
     }
 }
 
 #[test]
-fn a_copy_does_not_displace_a_depot_whose_disk_is_full() {
+fn a_copy_costs_a_depot_nothing_though_its_disk_is_full() {
     let mut world = network(2, 2);
     after(&mut world, Action::Backup { depot: 0 }, 5000);
     after(&mut world, Action::FillDisk { depot: 0 }, 30_000);
     assert!(copy_raises_alarm(&mut world, 60_000));
+    after(&mut world, Action::Heal, 0);
+    come_to_rest(&mut world).unwrap();
 }
 
 /// The hub speaks far less often than the copy runs.
@@ -60,7 +70,7 @@ fn a_copy_that_runs_briefly_raises_an_alarm_however_short_the_budget() {
 
 /// Their hub has died, and the one that they have gone to takes minutes to say so and adopt them.
 #[test]
-fn a_copy_does_not_displace_a_depot_however_long_its_move_waits_for_budget() {
+fn a_copy_costs_no_reading_however_long_its_move_waits_for_budget() {
     for wait in [0, 30_000, 60_000] {
         let mut world = network_of(2, 60, 1000, Temper::Walk, costly());
         while world.sites.iter().any(|site| !site.process.as_ref().unwrap().is_admitted()) {
@@ -72,7 +82,6 @@ fn a_copy_does_not_displace_a_depot_however_long_its_move_waits_for_budget() {
     }
 }
 
-/// Neither has logged anything, so only the order in which they started tells the original from the copy.
 #[test]
 fn a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switched_off() {
     for has_asked in [false, true] {
@@ -88,9 +97,8 @@ fn a_depot_with_no_readings_gets_its_place_back_from_a_copy_that_has_been_switch
     }
 }
 
-/// Its note is from before the restore, but it is the restored roots that have refused it, and that now admit it.
 #[test]
-fn a_depot_that_restored_roots_took_for_the_copy_does_not_shut_itself_out() {
+fn a_depot_that_restored_roots_have_refused_gets_its_place_back() {
     let mut world = World::new(Plan::quiet(&[2], 0, Default::default()), false).unwrap();
     world.run_for(20_000).unwrap();
     after(&mut world, Action::BackupRoots, 5000);
@@ -125,15 +133,14 @@ fn a_dead_holder_gives_way_while_its_hub_is_throttled() {
     after(&mut world, Action::cut(node, Some(HOME)), 0);
     after(&mut world, Action::Unplug { node }, 0);
     after(&mut world, Action::Start { node }, 0);
-    while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+    while !is_reporting(&world, 0) {
         world.run_for(500).unwrap();
     }
     assert!(world.shown.0.time - time < 40_000, "after {} ms", world.shown.0.time - time);
 }
 
-/// The copy remembers that it is one, so it takes no welcome from restored roots, which have forgotten that.
 #[test]
-fn a_copy_that_takes_no_welcome_does_not_keep_the_place_that_restored_roots_have_given_it() {
+fn a_copy_does_not_keep_the_place_that_restored_roots_have_given_it() {
     let (mut world, node) = (network(2, 1), Node::Depot(0));
     after(&mut world, Action::BackupRoots, 5000);
     after(&mut world, Action::StartCopy { depot: 0 }, 40_000);
@@ -142,7 +149,7 @@ fn a_copy_that_takes_no_welcome_does_not_keep_the_place_that_restored_roots_have
     after(&mut world, Action::Kill { node }, 0);
     after(&mut world, Action::Mend { node: Node::Copy(0) }, 20_000);
     after(&mut world, Action::Start { node }, 45_000);
-    assert!(!world.shown.0.sources[0].stale);
+    assert!(!world.shown.0.sources[0].stale && is_reporting(&world, 0));
 }
 
 /// The root gives the place to a copy while the depot is cut off, and its word of that is lost with the hub's link.
@@ -175,17 +182,16 @@ fn a_dead_holder_that_was_being_moved_gives_way_while_the_budget_is_short() {
         after(&mut world, failure, 8000);
         after(&mut world, Action::Start { node: HOME }, 0);
         after(&mut world, Action::Start { node }, 0);
-        while world.sites[0].process.as_ref().unwrap().status(world.sites[0].clock.now(world.now)).hub.is_none() {
+        while !is_reporting(&world, 0) {
             world.run_for(500).unwrap();
         }
         assert!(world.now - died_at < 45_000, "after {} ms", world.now - died_at);
     }
 }
 
-/// The last report of the process that died is resent by its kernel, and reaches the hub just before the next would have been reset.
+/// The last report of the process that died is resent by its kernel, and reaches the hub while the next is rebuilding.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_dead_processs_last_report_that_comes_very_late_delays_a_reset() {
+fn a_dead_processs_last_report_that_comes_very_late_keeps_no_new_disk_stale() {
     let offs = |mended| (3000..11_000).step_by(400).map(move |off| (off, mended));
     for (off, mended) in (16_000..22_000).step_by(400).flat_map(offs) {
         let (mut world, node) = (network(6, 1), Node::Depot(0));
@@ -197,7 +203,7 @@ fn known_issue_a_dead_processs_last_report_that_comes_very_late_delays_a_reset()
     }
 }
 
-/// The second depot's log has been trimmed past the roots' backup, so it will be reset if they are restored.
+/// The second depot's log has been trimmed past the roots' backup, so it must fetch that if they are restored.
 fn trimmed_past_a_backup() -> World {
     let mut world = World::new(Plan { retention: 0, ..calm(1, 2) }, false).unwrap();
     world.run_for(20_000).unwrap();
@@ -205,9 +211,9 @@ fn trimmed_past_a_backup() -> World {
     world
 }
 
-fn restore_and_reset(world: &mut World) {
+fn restore_roots(world: &mut World) {
     after(world, Action::RestoreRoots, 40_000);
-    assert!(world.shown.0.sources[1].reset_at.is_some());
+    assert!(!world.shown.0.sources[1].stale && world.shown.0.sources[1].broke_at.is_none());
 }
 
 fn run_a_copy(world: &mut World) {
@@ -215,42 +221,75 @@ fn run_a_copy(world: &mut World) {
     assert_eq!(world.control.state.copied_depots().count(), 1);
 }
 
+/// The copy has its place meanwhile.
 fn pause_the_original(world: &mut World) {
     let node = Node::Depot(1);
     world.act(Action::Pause { node }).and_then(|()| world.run_for(60_000)).unwrap_or_else(|error| panic!("{error:#}"));
     after(world, Action::Start { node }, 120_000);
-    assert!(!world.shown.0.sources[1].stale);
+    assert!(!world.shown.0.sources[1].stale && is_reporting(world, 1));
+    come_to_rest(world).unwrap();
+    assert_eq!((world.shown.0.sources[1].broke_at, world.shown.0.sources[1].pending), (None, 0));
 }
 
 #[test]
-fn a_copy_stays_out_after_a_depot_has_been_reset_with_the_disk_that_it_had() {
+fn a_copy_costs_nothing_after_its_depot_has_fetched_what_it_had_trimmed() {
     let mut world = trimmed_past_a_backup();
-    restore_and_reset(&mut world);
+    restore_roots(&mut world);
     run_a_copy(&mut world);
     pause_the_original(&mut world);
 }
 
 /// The restored roots have never heard of either process.
 #[test]
-fn a_copy_that_was_refused_before_a_restore_stays_out_though_that_resets_its_depot() {
+fn a_copy_that_was_refused_before_a_restore_costs_nothing_after_it() {
     for phase in (0..5000).step_by(1000) {
         let mut world = trimmed_past_a_backup();
         after(&mut world, Action::Reboot { depot: 1, error: 0 }, 40_000);
         run_a_copy(&mut world);
         after(&mut world, Action::cut(Node::Copy(1), None), phase);
-        restore_and_reset(&mut world);
+        restore_roots(&mut world);
         after(&mut world, Action::Mend { node: Node::Copy(1) }, 40_000);
         pause_the_original(&mut world);
     }
 }
 
-/// The roots see just the same if a spare has taken over, and the real depot is then switched on.
 #[test]
-#[should_panic(expected = "a reset without a lost disk")]
-fn known_issue_a_copy_that_starts_soon_after_a_reset_is_kept_out_only_briefly() {
+fn a_copy_that_starts_soon_after_a_lost_disk_costs_nothing() {
     let mut world = network(1, 2);
     after(&mut world, Action::Wipe { depot: 1 }, 0);
     after(&mut world, Action::Start { node: Node::Depot(1) }, 60_000);
     run_a_copy(&mut world);
     pause_the_original(&mut world);
+}
+
+/// For each second, whether the original has the place.
+fn places(world: &mut World, seconds: usize) -> Vec<bool> {
+    (0..seconds).map(|_| world.run_for(1000).map(|()| is_reporting(world, 1)).unwrap()).collect()
+}
+
+fn longest_turn(places: &[bool], of_original: bool) -> usize {
+    places.chunk_by(bool::eq).filter(|turn| turn[0] == of_original).map(<[bool]>::len).max().unwrap_or(0)
+}
+
+#[test]
+fn a_depot_and_a_copy_that_are_both_sent_readings_take_turns_and_all_count() {
+    let mut world = network(2, 2);
+    run_a_copy(&mut world);
+    after(&mut world, Action::FeedCopy { depot: 1 }, 0);
+    let places = places(&mut world, 600);
+    for of_original in [false, true] {
+        assert!((60..80).contains(&longest_turn(&places, of_original)), "{}", longest_turn(&places, of_original));
+    }
+    assert_eq!(world.control.state.copied_depots().count(), 1);
+    come_to_rest(&mut world).unwrap();
+    assert_eq!((world.shown.0.sources[1].broke_at, world.shown.0.sources[1].pending), (None, 0));
+}
+
+#[test]
+fn a_copy_that_is_sent_nothing_has_one_short_turn() {
+    let mut world = network(2, 2);
+    after(&mut world, Action::StartCopy { depot: 1 }, 0);
+    let places = places(&mut world, 600);
+    let without = places.iter().filter(|has_place| !**has_place).count();
+    assert!((1..30).contains(&without) && longest_turn(&places, false) == without, "{without} s");
 }

@@ -4,6 +4,7 @@
 //! A test whose name begins with `known_issue_` is of a bug that is still open. It ends by asserting what is promised, and is expected
 //! to fail just there. Once its bug is fixed, take away its `should_panic`, its prefix and its file in `docs/known-issues`.
 
+mod absent_neighbours;
 mod answers;
 mod archive;
 mod backlogs;
@@ -16,6 +17,7 @@ mod corrections;
 mod cuts;
 mod damage;
 mod depot_clocks;
+mod displacements;
 mod fixtures;
 mod freshness;
 mod full_disks;
@@ -32,7 +34,6 @@ mod old_labels;
 mod overloads;
 mod pending;
 mod rebuilds;
-mod remnants;
 mod resets;
 mod restarts;
 mod restores;
@@ -45,7 +46,6 @@ mod slow_copies;
 mod storage;
 mod strays;
 mod survivors;
-mod tallies;
 mod traces;
 
 use std::collections::BTreeMap;

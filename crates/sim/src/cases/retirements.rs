@@ -6,10 +6,9 @@ use crate::action::Action;
 use crate::question::{Bound, Question};
 use crate::roster::Node;
 
-/// The root has only an interval for the hub's depots together. Which part was this depot's, only its disk and that hub knew.
+/// The root has only an interval for the hub's depots together. A copy of its log shows which part was this depot's.
 #[test]
-#[should_panic(expected = "a window never settles")]
-fn known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it() {
+fn a_retired_depots_last_window_settles_though_its_hub_failed_with_it() {
     for phase in (0..30_000).step_by(5000) {
         let mut world = running(plan());
         let time = world.control.time(world.now);
@@ -25,10 +24,8 @@ fn known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_wi
     }
 }
 
-/// Only the era before the last reset is recounted.
 #[test]
-#[should_panic(expected = "a row is held for good")]
-fn known_issue_a_depot_that_is_brought_back_twice_holds_a_new_querys_window_that_it_had_read_into() {
+fn a_depot_that_is_brought_back_twice_makes_up_a_new_querys_window_that_it_had_read_into() {
     let mut world = hushed(plan());
     read(&mut world, 59_000, 1, 3000);
     let (retire, back) = (Action::Retire { node: DEPOT }, Action::BringBack { node: DEPOT });
@@ -40,22 +37,22 @@ fn known_issue_a_depot_that_is_brought_back_twice_holds_a_new_querys_window_that
     assert!(all_rows(&mut world, 1).iter().all(|row| !row.held), "a row is held for good");
 }
 
-/// It is reset as it is brought back. The query comes before that or after, and the reading's window is open then or has ended.
+/// The query comes before that or after, and the reading's window is open then or has ended.
 #[test]
 fn a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_into() {
     const BACK: Action = Action::BringBack { node: DEPOT };
     let restart = [(Action::Kill { node: HUB }, 1000), (Action::Start { node: HUB }, 0)];
     const HUB: Node = Node::Hub(0);
-    let cases: [(&[_], &[_], bool); 7] = [
-        (&[], &[(BACK, 0)], false),
-        (&[], &[(MEND, 60_000), (BACK, 0)], false),
-        (&[(BACK, 12_000)], &[], false),
-        (&[], &[(BACK, 12_000), restart[0], restart[1]], false),
-        (&[], &[(BACK, 12_000), (Action::Kill { node: DEPOT }, 1000), (START, 0)], false),
-        (&[], &[(BACK, 50_000), (Action::Retire { node: DEPOT }, 15_000), (BACK, 0)], false),
-        (&[], &[(WIPE, 0), (BACK, 0), (START, 0)], true),
+    let cases: [(&[_], &[_]); 7] = [
+        (&[], &[(BACK, 0)]),
+        (&[], &[(MEND, 60_000), (BACK, 0)]),
+        (&[(BACK, 12_000)], &[]),
+        (&[], &[(BACK, 12_000), restart[0], restart[1]]),
+        (&[], &[(BACK, 12_000), (Action::Kill { node: DEPOT }, 1000), (START, 0)]),
+        (&[], &[(BACK, 50_000), (Action::Retire { node: DEPOT }, 15_000), (BACK, 0)]),
+        (&[], &[(WIPE, 0), (BACK, 0), (START, 0)]),
     ];
-    for (case, (before, afterwards, is_held)) in cases.into_iter().enumerate() {
+    for (case, (before, afterwards)) in cases.into_iter().enumerate() {
         let mut world = hushed(plan());
         read(&mut world, 50_000, 1, 5000);
         after(&mut world, Action::Retire { node: DEPOT }, 15_000);
@@ -66,7 +63,7 @@ fn a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_in
         play(&mut world, afterwards);
         world.run_for(120_000).unwrap();
         let rows = all_rows(&mut world, 1);
-        assert_eq!(rows.iter().any(|row| row.held), is_held, "case {case}");
-        assert_eq!(rows.iter().filter_map(|row| row.value).sum::<f64>(), f64::from(!is_held), "case {case}");
+        assert!(rows.iter().all(|row| !row.held), "case {case}");
+        assert_eq!(rows.iter().filter_map(|row| row.value).sum::<f64>(), 1.0, "case {case}");
     }
 }

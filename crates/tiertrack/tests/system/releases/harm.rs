@@ -79,7 +79,6 @@ fn depots_that_an_earlier_release_had_reset_or_mended_carry_on_and_count_nothing
             serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
         let mut network = Network::start_with(|fleet| write_fleet(fleet, &DEPOTS), &["--no-sensors"]);
         HUBS.into_iter().chain(DEPOTS).chain(["r1"]).for_each(|node| network.wipe(node));
-        fs::remove_dir_all(network.folder().path().join("archive")).ok();
         migrate_backup(&network, &sample);
         DEPOTS.into_iter().for_each(|depot| copy(&sample.join(depot), &network.node(depot).data));
         network.token = token;

@@ -1,6 +1,7 @@
 //! Plans in which another disk counts readings in a depot's place, and the depot returns with some of the same.
 
 use tiertrack_protocol::answers::Source;
+use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::{Millis, Reading, Time};
 
 use super::budget::{costly, network_of};
@@ -60,29 +61,23 @@ fn all_that_a_depot_logged_between_the_readings_of_a_copy_counts_once_and_what_b
 }
 
 #[test]
-fn a_reading_is_in_doubt_and_is_not_archived_if_a_copy_counted_another_value_for_its_time() {
+fn a_reading_is_in_conflict_if_a_copy_counted_another_value_for_its_time() {
     let mut world = displaced(false, &[vec![2, 3]], 1000);
     let source = at_rest(&mut world);
-    assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (11, 1, 2), "{source:?}");
+    assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (11, 0, 0), "{source:?}");
+    assert_eq!(source.rejecting, [Reason::Conflict]);
 }
 
 #[test]
-fn a_tally_that_ends_early_still_settles_what_is_older_than_its_end() {
-    let mut world = displaced(false, &[vec![2, 6], Vec::from_iter(9..30_000)], 9000);
-    let source = at_rest(&mut world);
-    assert_eq!((source.readings, source.lost.len()), (7 + 29_991, 1), "{source:?}");
+fn a_depots_readings_count_among_however_many_a_copy_has_counted() {
+    for batches in [vec![vec![2, 6], Vec::from_iter(9..30_000)], vec![[2].into_iter().chain(4..30_000).collect()]] {
+        let source = at_rest(&mut displaced(false, &batches, 9000));
+        assert_eq!((source.readings, source.pending, source.lost.len()), (30_000, 0, 0), "{source:?}");
+    }
 }
 
-/// A tally has room for 20,000 readings.
-#[test]
-#[should_panic(expected = "a reading is in doubt")]
-fn known_issue_a_depot_doubts_its_readings_among_those_that_a_copy_counted_after_its_tally() {
-    let mut world = displaced(false, &[[2].into_iter().chain(4..30_000).collect()], 9000);
-    let source = at_rest(&mut world);
-    assert!(source.readings == 30_000, "a reading is in doubt: {source:?}");
-}
-
-/// The depot, which has no tally, counts three batches while the archive is away and no hub has room. An old copy is then sent those with these numbers.
+/// The depot counts three batches while the archive is away and no hub has room, so they are a hole for the old copy that is put in its
+/// place. That is then sent those with these numbers.
 fn sent_again(numbers: &[i64], value: i64, meanwhile: &[(Action, Millis)]) -> World {
     sent_again_in_part(numbers, (value, 3), meanwhile)
 }
@@ -111,12 +106,20 @@ fn sent_again_in_part(numbers: &[i64], (value, count): (i64, usize), meanwhile: 
     world
 }
 
+/// Nine have counted in the hole, and so many are pending.
+#[track_caller]
+fn assert_pending(world: &mut World, pending: u32) {
+    let source = at_rest(world);
+    assert_eq!((source.readings, source.pending, source.lost.len()), (9, pending, 0), "{source:?}");
+    assert!(source.hole.is_some() && source.broke_at.is_some(), "{source:?}");
+}
+
 #[test]
-fn an_old_copy_archives_what_it_is_sent_again() {
-    for (numbers, off_for, unstored) in [(&[0, 1, 2][..], 0, 0), (&[0, 2], 0, 3), (&[1, 2], 100_000, 3)] {
-        let mut world = sent_again(numbers, 9000, &[(CUT, off_for)]);
-        let source = at_rest(&mut world);
-        assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (9, 1, unstored), "{source:?}");
+fn what_an_old_copy_is_sent_again_from_a_hole_is_pending_whatever_its_value() {
+    for (numbers, value, off_for) in
+        [(&[0, 1, 2][..], 9000, 0), (&[0, 2], 9000, 0), (&[1, 2], 9000, 100_000), (&[0, 1, 2], 1000, 0)]
+    {
+        assert_pending(&mut sent_again(numbers, value, &[(CUT, off_for)]), 3 * numbers.len() as u32);
     }
 }
 
@@ -134,32 +137,20 @@ fn an_image_from_the_middle_of_a_report_archives_the_rest_of_it_when_it_is_sent_
     assert_eq!((at_rest(&mut world).readings, world.unstored(1)), (2, 0));
 }
 
-#[test]
-fn an_old_copy_does_not_archive_other_values_for_the_times_that_counted() {
-    let mut world = sent_again(&[0, 1, 2], 1000, &[]);
-    let source = at_rest(&mut world);
-    assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (9, 1, 9), "{source:?}");
-}
-
 /// Where the hub stays down, the copy goes to one that was watching it.
 #[test]
-fn an_old_copy_archives_what_it_is_sent_again_though_its_hub_restarts_or_fails() {
+fn what_an_old_copy_is_sent_again_from_a_hole_is_pending_though_its_hub_restarts_or_fails() {
     let restart = [(Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0)];
     for meanwhile in [&restart[..], &restart[..1]] {
         let mut world = sent_again(&[0, 1, 2], 9000, meanwhile);
         after(&mut world, Action::Start { node: HOME }, 0);
-        at_rest(&mut world);
-        assert!(world.unstored(1) == 0, "a reading on the disk is not archived after {meanwhile:?}");
+        assert_pending(&mut world, 9);
     }
 }
 
-/// Only the whole of a report has a sum.
 #[test]
-#[should_panic(expected = "a reading on the disk is not archived")]
-fn known_issue_an_old_copy_that_is_sent_only_part_of_a_report_again_does_not_archive_it() {
-    let mut world = sent_again_in_part(&[0, 1, 2], (9000, 2), &[]);
-    at_rest(&mut world);
-    assert!(world.unstored(1) == 3, "a reading on the disk is not archived");
+fn part_of_a_report_that_is_sent_again_from_a_hole_is_pending() {
+    assert_pending(&mut sent_again_in_part(&[0, 1, 2], (9000, 2), &[]), 6);
 }
 
 /// The depot's own readings are too close together for any rule. The one that damage destroys is the first after the copy's.
@@ -198,16 +189,17 @@ fn excursions_after_a_cool_reading_elsewhere(mut world: World, ages: &[Millis], 
     listed.filter(|(id, _)| id.depot == 1 && id.rule >= 6).map(|(_, it)| it.is_cut).collect()
 }
 
+/// The cool reading is over the rule's time after the warm one.
 #[test]
-fn a_slow_sensors_reading_confirms_no_excursion_if_another_disk_has_counted_a_newer_one() {
-    assert_eq!(excursions_after_a_cool_reading_elsewhere(with_a_rule_for_warmth(Some(60_000)), &[0], MEND), [false; 0]);
+fn a_slow_sensors_run_is_ended_and_confirmed_by_a_reading_that_another_disk_has_counted() {
+    assert_eq!(excursions_after_a_cool_reading_elsewhere(with_a_rule_for_warmth(Some(60_000)), &[0], MEND), [false]);
 }
 
 #[test]
-fn an_excursion_in_an_outage_is_cut_where_another_disk_took_over_even_if_that_has_heard_of_a_relabel() {
+fn an_excursion_in_an_outage_is_ended_by_another_disks_reading_even_if_that_has_heard_of_a_relabel() {
     for meanwhile in [MEND, Action::Relabel { depot: 1, sensor: 0 }] {
         let world = with_a_rule_for_warmth(None);
-        assert_eq!(excursions_after_a_cool_reading_elsewhere(world, &[12_000, 0], meanwhile), [true], "{meanwhile:?}");
+        assert_eq!(excursions_after_a_cool_reading_elsewhere(world, &[12_000, 0], meanwhile), [false], "{meanwhile:?}");
     }
 }
 
@@ -224,47 +216,47 @@ fn an_old_copy_lists_an_excursion_under_old_labels_though_the_roots_have_been_re
     assert_eq!(record.newest_first(None, false).filter(|(id, _)| id.depot == 1 && id.rule >= 6).count(), 1);
 }
 
-/// Whether a copy has moved the depot's cursor after `millis`.
-fn is_counted(world: &mut World, millis: Millis) -> bool {
-    let before = world.control.state.cursor(1).time;
-    after(world, COPY_ON, millis);
-    world.control.state.cursor(1).time != before
+/// An old image of a depot that is cut off runs for long enough to be given its place. The depot then gets that back.
+fn assert_a_passing_copy_costs_nothing(world: &mut World) {
+    play(world, &[(COPY_ON, 11_000), (Action::StopCopy { depot: 1 }, 5000), (Action::Heal, 30_000)]);
+    let source = at_rest(world);
+    assert_eq!((source.broke_at, source.pending, source.lost.len()), (None, 0, 0), "{source:?}");
 }
 
 #[test]
-fn a_copy_that_is_on_for_a_moment_resets_nothing_while_the_budget_is_short() {
+fn a_copy_that_is_on_for_a_moment_costs_nothing_while_the_budget_is_short() {
     let mut world = network_of(2, 60, 4000, Temper::Still, costly());
     play(&mut world, &[(BACKUP, 30_000), (CUT, 60_000)]);
     for (temper, millis) in [(Temper::Wild, 40_000), (Temper::Still, 12_000)] {
         (0..60).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper }, 0));
         world.run_for(millis).unwrap();
     }
-    assert!(!is_counted(&mut world, 11_000));
+    assert_a_passing_copy_costs_nothing(&mut world);
 }
 
 #[test]
-fn a_copy_that_is_on_for_a_moment_resets_nothing_just_after_its_depot_has_restarted() {
+fn a_copy_that_is_on_for_a_moment_costs_nothing_just_after_its_depot_has_restarted() {
     let mut world = network(true);
     play(&mut world, &[(MEND, 10_000), (Action::Kill { node: DEPOT }, 15_000), (START, 5000), (CUT, 8000)]);
-    assert!(!is_counted(&mut world, 11_000));
+    assert_a_passing_copy_costs_nothing(&mut world);
 }
 
 /// The hub sees the depot's link close, and the root is off for most of the silence that follows. With its
 /// neighbour away too, the depot is not parked.
 #[test]
-fn a_copy_that_is_on_for_a_moment_resets_nothing_just_after_the_roots_have_restarted() {
+fn a_copy_that_is_on_for_a_moment_costs_nothing_just_after_the_roots_have_restarted() {
     let (mut world, root) = (network(true), Node::Root(0));
     play(&mut world, &[(MEND, 10_000), (Action::Kill { node: DEPOT }, 100), (CUT, 0), (START, 0)]);
     after(&mut world, Action::cut(Node::Depot(0), None), 0);
     play(&mut world, &[(Action::Kill { node: root }, 10_000), (Action::Start { node: root }, 4000)]);
-    assert!(!is_counted(&mut world, 11_000));
+    assert_a_passing_copy_costs_nothing(&mut world);
 }
 
 #[test]
-fn a_copy_that_is_on_for_a_moment_is_not_counted_by_restored_roots_that_it_fits() {
+fn a_copy_that_is_on_for_a_moment_costs_nothing_though_it_fits_restored_roots() {
     let mut world = network(true);
     play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 0), (CUT, 0), (Action::RestoreRoots, 30_000)]);
-    assert!(!is_counted(&mut world, 11_000));
+    assert_a_passing_copy_costs_nothing(&mut world);
 }
 
 /// The second process asks through a hub whose words take long, and the root refuses it when it has long been dead.
@@ -276,9 +268,8 @@ fn a_depot_that_restarts_twice_behind_a_slow_link_is_not_named_as_copied() {
     play(&mut world, &[(slow, 3000), (reboot, 500), (reboot, 30_000)]);
 }
 
-/// The first batch costs more to name than a hub can save up. The second would fit.
 #[test]
-fn a_tally_that_was_cut_short_is_not_passed_on_after_the_depots_next_opening() {
+fn a_new_disks_readings_cost_the_root_no_more_than_any_others() {
     let mut world = network(false);
     send(&mut world, 0, [0]);
     play(&mut world, &[(MEND, 10_000), (Action::Wipe { depot: 1 }, 0), (START, 60_000)]);
@@ -293,5 +284,5 @@ fn a_tally_that_was_cut_short_is_not_passed_on_after_the_depots_next_opening() {
     world.run_for(10_000).unwrap();
     assert_eq!(world.shown.0.sources[1].readings, 6901);
     let rise = world.ingress.percent(world.now) - before;
-    assert!(rise < 3.0, "a list is passed on for nothing: {rise}% of the limit");
+    assert!(rise < 3.0, "they have taken: {rise}% of the limit");
 }
