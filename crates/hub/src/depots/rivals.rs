@@ -15,7 +15,7 @@ use crate::Hub;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubToDepot, HubToRoot, ProcessId};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{ANSWER, GIVE_UP, HUB_DOUBTED, OWNER_HOLD};
+use tiertrack_protocol::timing::{ANSWER, HUB_DOUBTED, OWNER_HOLD};
 
 /// The most pairs that wait to be told. Any more are told once there is room, if they are still running.
 const MOST_PAIRS: usize = 256;
@@ -87,7 +87,7 @@ impl Hub {
         };
         let is_fetching = |link: &DepotLink| {
             let is_at_work = link.liveness.alive_at() > link.session.prompted_at()
-                && self.clock - link.liveness.alive_at() < GIVE_UP;
+                && self.clock - link.liveness.alive_at() < ANSWER + HUB_DOUBTED;
             link.session.welcomed_as().filter(|_| link.stage() == Stage::Welcomed && is_at_work)
         };
         let mut vouched = Vec::from_iter(self.links.values().filter_map(|it| is_fetching(it).or(is_unconfirmed(it))));

@@ -72,7 +72,7 @@ struct Rival {
     waiting_since: Option<u64>,
     /// When each hub first refused it.
     refused_at: BTreeMap<HubId, u64>,
-    /// It has been shown to be no dead process whose last words came late.
+    /// It has been shown to be running beside the holder.
     is_running: bool,
 }
 
@@ -176,13 +176,15 @@ impl Ownership {
         }
         let alive_at = self.alive_at;
         let rival = self.rival(process, now);
-        rival.waiting_since = rival.waiting_since.or(has_waiting.then_some(now));
+        rival.waiting_since = rival.waiting_since.or(Some(now)).filter(|_| has_waiting);
         if alive_at <= rival.first_asked + ROUNDING {
             return Verdict::Wait;
         }
-        // A refusal ends a link, so one that comes again at the same hub has dialled again.
+        // A refusal ends a link, so one that comes again at the same hub has dialled again. And a hub may vouch for a
+        // holder for some seconds after that has died.
         let refused_at = *rival.refused_at.entry(hub).or_insert(now);
-        rival.is_running |= !request.is_first && now - refused_at >= ticks(REDIAL_EVERY);
+        let has_dialled_again = !request.is_first && now - refused_at >= ticks(REDIAL_EVERY);
+        rival.is_running |= has_dialled_again && alive_at - rival.first_asked >= ticks(OWNER_HOLD);
         if rival.is_running {
             self.copied_at = Some(now);
         }

@@ -78,13 +78,33 @@ fn a_restart_waits_only_until_the_old_process_is_stale_however_late_its_last_rep
 fn a_refusal_at_each_of_many_hubs_raises_no_alarm_until_one_is_dialled_again() {
     let mut ownership = held_by(1);
     ask(&mut ownership, 0, 2, false, 100);
-    ownership.confirm(104);
+    ownership.confirm(120);
     let mut raises_alarm = |hub, now| {
         assert_eq!(ask(&mut ownership, hub, 2, false, now), Verdict::Copy);
         ownership.copied_at.is_some()
     };
-    assert!((0..6).all(|hub| !raises_alarm(hub, 105)));
-    assert!(raises_alarm(0, 105 + ticks(REDIAL_EVERY)));
+    assert!((0..6).all(|hub| !raises_alarm(hub, 121)));
+    assert!(raises_alarm(0, 121 + ticks(REDIAL_EVERY)));
+}
+
+#[test]
+fn a_hub_that_vouches_for_a_holder_just_after_its_death_raises_no_alarm() {
+    let mut ownership = held_by(1);
+    ask(&mut ownership, 0, 2, true, 100);
+    ownership.confirm(110);
+    [110, 122].into_iter().for_each(|now| assert_eq!(ask(&mut ownership, 0, 2, true, now), Verdict::Copy));
+    assert_eq!(ownership.copied_at, None);
+}
+
+/// A hub may pass on a request from before the turn in which those readings counted.
+#[test]
+fn a_rival_is_owed_no_turn_once_it_says_that_nothing_waits() {
+    let mut ownership = held_by(1);
+    ownership.both_run([1, 2], 100);
+    ask(&mut ownership, 0, 2, true, 100);
+    assert_eq!(ownership.next_in_turn(130), Some(2));
+    ask(&mut ownership, 1, 2, false, 110);
+    assert_eq!(ownership.next_in_turn(130), None);
 }
 
 #[test]
