@@ -23,8 +23,11 @@ pub enum Gap {
     /// `a_new_querys_window_that_was_on_a_lost_disk_is_answered`
     HeldForGood,
     /// A window that was open at a retired depot's last report has not settled:
-    /// `known_issue_a_retired_depots_last_window_does_not_settle_if_its_hub_failed_with_it`
+    /// `known_issue_a_retired_depots_last_window_does_not_settle_if_no_hub_has_its_log`
     UnsettledAfterRetirement,
+    /// A depot that must break is stale, because nobody can part its values from those of neighbours that are away:
+    /// `known_issue_a_break_waits_for_an_absent_neighbour_whose_log_no_hub_has`
+    BreakAwaitsNeighbour,
     /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
     /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`
     StaleInDoubleFault,

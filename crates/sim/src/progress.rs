@@ -33,6 +33,8 @@ pub struct Progress {
     full_until: BTreeMap<usize, Instant>,
     /// The same, while it may have had something to save before it could report.
     stuck_until: BTreeMap<usize, Instant>,
+    /// By depot, until when its break last waited for a neighbour that had no path.
+    waited_until: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -107,6 +109,12 @@ impl World {
                 self.progress.stuck_until.extend(is_stuck.then_some((depot, self.now)));
             }
         }
+        for (name, neighbours) in self.control.state.awaited_depots() {
+            let has_path = |name: &&str| self.progress.paths.keys().any(|path| name.parse() == Ok(Node::Depot(path.0)));
+            if let (Ok(Node::Depot(depot)), false) = (name.parse(), neighbours.iter().all(has_path)) {
+                self.progress.waited_until.insert(depot, self.now);
+            }
+        }
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
         };
@@ -129,7 +137,9 @@ impl World {
         let lately = |until: &BTreeMap<_, _>| bits(&|depot| until.get(&depot) > Some(&(self.now - PATIENCE)));
         let (was_full, was_stuck) = (lately(&self.progress.full_until), lately(&self.progress.stuck_until));
         self.oracle.gaps.extend((fresh & stale & was_stuck != 0).then_some(Gap::StaleWithFullDisk));
-        fresh &= !was_stuck;
+        let has_waited = lately(&self.progress.waited_until);
+        self.oracle.gaps.extend((fresh & stale & has_waited != 0).then_some(Gap::BreakAwaitsNeighbour));
+        fresh &= !was_stuck & !has_waited;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
         let excused = bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
         if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)

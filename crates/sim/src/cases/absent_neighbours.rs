@@ -4,6 +4,7 @@ use tiertrack_protocol::answers::Row;
 
 use super::{HOME, after, calm};
 use crate::action::Action;
+use crate::gap::Gap;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Bound, Column, Question};
@@ -92,6 +93,14 @@ fn a_break_whose_hub_was_lost_too_names_the_neighbour_that_it_waits_for_until_th
     }
 }
 
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_break_waits_for_an_absent_neighbour_whose_log_no_hub_has() {
+    let mut world = lose_a_disk_and_a_neighbour(without_copies(network()), Action::Kill { node: HOME });
+    bring_back_the_hub(&mut world);
+    assert!(!world.oracle.gaps.contains(&Gap::BreakAwaitsNeighbour), "a depot with a path is stale");
+}
+
 /// The hub has heard more from the old disk than the root, whose cursor the new disk has been given.
 #[test]
 fn a_disk_that_is_lost_just_as_its_hub_is_cut_off_does_not_wait_for_an_absent_neighbour() {
@@ -125,7 +134,7 @@ fn retire_beside_an_absent_neighbour(shares_latest: bool, has_copies: bool) -> W
     let each = questions["q1"].clone();
     questions.insert("q2".into(), Question { every: Some(10_000), ..each });
     questions.retain(|name, _| shares_latest || name != "q0");
-    let mut world = World::new(Plan { questions, ..calm(2, 2) }, false).unwrap();
+    let mut world = World::new(Plan { questions, ..calm(2, 3) }, false).unwrap();
     world.run_for(40_000).unwrap();
     let mut world = if has_copies { world } else { without_copies(world) };
     [RETIRED, AWAY].into_iter().for_each(|node| after(&mut world, Action::Unplug { node }, 0));

@@ -63,9 +63,9 @@ fn all_that_a_depot_logged_between_the_readings_of_a_copy_counts_once_and_what_b
 #[test]
 fn a_reading_is_in_conflict_if_a_copy_counted_another_value_for_its_time() {
     let mut world = displaced(false, &[vec![2, 3]], 1000);
+    assert_eq!(world.shown.0.sources[1].rejecting, [Reason::Conflict]);
     let source = at_rest(&mut world);
     assert_eq!((source.readings, source.lost.len(), world.unstored(1)), (11, 0, 0), "{source:?}");
-    assert_eq!(source.rejecting, [Reason::Conflict]);
 }
 
 #[test]

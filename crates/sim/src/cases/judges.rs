@@ -116,7 +116,7 @@ fn a_retired_depots_window_that_does_not_settle_is_counted_as_a_gap() {
     let has_gap = |bound| {
         let question = Question { bound: Bound::Absolute(bound), ..count(30_000) };
         let mut world = World::new(Plan { questions: [("q0".into(), question)].into(), ..calm(1, 2) }, false).unwrap();
-        world.run_for(70_000).unwrap();
+        play(&mut world, &[(Action::HubDisk { hub: 0, fault: crate::hub_disks::DiskFault::Full }, 70_000)]);
         let node = Node::Depot(1);
         play(&mut world, &[(Action::Unplug { node }, 3000), (Action::Kill { node: HOME }, 0)]);
         play(&mut world, &[(Action::Start { node: HOME }, 25_000), (Action::Retire { node }, 45_000)]);

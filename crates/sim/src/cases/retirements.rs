@@ -3,16 +3,28 @@
 use super::fixtures::{DEPOT, MEND, START, WIPE, all_rows, count, hushed, now, plan, play, put_query, read, running};
 use super::{HOME, after};
 use crate::action::Action;
+use crate::hub_disks::DiskFault;
 use crate::question::{Bound, Question};
 use crate::roster::Node;
 
 /// The root has only an interval for the hub's depots together. A copy of its log shows which part was this depot's.
 #[test]
 fn a_retired_depots_last_window_settles_though_its_hub_failed_with_it() {
+    retire_a_depot_that_failed_with_its_hub(DiskFault::Well);
+}
+
+#[test]
+#[should_panic(expected = "a window never settles")]
+fn known_issue_a_retired_depots_last_window_does_not_settle_if_no_hub_has_its_log() {
+    retire_a_depot_that_failed_with_its_hub(DiskFault::Full);
+}
+
+fn retire_a_depot_that_failed_with_its_hub(fault: DiskFault) {
     for phase in (0..30_000).step_by(5000) {
         let mut world = running(plan());
         let time = world.control.time(world.now);
         put_query(&mut world, time, Question { bound: Bound::Absolute(40.0), ..count(30_000) });
+        (0..world.relays.len()).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault }, 0));
         world.run_for(60_000 + phase).unwrap();
         play(&mut world, &[(Action::Unplug { node: DEPOT }, 3000), (Action::Kill { node: HOME }, 0)]);
         play(&mut world, &[(Action::Start { node: HOME }, 25_000), (Action::Retire { node: DEPOT }, 60_000)]);

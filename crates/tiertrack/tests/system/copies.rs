@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::common::{Network, now, refusal, succeeded, until};
+use crate::common::{Network, now, succeeded, until};
 
 /// Images the disk of `d1`, for a node named `copy` that differs from it only in its folder and the port of its API.
 fn image(network: &mut Network) {
@@ -36,31 +36,36 @@ fn log_and_cover(network: &Network, value: f64) -> Value {
 }
 
 #[test]
-fn an_old_image_is_refused_and_the_original_loses_nothing_even_if_it_restarts() {
+fn an_old_image_and_the_original_take_turns_and_what_either_is_sent_counts_once() {
     let mut network = Network::start();
     log_and_cover(&network, 1.0);
     image(&mut network);
     log_and_cover(&network, 2.0);
     network.restart("copy");
-    log_and_cover(&network, 3.0);
+    let source = log_and_cover(&network, 3.0);
     await_alarm(&network);
-    // A hub's word is enough for the alarm, and the refusal waits for the original's next report.
-    let alarmed_at = now();
-    network.await_source("d1", "has reported twice more", |it| it["covered_to"].as_i64() > Some(alarmed_at + 4000));
+    assert_eq!((&source["readings"], &source["reset_at"]), (&json!(3), &Value::Null));
 
+    // Both are sent one reading, and each one of its own.
     let batch = json!([{"sensor": "t1", "time": now(), "value": 9}]);
-    assert_eq!(refusal(network.api("copy").post("/api/v1/readings", &batch)), 503);
-    assert!(!network.is_ready("copy"));
-
+    for node in ["copy", "d1"] {
+        until("it has taken the batch", || network.api(node).post("/api/v1/readings", &batch).is_ok());
+        network.log(node, "t1", 4.0);
+    }
+    network.await_source("d1", "has counted the original's", |it| it["readings"] == 5);
+    // A turn lasts a minute, unless the owner falls silent.
+    network.pause("d1");
+    network.await_source("d1", "has counted the copy's", |it| it["readings"] == 6 && !it["reset_at"].is_null());
+    network.kill("copy");
     network.restart("d1");
     network.await_ready("d1");
-    let source = log_and_cover(&network, 4.0);
-    assert_eq!((&source["readings"], &source["reset_at"]), (&json!(4), &Value::Null));
+    let source = log_and_cover(&network, 5.0);
+    assert_eq!((&source["readings"], &source["lost"], &source["broke_at"]), (&json!(7), &json!([]), &Value::Null));
 }
 
 /// Its log matches the root's cursor, so only its process id gives it away.
 #[test]
-fn an_image_that_is_up_to_date_is_refused_too_at_another_hub() {
+fn an_image_that_is_up_to_date_and_is_sent_nothing_displaces_nobody_from_another_hub() {
     let mut network = Network::start();
     log_and_cover(&network, 1.0);
     image(&mut network);
