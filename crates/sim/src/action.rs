@@ -154,6 +154,13 @@ pub enum Action {
         percent: u8,
         batches: usize,
     },
+    /// The same in the last file of its log, which then ends before them, and with so many good batches after them. With no batches, its
+    /// end only looks damaged.
+    DamageEnd {
+        depot: usize,
+        batches: usize,
+        spared: usize,
+    },
     /// Let every write to the archive fail for a while.
     ArchiveDown {
         millis: Millis,
@@ -358,6 +365,7 @@ impl World {
             Action::StopCopy { depot } => self.stop_copy(depot),
             Action::Resend { depot } => self.sites[depot].resends = true,
             Action::Damage { depot, percent, batches } => self.damage(depot, percent, batches)?,
+            Action::DamageEnd { depot, batches, spared } => self.damage_end(depot, batches, spared)?,
             Action::ArchiveDown { millis } => self.store.down_until = now + millis,
             Action::HubDisk { hub, fault } => self.hit_hub_disk(hub, fault),
             Action::BackupRoots => self.back_up_roots(),

@@ -47,12 +47,10 @@ impl Disk {
         self.log.damage(after, to)
     }
 
-    #[cfg(test)]
     pub fn damage_at_end(&mut self, after: Time, to: Time) -> Option<Gap> {
         self.log.damage_at_end(after, to)
     }
 
-    #[cfg(test)]
     pub fn cut_at_end(&mut self) {
         self.log.cut_at_end();
     }

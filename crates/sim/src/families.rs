@@ -14,6 +14,8 @@ pub enum Family {
     HubDisks,
     /// Roots that go back to a backup.
     Restores,
+    /// The worlds in which roots also start anew, which have a checker of their own. Leaving out any other family leaves these out too.
+    Rewinds,
     /// Sensors that move to another depot.
     Moves,
     /// Sensors and depots that get other labels.
@@ -26,17 +28,23 @@ pub enum Family {
 
 impl Family {
     fn has(self, action: Action) -> bool {
-        use Action::{BringBack, Damage, Displace, Restore, StartCopy, Swap, Wipe};
+        use Action::{BringBack, Damage, DamageEnd, Displace, Restore, StartCopy, Swap, Wipe};
         match self {
             Family::DepotDisks => {
                 matches!(
                     action,
-                    Wipe { .. } | Swap { .. } | Restore { .. } | Damage { .. } | BringBack { node: Node::Depot(_) }
+                    Wipe { .. }
+                        | Swap { .. }
+                        | Restore { .. }
+                        | Damage { .. }
+                        | DamageEnd { .. }
+                        | BringBack { node: Node::Depot(_) }
                 ) || Family::Clones.has(action)
             }
             Family::Clones => matches!(action, StartCopy { .. } | Displace { .. }),
             Family::HubDisks => matches!(action, Action::HubDisk { .. }),
             Family::Restores => matches!(action, Action::RestoreRoots),
+            Family::Rewinds => false,
             Family::Moves => matches!(action, Action::MoveSensor { .. }),
             Family::Relabels => matches!(action, Action::Relabel { .. } | Action::RelabelDepot { .. }),
             Family::Disorder => matches!(action, Action::Disorder { .. } | Action::Resend { .. }),

@@ -42,6 +42,8 @@ impl Plan {
         let (cut, mend, start) = (Action::cut(node, None), Action::Mend { node }, Action::Start { node });
         let loss = pick(rng, &[Action::Restore { depot }, Action::Swap { depot }, Action::Wipe { depot }]);
         let damage = Action::Damage { depot, percent: pick(rng, &[0, 50, 90, 100]), batches: pick(rng, &[1, 3, 20]) };
+        let at_end = Action::DamageEnd { depot, batches: pick(rng, &[0, 1, 5]), spared: pick(rng, &[0, 2]) };
+        let damage = pick(rng, &[damage, damage, at_end]);
         let (displace, stop_copy) = (Action::Displace { depot }, Action::StopCopy { depot });
         match rng.u32(0..if restores { 14 } else { 10 }) {
             0 => vec![Action::Backup { depot }],

@@ -3,7 +3,8 @@
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Log, Mark, Millis, Time};
+use foldhash::HashSet;
+use tiertrack_query::{Gap, Log, Mark, Millis, Time};
 
 use super::action::Action;
 use super::disk::Disk;
@@ -42,7 +43,10 @@ impl Plan {
                     plan.steps.push((at + rng.i64(0..30_000), Action::Mend { node }));
                 }
                 let (percent, batches) = (rng.u8(0..=100).max(pick(rng, &[0, 85])), pick(rng, &[1, 1, 3]));
-                plan.steps.push((at, Action::Damage { depot, percent, batches }));
+                let at_end =
+                    Action::DamageEnd { depot, batches: pick(rng, &[0, batches, batches]), spared: pick(rng, &[0, 2]) };
+                let damage = Action::Damage { depot, percent, batches };
+                plan.steps.push((at, pick(rng, &[damage, damage, at_end])));
             }
         }
         if kind >= 2 {
@@ -75,26 +79,52 @@ impl World {
         Ok(())
     }
 
-    pub fn damage(&mut self, depot: usize, percent: u8, batches: usize) -> Result<()> {
+    /// Stops a depot, gives `harm` the log times of its readings, and starts it again if it was running.
+    fn while_stopped(&mut self, depot: usize, harm: impl FnOnce(&mut World, &[Time]) -> Result<()>) -> Result<()> {
         let node = Node::Depot(depot);
         let was_up = self.net.host(node) == Host::Up;
         self.stop(node, Host::Dead);
         self.survey_paths();
-        let times = Written::times_of_readings(self.sites[depot].log())?;
-        let first = times.len().saturating_sub(1) * usize::from(percent.min(100)) / 100;
-        match times.get(first).zip(times[first..].iter().take(batches).next_back()) {
-            Some((from, to)) => self.damage_between(depot, from - 1, *to)?,
+        match &Written::times_of_readings(self.sites[depot].log())?[..] {
             // A disk that has just been replaced may have nothing to damage.
-            None => ensure!(self.plan.may_damage_nothing, "a fault had no effect: no batch to damage"),
+            [] => ensure!(self.plan.may_damage_nothing, "a fault had no effect: no batch to damage"),
+            times => harm(self, times)?,
         }
         if was_up { self.start(node) } else { Ok(()) }
     }
 
+    pub fn damage(&mut self, depot: usize, percent: u8, batches: usize) -> Result<()> {
+        self.while_stopped(depot, |world, times| {
+            let hit = &times[(times.len() - 1) * usize::from(percent.min(100)) / 100..];
+            world.damage_between(depot, hit[0] - 1, hit[batches.clamp(1, hit.len()) - 1])
+        })
+    }
+
+    pub fn damage_end(&mut self, depot: usize, batches: usize, spared: usize) -> Result<()> {
+        self.while_stopped(depot, |world, times| {
+            let (site, end) = (&mut world.sites[depot], times.len().saturating_sub(spared));
+            let (held, hit) = (Written::held_by(site.log())?, &times[end.saturating_sub(batches)..end]);
+            let gap = match hit.first().zip(hit.last()) {
+                Some((from, to)) => site.disk().damage_at_end(from - 1, *to),
+                None => {
+                    site.disk().cut_at_end();
+                    Some(Gap { after: times[times.len() - 1], to: Time::MAX, newest: -1, end: site.read_to })
+                }
+            };
+            gap.map_or(Ok(()), |gap| world.note_damage(depot, held, gap))
+        })
+    }
+
     /// Destroys what a stopped depot has with `after < logged_at <= to`.
     pub fn damage_between(&mut self, depot: usize, after: Time, to: Time) -> Result<()> {
+        let held = Written::held_by(self.sites[depot].log())?;
+        let gap = self.sites[depot].disk().damage(after, to).context("a fault had no effect: no batch to damage")?;
+        self.note_damage(depot, held, gap)
+    }
+
+    /// `held` are the records that the log had before.
+    fn note_damage(&mut self, depot: usize, held: HashSet<(u64, u64)>, gap: Gap) -> Result<()> {
         let (site, events) = (&mut self.sites[depot], &mut self.oracle.truths[depot].events);
-        let held = Written::held_by(site.log())?;
-        let gap = site.disk().damage(after, to).context("a fault had no effect: no batch to damage")?;
         let lines = held.into_iter().filter_map(|(boot, count)| events.written.get(Mark { count, boot }));
         let readings = lines.filter(|line| gap.holds(line.logged_at)).filter_map(|line| line.reading());
         let sensors = &self.oracle.roster.depots[depot].sensors;
