@@ -9,6 +9,7 @@
 //! moves/SENSOR/DEPOT/T   says when the fleet put it there, if it has been at several
 //! retired/DEPOT/T        says when a depot left the fleet
 //! receipts/…             says that one of those two was stored
+//! fleet/…                one change of the fleet, with the labels of the sensors that it touched
 //! id/ID                  says which archive this is
 //! aside/…                objects with a forged part               kept for the operator
 //! ```
@@ -25,6 +26,7 @@
 mod builder;
 mod compact;
 mod doubts;
+mod fleet;
 #[cfg(test)]
 mod forgeries;
 mod identity;
@@ -46,6 +48,7 @@ pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Upload}
 
 pub use self::compact::Compactor;
 pub use self::doubts::Doubts;
+pub use self::fleet::{Description, FleetChange, FleetHistory, Labels};
 pub use self::read::{Selection, Wanted};
 pub use self::readings::{Rejection, Row};
 pub use self::section::Coverage;

@@ -17,6 +17,7 @@ pub(crate) const RELEASED: &str = "released";
 pub(crate) const RETIRED: &str = "retired";
 pub(crate) const RECEIPTS: &str = "receipts";
 pub(crate) const TOTALS: &str = "totals";
+pub(crate) const FLEET: &str = "fleet";
 pub(crate) const IDS: &str = "id";
 pub(crate) const ASIDE: &str = "aside";
 

@@ -45,6 +45,7 @@ pub struct Row {
     pub logged_at: Option<Time>,
     pub fleet: Option<Version>,
     pub depot: Arc<str>,
+    pub(crate) number: Option<SensorNo>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -182,7 +183,7 @@ impl Selection {
         let (depot, period) = (source.depot.clone(), self.period.clone());
         let Some((from, keys)) = source.order.clone() else {
             let (standing, logged_at, fleet) = (Standing::Undated, None, None);
-            let row = |point| Row { point, standing, logged_at, fleet, depot: depot.clone() };
+            let row = |point| Row { point, standing, logged_at, fleet, depot: depot.clone(), number: None };
             return self.points(source, sensor, period).map_ok(|it| it.into_iter().map(row).collect()).await;
         };
         let (runs, bytes) =
@@ -203,7 +204,7 @@ impl Selection {
                 }
                 for (point, &time) in points.into_iter().zip(times).filter(|it| period.contains(&it.0.time)) {
                     let (logged_at, fleet) = (Some(time), order.fleets.at(time));
-                    rows.push(Row { point, standing, logged_at, fleet, depot: depot.clone() });
+                    rows.push(Row { point, standing, logged_at, fleet, depot: depot.clone(), number: Some(number) });
                 }
             }
             Ok(rows)

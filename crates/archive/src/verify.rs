@@ -73,6 +73,7 @@ impl Archive {
             }));
         }
 
+        findings.problems.extend(self.fleet_history(|_| false).await.err().map(Problem::Unreadable));
         let aside = self.list(ASIDE).await?;
         findings.problems.extend(aside.iter().map(|meta| Problem::SetAside(meta.location.to_string())));
         let markers: BTreeSet<Path> = self.list(SENSORS).await?.into_iter().map(|meta| meta.location).collect();

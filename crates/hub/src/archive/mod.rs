@@ -10,6 +10,7 @@ mod sources;
 use std::collections::BTreeMap;
 
 use tiertrack_protocol::archival::Archived;
+use tiertrack_protocol::history::History;
 use tiertrack_protocol::inquiry::{Sample, Stretches};
 use tiertrack_protocol::message::HubToRoot;
 use tiertrack_protocol::timing::ARCHIVE_EVERY;
@@ -29,8 +30,8 @@ pub enum ArchiveRequest {
     Store(Vec<Upload>),
     /// Fill these with a sensor's readings.
     History { id: u64, sensor: String, stretches: Stretches },
-    /// Try once.
-    Moves(Box<Moves>),
+    /// Try once, and store the fleet's part of the history too. That must reach this version.
+    Moves(Box<Moves>, History, Version),
     /// Try once.
     Fetch { id: u64, depot: String, ask: Ask },
     /// Try once, and give no reply.
@@ -139,9 +140,10 @@ impl Hub {
 
     /// The root asks again if it hears nothing.
     pub(super) fn store_moves(&mut self, fleet: Version, moves: Box<Moves>) {
+        let history = self.history().clone();
         if let Some(archive) = self.archive.as_mut().filter(|archive| archive.storing_moves.is_none()) {
             archive.storing_moves = Some((self.restore_id, fleet));
-            archive.requests.push(ArchiveRequest::Moves(moves));
+            archive.requests.push(ArchiveRequest::Moves(moves, history, fleet));
         }
     }
 

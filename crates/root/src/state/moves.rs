@@ -80,9 +80,6 @@ impl State {
             return;
         }
         let moves = self.unstored_moves();
-        if moves == message::Moves::default() && start.is_none() {
-            return self.hear_moves_stored(fleet, false);
-        }
         self.registry.moves.asked = Some((hub, self.now));
         self.tell(hub, RootToHub::Moves(fleet, moves.into()));
     }

@@ -33,6 +33,7 @@ mod links;
 mod mappings;
 mod outages;
 mod page_with_chromium;
+mod past_labels;
 mod pending;
 mod plain_words;
 mod prometheus;

@@ -1,6 +1,7 @@
 //! The hub's requests to the archive, carried out on a thread of their own so that no store can delay a report.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -9,10 +10,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Error, FleetChange, Location, Stored, Upload, Wanted};
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
+use tiertrack_protocol::history::{Act, History};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
+use tiertrack_query::{Catalog, Version};
 use tiertrack_records::fetch::Answer;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
@@ -110,9 +113,14 @@ impl Worker {
                 ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::NOTHING) }
             }
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
-            ArchiveRequest::Moves(moves) => {
+            ArchiveRequest::Moves(moves, history, fleet) => {
                 let stored = async {
                     let had_moves = self.checked().await?.store_moves(&moves).await?;
+                    let changes =
+                        tokio::task::spawn_blocking(move || fleet_changes(&history, fleet)).await.ok().flatten();
+                    let changes =
+                        changes.ok_or_else(|| Error::Location("this hub lacks the fleet's history".into()))?;
+                    self.checked().await?.store_fleet(changes).await?;
                     self.checked().await.map(|_| had_moves && moves.start.is_none())
                 };
                 let stored = stored.await.inspect_err(|error| self.note_failure(error, "store sensors' moves"));
@@ -221,4 +229,20 @@ impl Worker {
             tracing::error!(%error, times, "the archive failed to {what}");
         }
     }
+}
+
+/// `None` if the history does not reach that version of the fleet.
+fn fleet_changes(history: &History, fleet: Version) -> Option<Vec<FleetChange>> {
+    let (mut catalog, mut changes) = (Catalog::default(), Vec::new());
+    for entry in history.entries() {
+        let (entry, before) = (entry?, catalog.clone());
+        entry.apply_to(&mut catalog).ok()?;
+        let added_at = match &entry.act {
+            Act::Begin(beginning) => &beginning.fleets,
+            Act::Fleet(_) => &BTreeMap::new(),
+            _ => continue,
+        };
+        changes.push(FleetChange::between(&before, &catalog, entry.time, added_at));
+    }
+    (!changes.is_empty() && catalog.fleet_version >= fleet).then_some(changes)
 }

@@ -4,6 +4,7 @@
 //! reading that was rejected, and where excursions were not looked up it says so.
 
 mod chart;
+mod eras;
 mod figures;
 mod html;
 mod rejected;
@@ -16,7 +17,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
 use tiertrack_archive::{Archive, Doubts, Ranges, Selection};
@@ -58,6 +59,8 @@ struct Report {
     period: Range<Time>,
     made_at: Time,
     sections: Vec<Section>,
+    /// Some readings have the labels of a migration, since an older release archived them.
+    is_migrated: bool,
 }
 
 /// One sensor's part of a report.
@@ -107,19 +110,33 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     let homes = homes(root.as_ref(), subject.sensors_without_fleet());
     let waiting = spinner("Reading the archive");
     let mut report = block_on(async {
-        let (selection, sensors) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap, homes).await?;
+        let (selection, lives) = subject.select(&Archive::open(&archive.archive)?, asked.clone(), gap, homes).await?;
         let selection = selection.with_later_losses().await;
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
-        let mut sections = Vec::new();
-        for sensor in sensors {
-            sections.push(section(&selection, sensor, period.clone(), gap).await?);
+        let (mut sections, mut is_migrated) = (Vec::new(), false);
+        for life in lives {
+            let (eras, has_migrated) = life.eras(&selection, &period, gap).await?;
+            is_migrated |= has_migrated;
+            for (guise, era) in eras.into_iter().filter(|era| subject.has_labels(&life.guises[era.0])) {
+                let is_expected = subject.expects(&life, &era);
+                let section = section(&selection, subject.with_limits(&life.guises[guise])?, era, &period, gap).await?;
+                sections.extend((is_expected || section.figures.readings > 0).then_some(section));
+            }
         }
-        Ok(Report { title: subject.to_string(), archive: archive.archive.to_string(), period, made_at, sections })
+        ensure!(!sections.is_empty(), "no sensor fits: {subject}");
+        Ok(Report {
+            title: subject.to_string(),
+            archive: archive.archive.to_string(),
+            period,
+            made_at,
+            sections,
+            is_migrated,
+        })
     })?;
     if let Some(root) = root {
         for section in &mut report.sections {
-            let found = excursions(&root, &section.sensor.name, subject.depot.as_deref(), &report.period);
+            let found = excursions(&root, &section.sensor.name, subject.depot.as_deref(), &section.figures.period);
             section.excursions = Some(found.context("cannot get the excursions from the root")?);
         }
     }
@@ -134,11 +151,16 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
 async fn section(
     selection: &Selection,
     sensor: Sensor,
-    period: Range<Time>,
+    era: Range<Time>,
+    whole: &Range<Time>,
     gap: Option<Millis>,
 ) -> anyhow::Result<Section> {
     let name = sensor.name.clone();
-    let (mut readings, mut first) = (pin!(selection.readings(&name)), Vec::new());
+    // An era's last reading stands until the next era begins, and no further. One from before the report may stand as that starts.
+    let period = era.start..whole.end.min(era.end + 1);
+    let own = if era.start == whole.start { 0..era.end } else { era };
+    let readings = selection.readings(&name).map_ok(|all| all.into_iter().filter(|point| own.contains(&point.time)));
+    let (mut readings, mut first) = (pin!(readings), Vec::new());
     while first.len() < READINGS_TO_GUESS_FROM
         && let Some(points) = readings.try_next().await?
     {
@@ -151,7 +173,7 @@ async fn section(
         .beside_others(&beside_others);
     first.into_iter().for_each(|point| figures.add(point));
     while let Some(points) = readings.try_next().await? {
-        points.into_iter().for_each(|point| figures.add(point));
+        points.for_each(|point| figures.add(point));
     }
     let figures = figures.finish();
     let rejected = spells(selection.rejections(&name).await?, &figures.period, figures.longest_wait);

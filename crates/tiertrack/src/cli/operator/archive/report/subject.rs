@@ -1,7 +1,6 @@
 //! Which sensors a report is about, and the limits of each.
 //!
-//! The archive knows only names, so labels come from a fleet folder. A sensor that was moved or relabelled keeps its name,
-//! and with it one unbroken record.
+//! Labels come from the archive's history of the fleet. A fleet folder gives them where that is silent.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
@@ -12,6 +11,7 @@ use anyhow::{Context, ensure};
 use tiertrack_archive::{Archive, Selection, Wanted};
 use tiertrack_query::{Fleet, Millis, Profile, Time};
 
+use super::eras::Life;
 use super::figures::{Limits, SLOWEST, longest_wait};
 
 #[derive(clap::Args)]
@@ -24,10 +24,10 @@ pub struct Subject {
     /// The sensors of this depot, while they were there.
     #[arg(long, value_name = "NAME", group = "subject")]
     pub depot: Option<String>,
-    /// Only the sensors that have this label in the fleet, or whose depot has. It may be repeated.
-    #[arg(long = "label", value_name = "COLUMN=VALUE", value_parser = label, group = "subject", requires = "fleet")]
+    /// Only the sensors that had this label, or whose depot had, and only while that was so. It may be repeated.
+    #[arg(long = "label", value_name = "COLUMN=VALUE", value_parser = label, group = "subject")]
     labels: Vec<(String, String)>,
-    /// The fleet folder, for labels and for sensors that have never read.
+    /// A fleet folder, for the labels of readings that a release before 0.4 archived.
     #[arg(long, value_name = "DIR")]
     fleet: Option<PathBuf>,
     /// The lowest value that is in range: a number, or the label that holds each sensor's.
@@ -68,34 +68,53 @@ impl Subject {
         period: Range<Time>,
         gap: Option<Millis>,
         mut homes: BTreeMap<String, String>,
-    ) -> anyhow::Result<(Selection, Vec<Sensor>)> {
+    ) -> anyhow::Result<(Selection, Vec<Life>)> {
         let fleet = self.fleet.as_deref().map(tiertrack_query::load).transpose()?.map(|loaded| sensors_of(&loaded.0));
-        let known = |name: &str| fleet.as_ref().and_then(|fleet| fleet.get(name));
-        let has_labels = |sensor: &Sensor| self.labels.iter().all(|(key, value)| sensor.labels.get(key) == Some(value));
-        let is_here = |sensor: &Sensor| self.depot.is_none() || sensor.labels.get("depot") == self.depot.as_ref();
-        let mut names: BTreeSet<String> = match (&fleet, &self.depot) {
-            _ if !self.sensors.is_empty() => self.sensors.iter().cloned().collect(),
-            (Some(all), _) => {
-                all.values().filter(|it| is_here(it) && has_labels(it)).map(|it| it.name.clone()).collect()
-            }
-            (None, depot) => archive.sensors_at(depot.as_deref().unwrap_or_default()).await?,
+        let fleet = fleet.unwrap_or_default();
+        let is_named = |name: &str| self.sensors.is_empty() || self.sensors.iter().any(|it| it == name);
+        let mut history = archive.fleet_history(is_named).await?;
+        let mut names = BTreeSet::from_iter(self.sensors.iter().chain(history.keys()).chain(fleet.keys()).cloned());
+        ensure!(!names.is_empty() || self.labels.is_empty(), "the archive has no labels yet; give --fleet");
+        let mut at_depot = BTreeSet::new();
+        if let Some(depot) = &self.depot {
+            at_depot = archive.sensors_at(depot).await?;
+            names.extend(at_depot.iter().cloned());
+        }
+        let life = |name: &String| Life::new(name, history.remove(name).unwrap_or_default(), fleet.get(name));
+        let may_be_meant = |life: &Life| {
+            let is_here =
+                self.depot.is_none() || at_depot.contains(&life.guises[0].name) || self.expects(life, &period);
+            is_here && life.guises.iter().any(|guise| self.has_labels(guise))
         };
-        let wanted = self.depot.clone().map_or_else(|| Wanted::Sensors(names.clone()), Wanted::Depot);
-        let slowest = names.iter().filter_map(|name| known(name)?.period).fold(SLOWEST, Millis::max);
-        let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
-        homes.extend(names.iter().filter_map(|name| Some((name.clone(), known(name)?.labels.get("depot")?.clone()))));
-        let selection = archive.select_with_homes(wanted, start..period.end, homes).await?;
-        // A depot may have had sensors that have since left it.
-        let is_meant = |name: &&str| self.labels.is_empty() || known(name).is_some_and(has_labels);
-        names.extend(selection.sensors().filter(is_meant).map(String::from));
-        ensure!(!names.is_empty(), "no sensor fits: {self}");
+        let lives = Vec::from_iter(names.iter().filter(|name| is_named(name)).map(life).filter(may_be_meant));
+        let guises = || lives.iter().flat_map(|life| &life.guises);
+        for given in [&self.min, &self.max].into_iter().flatten().filter(|given| number(given).is_none()) {
+            let is_column = lives.is_empty() || guises().any(|guise| guise.labels.contains_key(given));
+            ensure!(is_column, "the limit `{given}` is neither a number nor a label");
+        }
 
-        let describe = |name: String| {
-            let sensor = known(&name).cloned().unwrap_or(Sensor { name, ..Sensor::default() });
-            let limit = |given: &Option<String>| limit(given.as_deref(), &sensor, fleet.as_ref());
-            Ok(Sensor { limits: Limits { low: limit(&self.min)?, high: limit(&self.max)? }, ..sensor })
-        };
-        Ok((selection, names.into_iter().map(describe).collect::<anyhow::Result<_>>()?))
+        let names = guises().map(|guise| guise.name.clone()).collect();
+        let wanted = self.depot.clone().map_or(Wanted::Sensors(names), Wanted::Depot);
+        let slowest = guises().filter_map(|guise| guise.period).fold(SLOWEST, Millis::max);
+        let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
+        homes.extend(guises().filter_map(|it| Some((it.name.clone(), fleet.get(&it.name)?.labels["depot"].clone()))));
+        Ok((archive.select_with_homes(wanted, start..period.end, homes).await?, lives))
+    }
+
+    /// Whether it must be listed even if it has no readings.
+    pub fn expects(&self, life: &Life, period: &Range<Time>) -> bool {
+        let is_unknown = life.guises[0].labels.is_empty();
+        let is_here = |depot: &str| self.depot.as_ref().is_none_or(|it| it == depot);
+        !self.sensors.is_empty() || is_unknown || life.depots_in(period).any(is_here)
+    }
+
+    pub fn has_labels(&self, sensor: &Sensor) -> bool {
+        self.labels.iter().all(|(column, text)| sensor.labels.get(column) == Some(text))
+    }
+
+    pub fn with_limits(&self, sensor: &Sensor) -> anyhow::Result<Sensor> {
+        let (low, high) = (limit(self.min.as_deref(), sensor)?, limit(self.max.as_deref(), sensor)?);
+        Ok(Sensor { limits: Limits { low, high }, ..sensor.clone() })
     }
 }
 
@@ -112,16 +131,16 @@ fn label(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(column, value)| (column.into(), value.into())).ok_or("write it as COLUMN=VALUE")
 }
 
+fn number(text: &str) -> Option<i64> {
+    text.parse().ok().filter(|it: &f64| it.is_finite()).map(|it| (it * 1000.0).round() as i64)
+}
+
 /// A number is meant for thermometers, so that one report can hold a depot's doors too.
-fn limit(given: Option<&str>, sensor: &Sensor, fleet: Option<&HashMap<String, Sensor>>) -> anyhow::Result<Option<i64>> {
-    let number =
-        |text: &str| text.parse().ok().filter(|it: &f64| it.is_finite()).map(|it| (it * 1000.0).round() as i64);
+fn limit(given: Option<&str>, sensor: &Sensor) -> anyhow::Result<Option<i64>> {
     let Some(given) = given else { return Ok(None) };
     if let Some(limit) = number(given) {
         return Ok(sensor.is_thermometer().then_some(limit));
     }
-    let is_column = fleet.and_then(|fleet| fleet.values().next()).is_some_and(|any| any.labels.contains_key(given));
-    ensure!(is_column, "the limit `{given}` is neither a number nor a label in the --fleet");
     let text = sensor.labels.get(given).filter(|text| !text.is_empty());
     text.map(|text| number(text).with_context(|| format!("{}'s {given} is `{text}`, not a number", sensor.name)))
         .transpose()

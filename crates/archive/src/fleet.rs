@@ -1,0 +1,189 @@
+//! The fleet's history: what each sensor's number stood for in each version. It has no query, mapping, address or token.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::{Read, Write};
+use std::sync::Arc;
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use futures_util::{StreamExt, stream};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{Catalog, Millis, SensorNo, Time, Version};
+
+use crate::names::{FLEET, hex};
+use crate::object::{damaged, digest};
+use crate::store::REQUESTS;
+use crate::{Archive, Error, Result, Row};
+
+const FORMAT: u8 = 1;
+
+/// A sensor's own and its depot's, by column.
+pub type Labels = BTreeMap<String, String>;
+
+/// The sensors that one version of the fleet changed, as they were afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct FleetChange {
+    version: Version,
+    time: Time,
+    /// The name of the change before it. The first of a history has none, and lists every sensor.
+    follows: Option<String>,
+    label_sets: Vec<Labels>,
+    depots: Vec<(String, Vec<Described>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Described {
+    number: SensorNo,
+    name: String,
+    /// A place in `label_sets`.
+    labels: usize,
+    period: Option<Millis>,
+    /// When this became true of it.
+    from: Time,
+    is_retired: bool,
+}
+
+/// What a sensor was, from one version of the fleet on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub depot: Arc<str>,
+    pub labels: Arc<Labels>,
+    pub period: Option<Millis>,
+    pub from: Time,
+    pub is_retired: bool,
+    number: SensorNo,
+    version: Version,
+    /// When its history began. Roots that are founded anew give out versions and numbers again.
+    founded: Time,
+}
+
+/// By sensor's name, oldest first.
+pub type FleetHistory = BTreeMap<String, Vec<Description>>;
+
+impl Row {
+    /// Which of its sensor's descriptions it was logged under. If an older release archived it, that is the one of the migration.
+    pub fn described_by(&self, all: &[Description]) -> Option<usize> {
+        let fits =
+            |&place: &usize| all[place].depot == self.depot && self.number.is_none_or(|it| it == all[place].number);
+        let first = (0..all.len()).find(fits)?;
+        let was_in_force = |&place: &usize| match self.fleet.zip(self.logged_at) {
+            Some((fleet, logged_at)) => {
+                all[place].version <= fleet && all[place].founded <= logged_at.max(all[first].founded)
+            }
+            None => (all[place].version, all[place].founded) == (all[first].version, all[first].founded),
+        };
+        Some((first..all.len()).filter(fits).rfind(was_in_force).unwrap_or(first))
+    }
+}
+
+impl FleetChange {
+    /// `added_at` has when each earlier version was applied, for a history that begins with a migration.
+    pub fn between(before: &Catalog, after: &Catalog, time: Time, added_at: &BTreeMap<Version, Time>) -> FleetChange {
+        let (mut places, mut label_sets, mut depots) = (HashMap::new(), Vec::new(), Vec::new());
+        for (depot, id) in after.depots.iter().zip(0..) {
+            let mut changed = Vec::new();
+            for (sensor, number) in depot.sensors.iter().zip(0..=SensorNo::MAX) {
+                let old = before.depots.get(id as usize).and_then(|it| it.sensors.get(usize::from(number)));
+                if old == Some(sensor) && before.labels(id, number).eq(after.labels(id, number)) {
+                    continue;
+                }
+                let labels = *places.entry(Vec::from_iter(after.labels(id, number))).or_insert_with_key(|labels| {
+                    label_sets.push(labels.iter().map(|&(column, text)| (column.into(), text.into())).collect());
+                    label_sets.len() - 1
+                });
+                let (name, period, is_retired) =
+                    (sensor.name.clone(), sensor.profile().period, sensor.retired.is_some());
+                let from =
+                    if before.depots.is_empty() { added_at.get(&sensor.added).copied().unwrap_or(0) } else { time };
+                changed.push(Described { number, name, labels, period, from, is_retired });
+            }
+            depots.extend((!changed.is_empty()).then(|| (depot.name.clone(), changed)));
+        }
+        FleetChange { version: after.fleet_version, time, follows: None, label_sets, depots }
+    }
+
+    fn decode(path: &Path, bytes: &[u8]) -> Result<FleetChange> {
+        let mut plain = Vec::new();
+        GzDecoder::new(bytes).read_to_end(&mut plain).map_err(|_| damaged(path, "it cannot be unpacked"))?;
+        match plain.split_first() {
+            _ if !path.as_ref().ends_with(&hex(&digest(&plain))) => Err(damaged(path, "it does not match its name")),
+            Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| damaged(path, "it cannot be decoded")),
+            first => Err(Error::Newer { name: path.to_string(), version: first.map_or(0, |it| *it.0) }),
+        }
+    }
+}
+
+fn path(name: &str) -> Path {
+    Path::from_iter([FLEET, name])
+}
+
+impl Archive {
+    /// Stores those changes of a whole history that it lacks.
+    pub async fn store_fleet(&self, changes: Vec<FleetChange>) -> Result<()> {
+        let (stored, mut follows) = (self.fleet_objects().await?, None);
+        let founded = changes.first().map_or(0, |first| first.time);
+        for change in changes {
+            let change = FleetChange { follows, ..change };
+            let plain = postcard::to_extend(&change, vec![FORMAT]).expect("a change can be serialised");
+            let name = format!("{founded:013}_{:010}_{}", change.version, hex(&digest(&plain)));
+            if !stored.contains(&path(&name)) {
+                let mut packer = GzEncoder::new(Vec::new(), Compression::default());
+                let packed = packer.write_all(&plain).and_then(|()| packer.finish()).expect("memory can be written");
+                self.put(&path(&name), packed.into()).await?;
+            }
+            follows = Some(name);
+        }
+        Ok(())
+    }
+
+    async fn fleet_objects(&self) -> Result<BTreeSet<Path>> {
+        let is_ours = |name: &str| name.split('_').map(str::len).eq([13, 10, 32]);
+        let listed = self.list(FLEET).await?.into_iter().map(|meta| meta.location);
+        Ok(listed.filter(|path| path.filename().is_some_and(is_ours)).collect())
+    }
+
+    /// It is empty if only older releases have written here. It fails if a change is damaged, or one before the last is missing.
+    pub async fn fleet_history(&self, is_wanted: impl Fn(&str) -> bool) -> Result<FleetHistory> {
+        let (paths, mut history, mut founded) = (self.fleet_objects().await?, FleetHistory::new(), 0);
+        let mut fetched =
+            stream::iter(paths.clone()).map(async |it| (self.get_bytes(&it).await, it)).buffered(REQUESTS);
+        while let Some((bytes, at)) = fetched.next().await {
+            let FleetChange { version, time, follows, label_sets, depots } = FleetChange::decode(&at, &bytes?)?;
+            if follows.as_ref().is_some_and(|name| !paths.contains(&path(name))) {
+                return Err(damaged(&at, "the change of fleet before it is missing"));
+            }
+            let earliest = if follows.is_none() && founded != 0 { time } else { 0 };
+            founded = if follows.is_none() { time } else { founded };
+            let label_sets = Vec::from_iter(label_sets.into_iter().map(Arc::new));
+            for (depot, sensors) in depots {
+                let depot = Arc::<str>::from(depot);
+                for Described { number, name, labels, period, from, is_retired } in sensors {
+                    let labels = label_sets.get(labels).ok_or_else(|| damaged(&at, "a sensor has no labels"))?.clone();
+                    if is_wanted(&name) {
+                        let (depot, from) = (depot.clone(), from.max(earliest));
+                        let described =
+                            Description { depot, labels, period, from, is_retired, number, version, founded };
+                        history.entry(name).or_default().push(described);
+                    }
+                }
+            }
+        }
+        history.values_mut().for_each(|all| fill_added_columns(all));
+        Ok(history)
+    }
+}
+
+/// Adding a column relabels nothing, so its text also describes what the sensor had read under the same number.
+fn fill_added_columns(all: &mut [Description]) {
+    for place in (0..all.len()).rev() {
+        let (own, later) = all[place..].split_first_mut().expect("it has this place");
+        let is_same = |it: &&Description| (&it.depot, it.number, it.founded) == (&own.depot, own.number, own.founded);
+        for (column, text) in later.iter().find(is_same).into_iter().flat_map(|next| &*next.labels) {
+            if !own.labels.contains_key(column) {
+                Arc::make_mut(&mut own.labels).insert(column.clone(), text.clone());
+            }
+        }
+    }
+}

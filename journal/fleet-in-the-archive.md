@@ -1,0 +1,28 @@
+# Which labels a report goes by
+
+**Problem.** `report` took labels from today's fleet folder. A relabel turned December's three hours out of range into "0 s", and put them in the new customer's report.
+
+## What the archive keeps
+
+| Option | For | Against |
+|---|---|---|
+| The catalog's history, less its tokens | No new format | Its first entry is a whole `Catalog`, whose shape changes with each release. The archive is never migrated. Mappings may name a broker |
+| Labels in every section | A reader needs nothing else | A minute of a slow depot is a few readings, and its labels would be most of the object. A sensor that never reads would be in no report |
+| **One object for each version, with the sensors that it changed** | Small and plain. A missing one shows, since each names the one before | A reader fetches the founding's object, with every sensor |
+
+The hub that stores it replays the whole history to find the changes. That is one hub for each edit, off its main thread. At millions of sensors it should keep the catalog between edits, and the founding's object should be split by depot.
+
+## Which labels a reading has
+
+| Option | Against |
+|---|---|
+| Those in force at its own time | A depot that is cut off goes on under the old limits, and lists excursions by them. The report would contradict those |
+| Those of the version in force at its log time | A rebase logs a reading later, and it keeps its labels |
+| **Those of the sensor's number that it was logged under** | Back-fill that is sent after a relabel has the new labels, as it has in every query |
+
+A column that is added later describes earlier readings too, since adding one relabels nothing. Otherwise `--max max_c` would say nothing of the time before someone thought of that column.
+
+## Where a record is divided
+
+Dividing at the time of the change left readings outside their section, whenever a depot heard late or a logger uploaded afterwards. So the first reading under the new labels divides it. Only within a gap does the change's own time,
+so that each owner is shown their part of a silence.
