@@ -63,6 +63,8 @@ pub(super) struct Session {
     received: Option<Received>,
     /// Where a backlog ends that the root has part of, until the first report.
     staged_through: Option<Time>,
+    /// No report goes past this.
+    until: Time,
     trickle: Trickle,
     pub has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
@@ -106,6 +108,7 @@ impl Session {
             upload: None,
             piece_bytes: 0,
             received: welcome.received,
+            until: welcome.until.unwrap_or(Time::MAX),
             staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
             trickle: Trickle::default(),
             has_reported: false,
@@ -218,7 +221,7 @@ impl Session {
 
     /// The next report should go no further than this.
     pub fn furthest(&self) -> Time {
-        self.staged_through.unwrap_or(Time::MAX)
+        self.staged_through.unwrap_or(Time::MAX).min(self.until)
     }
 
     pub fn reported(&self) -> Time {

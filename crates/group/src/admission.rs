@@ -17,7 +17,8 @@
 //!
 //! A disk from before a restore is of another group, whose terms and entries mean nothing in this one. It has forgotten
 //! all of this group's, just as a wiped one has. Such a disk, and one that the group has replaced, is set aside once a
-//! leader with a majority of the names is found to lack its id.
+//! leader with a majority of the names is found to lack its id. If most disks are such, they do not carry on with their group while
+//! a member has a later one that a majority had joined. Later goes by when the disks were begun, so a wrong clock can make them wait for nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -132,7 +133,16 @@ async fn find_floor<M: Machine>(shared: &Shared<M>, store: &Store) -> Option<Flo
         let is_foreign =
             |peer: &DiskReport| !peer.kin.is_empty() && !store.kin.is_empty() && peer.kin.is_disjoint(&store.kin);
         let forgetful = heard.values().filter(|peer| matches!(peer.disk, Disk::Wiped | Disk::Old) || is_foreign(peer));
-        if store.disk == Disk::Unproven && heard.len() == peers && forgetful.count() <= peers / 2 {
+        let begun = heard
+            .values()
+            .filter(|peer| !peer.kin.is_disjoint(&store.kin))
+            .map(|peer| peer.begun)
+            .fold(store.log.begun(), Option::max);
+        let is_superseded =
+            heard.values().any(|peer| is_foreign(peer) && is_majority(shared, peer.kin.len()) && peer.begun > begun);
+        if is_superseded {
+            *shared.last_refusal.lock() = Unavailable::DataLost;
+        } else if store.disk == Disk::Unproven && heard.len() == peers && forgetful.count() <= peers / 2 {
             let floors =
                 || heard.values().filter(|peer| peer.disk != Disk::Old && !is_foreign(peer)).map(|peer| peer.floor);
             let vote = floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id);
@@ -214,7 +224,7 @@ pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<Disk
     if let Some(Fault::Rivalled) = shared.health.fault() {
         // The others may be waiting to hear from every member, and to them its disk is as good as empty.
         let (floor, kin) = (Floor::default(), BTreeSet::new());
-        return Ok(DiskReport { id: 0, disk: Disk::Wiped, floor, kin, leads: None, voters: 0 });
+        return Ok(DiskReport { id: 0, disk: Disk::Wiped, floor, kin, leads: None, voters: 0, begun: None });
     }
     let Store { log, disk, mut kin, .. } = shared.store.lock().clone().ok_or(Unavailable::Joining)?;
     let mut leads = None;
@@ -229,7 +239,7 @@ pub(crate) async fn describe_disk<M: Machine>(shared: &Shared<M>) -> Result<Disk
     let membership = shared.running.get().map(Running::membership).unwrap_or_default();
     kin.extend(membership.nodes().map(|(id, _)| *id));
     let names: BTreeSet<_> = membership.voter_ids().filter_map(|id| Some(&membership.get_node(&id)?.name)).collect();
-    Ok(DiskReport { id: log.id(), disk, floor, kin, leads, voters: names.len() })
+    Ok(DiskReport { id: log.id(), disk, floor, kin, leads, voters: names.len(), begun: log.begun() })
 }
 
 /// Founds the group, if it falls to this member and every member is new.

@@ -15,7 +15,7 @@ use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
@@ -59,9 +59,12 @@ pub(crate) struct Header {
     /// See `conversion`. Earlier formats ended before it.
     #[serde(deserialize_with = "unless_ended")]
     pub floor: Option<LogId>,
+    /// When this disk was begun, by its machine's clock.
+    #[serde(deserialize_with = "unless_ended")]
+    pub begun: Option<SystemTime>,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<LogId>, D::Error> {
+fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(from).unwrap_or_default())
 }
 
@@ -106,6 +109,10 @@ impl Log {
 
     pub fn id(&self) -> Id {
         self.memory.read().header.id
+    }
+
+    pub fn begun(&self) -> Option<SystemTime> {
+        self.memory.read().header.begun
     }
 
     pub fn writes_at_open(&self) -> u64 {
@@ -229,6 +236,7 @@ pub(crate) fn load(path: &Path, oldest: u64) -> Result<(Database, Memory), Error
                     vote: None,
                     purged: None,
                     floor: None,
+                    begun: Some(SystemTime::now()),
                 }),
             )
         };

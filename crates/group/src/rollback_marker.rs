@@ -7,16 +7,19 @@
 //! Only a run's first note is synced, and a machine's image can be restored rollback marker and all. Both
 //! take a reboot, so agreement is believed only from a note written since the machine last booted.
 //!
+//! A file system's snapshot can be put back with no reboot. So each note has a **twin** in memory, under `/dev/shm`, and is believed only
+//! while that is there.
+//!
 //! A member with no others to ask syncs every note. Each run writes a new file, which names itself, so a note that has been
 //! put back from a copy is not believed either.
 //!
-//! The file is one line of text of constant length: `version id writes boot file checksum`.
+//! The file is one line of text of constant length: `version id writes boot file twinned checksum`.
 //! The checksum is the CRC-32 of
 //! what comes before it. A note that fails it says only that this member has been in a group.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,6 +31,7 @@ use crate::Error;
 use crate::types::Id;
 
 const VERSION: u64 = 2;
+const TWINNED: &str = "twinned";
 
 /// What can be said of a data directory at start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +69,16 @@ pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
     let same = number(1).map(|noted| noted == id);
     // Release 0.2.0 named no file.
     let is_copy = words.get(4).is_some_and(|noted| !fs::metadata(path).is_ok_and(|it| identity(&it) == *noted));
+    let twin = twin_of(path).ok().and_then(|twin| fs::read(twin).ok()).unwrap_or_default();
+    let twin =
+        Vec::from_iter(verified(&twin).unwrap_or("").split_whitespace().map_while(|word| word.parse::<u64>().ok()));
+    let twin = twin.get(2).copied().filter(|_| twin[1] == id);
+    let lacks_twin = words.get(5) == Some(&TWINNED) && twin.is_none();
     Ok(match (same, number(2)) {
         (Some(true), Some(noted)) if noted > writes => Disk::Old,
         _ if writes == 0 => Disk::Wiped,
         (Some(false), _) => Disk::Old,
-        _ if is_copy => Disk::Unproven,
+        _ if is_copy || lacks_twin || twin > Some(writes) => Disk::Unproven,
         (Some(true), Some(_)) if boot().is_some_and(|boot| words.get(3) == Some(&boot.as_str())) => Disk::Intact,
         _ => Disk::Unproven,
     })
@@ -90,6 +99,29 @@ fn identity(file: &fs::Metadata) -> String {
     format!("{:08x}", crc32fast::hash(format!("{} {born:?}", file.ino()).as_bytes()))
 }
 
+/// Where a note's twin is. Its folder is this user's alone. The link beside it leads to the note's folder.
+fn twin_of(path: &Path) -> io::Result<PathBuf> {
+    let user = fs::metadata("/proc/self")?.uid();
+    let folder = PathBuf::from(format!("/dev/shm/tiertrack-{user}"));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    if fs::symlink_metadata(&folder)?.uid() != user {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    Ok(folder.join(format!("{:08x}", crc32fast::hash(std::path::absolute(path)?.as_os_str().as_encoded_bytes()))))
+}
+
+/// Also removes the twins of notes whose folders are gone.
+fn make_twin(path: &Path) -> io::Result<File> {
+    let twin = twin_of(path)?;
+    for link in fs::read_dir(twin.with_file_name(""))?.flatten().map(|entry| entry.path()) {
+        if link.is_symlink() && link.try_exists().is_ok_and(|exists| !exists) {
+            fs::remove_file(link.with_extension("")).and(fs::remove_file(link)).ok();
+        }
+    }
+    symlink(std::path::absolute(path)?.with_file_name(""), twin.with_extension("of")).ok();
+    File::options().write(true).create(true).truncate(false).open(twin)
+}
+
 /// Names this boot of the machine, where the system can.
 fn boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().to_owned())
@@ -99,6 +131,7 @@ pub(crate) struct RollbackMarker {
     path: PathBuf,
     /// With its identity.
     file: Option<(File, String)>,
+    twin: Option<File>,
     is_synced: bool,
     boot: Option<String>,
     /// Until this is set, notes name no boot, so a restart leaves an unproven disk unproven.
@@ -107,7 +140,15 @@ pub(crate) struct RollbackMarker {
 
 impl RollbackMarker {
     pub fn new(path: PathBuf, proven: Arc<AtomicBool>) -> Self {
-        Self { path, file: None, is_synced: false, boot: boot(), proven }
+        let complain = |error: &io::Error| tracing::warn!(%error, "cannot write to /dev/shm, so each restart will count as a reboot");
+        Self {
+            twin: make_twin(&path).inspect_err(complain).ok(),
+            path,
+            file: None,
+            is_synced: false,
+            boot: boot(),
+            proven,
+        }
     }
 
     /// Whether every note is to outlast a power cut.
@@ -117,7 +158,10 @@ impl RollbackMarker {
 
     pub fn note(&mut self, id: Id, writes: u64) -> io::Result<()> {
         let boot = self.boot.as_deref().filter(|_| self.proven.load(Ordering::Acquire)).unwrap_or("-");
-        let line = |file: &str| with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36} {file}"));
+        let line = |file: &str| with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36} {file} {TWINNED}"));
+        if self.twin.as_ref().is_some_and(|twin| twin.write_all_at(line("").as_bytes(), 0).is_err()) {
+            self.twin.take().iter().try_for_each(|twin| twin.set_len(0))?;
+        }
         let written = match &self.file {
             Some((file, name)) => file
                 .write_all_at(line(name).as_bytes(), 0)

@@ -89,6 +89,8 @@ pub(crate) struct DiskReport {
     pub leads: Option<Vec<Id>>,
     /// How many names have a vote in its group.
     pub voters: usize,
+    /// When its disk was begun.
+    pub begun: Option<std::time::SystemTime>,
 }
 
 /// The vote and the last entry below which a member that may have forgotten something helps nobody. See `admission`.

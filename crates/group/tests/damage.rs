@@ -333,10 +333,11 @@ async fn a_disk_that_is_put_back_with_its_rollback_marker_does_not_vote() {
 
 /// Its files are then just as a crash at the time of the image would have left them.
 #[tokio::test]
-#[should_panic(expected = "a committed entry is lost")]
-async fn known_issue_a_disk_that_is_rolled_back_in_place_with_its_rollback_marker_votes() {
-    let (cluster, list) = put_back_with_rollback_marker(true).await;
-    assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list, "a committed entry is lost");
+async fn a_disk_that_is_rolled_back_in_place_with_its_rollback_marker_does_not_vote() {
+    let (mut cluster, list) = put_back_with_rollback_marker(true).await;
+    eventually(async || (cluster.read("r2").await == Err(Unavailable::Unproven)).then_some(())).await;
+    cluster.start("r1");
+    cluster.expect_everywhere(&list).await;
 }
 
 /// redb goes back to the transaction before a damaged one, as the copy does here. The rollback marker was synced.
@@ -371,8 +372,7 @@ async fn known_issue_an_entry_that_nobody_can_apply_stops_the_group() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a committed entry is lost")]
-async fn known_issue_most_members_that_are_put_back_from_an_earlier_group_carry_on_with_it() {
+async fn most_members_that_are_put_back_from_an_earlier_group_do_not_carry_on_with_it() {
     let mut cluster = Cluster::started(3).await;
     let old = cluster.grow_to(2).await;
     cluster.expect_everywhere(&old).await;
@@ -392,5 +392,8 @@ async fn known_issue_most_members_that_are_put_back_from_an_earlier_group_carry_
     ["r2", "r3"].into_iter().for_each(|name| cluster.put_copy_back(name));
     cluster.names.iter().for_each(|name| cluster.reboot(name));
     cluster.start_all();
-    assert_eq!(eventually(async || cluster.read("r2").await.ok()).await, list, "a committed entry is lost");
+    for name in ["r2", "r3"] {
+        eventually(async || (cluster.read(name).await == Err(Unavailable::DataLost)).then_some(())).await;
+    }
+    assert!(cluster.read("r1").await.is_err());
 }

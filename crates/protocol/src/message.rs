@@ -237,6 +237,8 @@ pub struct Welcome {
     pub is_staging: bool,
     /// As in the [`Place`].
     pub came_through: Option<String>,
+    /// As in the [`Place`].
+    pub until: Option<Time>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     pub staged_through: Option<Time>,
 }
@@ -660,6 +662,8 @@ pub struct Place {
     pub config: Option<Arc<DepotConfig>>,
     /// The hub that its covered log last came through, if that is another.
     pub came_through: Option<String>,
+    /// It is retired, and is only to report again what had been covered up to this time before a restore.
+    pub until: Option<Time>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     pub staged_through: Option<Time>,
 }

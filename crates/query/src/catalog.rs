@@ -12,8 +12,8 @@ use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
 use crate::{
-    Applied, Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor,
-    SensorNo, Shared, Stays, Time, Version,
+    Cell, Compiler, Fleet, Layout, Lineage, Problems, Queries, Query, QueryId, QueryText, RuleSet, Sensor, SensorNo,
+    Shared, Stays, Time, Version,
 };
 
 /// An index into [`Catalog::depots`]. Never reused.
@@ -51,8 +51,6 @@ pub struct Catalog {
     /// As in a [`Layout`].
     #[serde(default)]
     pub(crate) branches: Vec<crate::Branch>,
-    /// As in a [`Layout`].
-    pub(crate) applied: Option<Applied>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,8 +83,6 @@ pub struct DepotEntry {
     pub(crate) dropped_labels: Vec<(Texts, Vec<SensorNo>)>,
     /// The version that gave each of these sensors the texts that it was logged under. Only a migrated catalog has any.
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
-    /// As in its [`Layout`].
-    pub(crate) moved: Vec<SensorNo>,
     #[serde(default)]
     pub stays: Stays,
 }

@@ -83,7 +83,7 @@ impl<'a> Compiler<'a> {
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
         let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
         let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
-        let (applied, moved, stays) = (self.catalog.applied, depot.moved.clone(), depot.stays.clone());
+        let stays = depot.stays.clone();
         let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
         let layout = Layout {
             lineage: depot.lineage.clone(),
@@ -92,8 +92,6 @@ impl<'a> Compiler<'a> {
             mappings,
             ended,
             revived,
-            applied,
-            moved,
             stays,
             ..layout
         };

@@ -28,8 +28,6 @@ impl Layout {
             predicates: _,
             lineage,
             branches: _,
-            applied: _,
-            moved: _,
             stays,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };

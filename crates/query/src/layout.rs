@@ -80,21 +80,8 @@ pub struct Layout {
     /// Which roots gave out its versions, oldest first. The digest leaves it out, since it matters only once a new version is mentioned.
     #[serde(default)]
     pub branches: Vec<Branch>,
-    /// `None` for a fleet that release 0.2.0 applied or passed on.
-    pub applied: Option<Applied>,
-    /// The retired sensors whose names are working at other depots, if the fleet has an `applied`.
-    pub moved: Vec<SensorNo>,
     #[serde(default)]
     pub stays: Stays,
-}
-
-/// When a fleet was applied. Its version cannot say, since restored roots give the same versions to other fleets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Applied {
-    /// Of the roots that it was applied at.
-    pub restore_id: u64,
-    /// Later than that of the fleet that it replaced, whatever the clock said.
-    pub time: Time,
 }
 
 impl Layout {

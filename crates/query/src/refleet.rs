@@ -12,9 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{
-    Applied, Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, SensorNo, Time, Version,
-};
+use crate::{Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -74,24 +72,6 @@ impl Catalog {
             *self = changed;
         }
         Ok(diff)
-    }
-
-    /// Call when the first fleet or a change of it has been applied, before its layouts are compiled.
-    pub fn note_applied(&mut self, restore_id: u64, now: Time) {
-        self.applied = Some(Applied { restore_id, time: self.applied.map_or(now, |last| now.max(last.time + 1)) });
-        self.find_moved();
-    }
-
-    /// What it finds for a depot changes only with the fleet's version or that depot's sensors, so a layout's digest leaves it out.
-    pub(crate) fn find_moved(&mut self) {
-        let all = self.depots.iter().enumerate().flat_map(|(id, it)| it.sensors.iter().map(move |sensor| (id, sensor)));
-        let places: HashMap<_, _> = all.filter(|it| it.1.retired.is_none()).map(|(id, it)| (&it.name, id)).collect();
-        let moved_from = |(id, depot): (usize, &DepotEntry)| {
-            let is_elsewhere = |it: &Sensor| it.retired.is_some() && places.get(&it.name).is_some_and(|&at| at != id);
-            Vec::from_iter((0..=SensorNo::MAX).zip(&depot.sensors).filter(|it| is_elsewhere(it.1)).map(|it| it.0))
-        };
-        let moved = Vec::from_iter(self.depots.iter().enumerate().map(moved_from));
-        self.depots.iter_mut().zip(moved).for_each(|(depot, moved)| depot.moved = moved);
     }
 
     fn changed(&self, fleet: &Fleet, now: Time) -> Result<(Catalog, FleetDiff), Problems> {

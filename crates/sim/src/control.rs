@@ -323,10 +323,10 @@ impl ControlRoom {
         self.shift.check(&self.state)
     }
 
-    /// Call while no root is running.
-    pub fn restore(&mut self, backup: &[u8], restore_id: u64) -> Result<()> {
+    /// Call while no root is running. A state that has just been founded needs no `restore_id`.
+    pub fn restore(&mut self, backup: &[u8], restore_id: Option<u64>) -> Result<()> {
         self.state = State::restore(backup)?;
-        self.state.branch(restore_id);
+        restore_id.into_iter().for_each(|id| self.state.branch(id));
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
         self.shift.restored(&self.state)
     }

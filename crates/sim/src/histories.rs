@@ -62,7 +62,7 @@ impl Histories {
 
     fn judge(&mut self, state: &State) -> Result<()> {
         let last = self.kept.last_key_value().filter(|_| !self.may_be_lost && state.awaited_hubs().next().is_none());
-        let is_lacking = |head: &Head| head.first == self.judged.first && !state.history().has(*head);
+        let is_lacking = |head: &Head| head.first == state.history().head().first && !state.history().has(*head);
         ensure!(!last.is_some_and(|it| is_lacking(it.1)), "a restore has undone a change that a hub holds: {last:?}");
 
         let head = head_of(state.history().whole());

@@ -1,8 +1,8 @@
 //! Fleets that change while the roots go back to any earlier backup, or start anew, again and again.
 //!
-//! The oracle follows one history of versions, and here there are many. So these worlds have a checker of their own, which
-//! knows only what each depot acknowledged and under which labels. Every covered reading must count under just those, in
-//! windows, in `latest` and in excursions, and nothing may be listed as lost.
+//! These worlds have a checker of their own, which knows only what each depot acknowledged and under which labels. Every covered reading
+//! must count under just those, in windows, in `latest` and in excursions, and nothing may be listed as lost. Each ends with one more
+//! restore, which must lead back to the same catalog, settled rows and excursion ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +24,7 @@ use super::roster::{KINDS, Node, REGIONS};
 use super::world::World;
 
 /// So many seeds must between them meet this.
-pub const OUTCOME: &str = "sensors_taken_back";
+pub const OUTCOME: &str = "changes_made_again";
 const WINDOW: Millis = 10_000;
 const BY_SPARE: &str = "by_spare";
 const HELD_FOR: Millis = 5000;
@@ -83,19 +83,19 @@ pub struct Rewinds {
     applied: Fleet,
     /// Every fleet that any roots have had.
     versions: Vec<(Version, Fleet)>,
-    backups: Vec<(Vec<u8>, Fleet)>,
+    backups: Vec<Vec<u8>>,
     values: [i64; NAMES.len()],
-    /// By depot, name and number in the log.
+    /// By depot, name and the first number of a spell with one kind.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
+    /// How the catalog's history begins.
+    founding: u64,
     is_feeding: bool,
     hushed: Option<usize>,
     /// When `throttled` last waived promise 6.
     throttled_at: Option<Millis>,
-    /// The roots have no room for what they forgot, so readings may be listed as lost.
-    pub may_lose: bool,
 }
 
-/// One seed in eight has such a world. Returns how many changes of sensors the depots had to tell the last roots of.
+/// One seed in eight has such a world. Returns how many changes of the catalog the last roots made again.
 pub fn run_seed(seed: u64, trace: bool) -> Option<Result<u64>> {
     let rng = &mut Rng::with_seed(seed ^ 0x2e71_2d50);
     (rng.u32(0..8) == 0).then(|| {
@@ -105,7 +105,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Option<Result<u64>> {
             rewinds.after(step, pick(rng, &[0, 300, 3000, 8000, 15_000]))?;
         }
         rewinds.come_to_rest()?;
-        Ok(rewinds.world.control.state.catalog().depots.iter().map(|depot| depot.ended.len() as u64).sum())
+        Ok(rewinds.world.control.state.catalog().version.into())
     })
 }
 
@@ -176,9 +176,10 @@ impl Rewinds {
         let (fleet, mut world) = (plan.roster.fleet(), World::new(plan, trace)?);
         (world.feeding, world.has_own_checker) = (false, true);
         let (applied, versions) = (fleet.clone(), vec![(0, fleet.clone())]);
-        let (backups, readings) = (vec![(world.control.state.snapshot(), fleet.clone())], BTreeMap::new());
+        let (backups, readings) = (vec![world.control.state.snapshot()], BTreeMap::new());
         let values = [1000; NAMES.len()];
         Ok(Rewinds {
+            founding: world.control.state.history().head().first,
             world,
             rng,
             fleet,
@@ -190,16 +191,21 @@ impl Rewinds {
             is_feeding: true,
             hushed: None,
             throttled_at: None,
-            may_lose: false,
         })
     }
 
     /// Takes a step, and lets time pass.
     pub fn after(&mut self, step: Step, millis: Millis) -> Result<()> {
         self.world.note(format_args!("== {step:?}"));
+        let is_fault = matches!(step, Step::Backup | Step::Restore(_) | Step::StartAnew | Step::Fault(_));
+        if !is_fault && !self.await_history()? || matches!(step, Step::Backup) && !self.is_first_founding() {
+            return self.run_for(millis);
+        }
         match step {
-            Step::Backup => self.backups.push((self.world.control.state.snapshot(), self.fleet.clone())),
-            Step::Restore(age) => self.restore(self.backups[self.backups.len().saturating_sub(age + 1)].clone())?,
+            Step::Backup => self.backups.push(self.world.control.state.snapshot()),
+            Step::Restore(age) => {
+                self.restore(self.backups[self.backups.len().saturating_sub(age + 1)].clone(), true)?
+            }
             Step::StartAnew => {
                 let plan = &self.world.plan;
                 let queries = plan.questions.iter().map(|(name, it)| (name.clone(), it.text())).collect();
@@ -207,8 +213,7 @@ impl Rewinds {
                 let catalog = Box::new(Catalog::found(&self.applied, &queries)?.with_rules(&rules)?);
                 let mut state = State::default();
                 state.apply(Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: self.time() });
-                self.versions.push((0, self.applied.clone()));
-                self.restore((state.snapshot(), self.applied.clone()))?;
+                self.restore(state.snapshot(), false)?;
             }
             Step::Fault(action) => self.world.act(action)?,
             Step::ApplyAgain => self.apply(self.applied.clone())?,
@@ -221,15 +226,39 @@ impl Rewinds {
         self.run_for(millis)
     }
 
+    fn is_first_founding(&self) -> bool {
+        self.world.control.state.history().head().first == self.founding || self.world.histories.may_be_lost
+    }
+
+    /// Waits a while for the roots to have all changes that they can get, and says whether they have.
+    fn await_history(&mut self) -> Result<bool> {
+        let end = self.world.now + 30_000;
+        while !(self.is_first_founding() && self.world.control.takes_changes()) {
+            if self.world.now >= end {
+                return Ok(false);
+            }
+            self.run_for(50)?;
+        }
+        // A change that had yet to reach any hub is lost.
+        let version = self.world.control.state.catalog().fleet_version;
+        self.fleet = self
+            .versions
+            .iter()
+            .rfind(|it| it.0 == version)
+            .context("the roots have a fleet that nobody applied")?
+            .1
+            .clone();
+        Ok(true)
+    }
+
     fn time(&self) -> Time {
         EPOCH + self.world.now
     }
 
-    fn restore(&mut self, (snapshot, fleet): (Vec<u8>, Fleet)) -> Result<()> {
+    fn restore(&mut self, snapshot: Vec<u8>, is_backup: bool) -> Result<()> {
         let mut roots = (0..self.world.plan.roots).map(Node::Root);
         roots.clone().for_each(|root| self.world.stop(root, Host::Dead));
-        self.world.control.restore(&snapshot, self.rng.u64(1..))?;
-        self.fleet = fleet;
+        self.world.control.restore(&snapshot, is_backup.then(|| self.rng.u64(1..)))?;
         roots.try_for_each(|root| self.world.start(root))
     }
 
@@ -293,6 +322,17 @@ impl Rewinds {
             let Some(depot) = site.process.as_mut().filter(|_| is_up) else { continue };
             let mut names = NAMES;
             self.hushed.into_iter().for_each(|hushed| names[hushed] = "unknown");
+            // The oracle's worlds judge what is sent to the wrong side of a move.
+            let layout = depot.config().map(|config| config.layout.clone()).unwrap_or_default();
+            for name in &mut names {
+                let later = self.versions.iter().filter(|it| it.0 > layout.fleet).flat_map(|it| &it.1.sensors);
+                let has_left =
+                    later.filter(|it| it.name == *name).any(|it| it.depot != Node::Depot(number).to_string());
+                let stays = layout.stays.iter().filter(|(no, _)| layout.sensors[usize::from(**no)].name == *name);
+                if has_left || stays.filter_map(|(_, stay)| stay.came).any(|came| came >= time) {
+                    *name = "unknown";
+                }
+            }
             let batch = names.iter().zip(self.values).map(|(sensor, value)| Ok(Incoming { sensor, time, value }));
             let Ok(receipt) = depot.ingest(site.clock.now(at), batch) else { continue };
             let (config, in_log) = depot.config().zip(depot.layout()).context("a depot with no layout has logged")?;
@@ -304,7 +344,14 @@ impl Rewinds {
                 let Some(logged_at) = working.and(receipt.logged_at) else { continue };
                 let labels = labels_under(&self.versions, receipt.fleet, number, name)?;
                 let (kind, region) = (labels["kind"].clone(), labels["region"].clone());
-                let no = in_log.sensors.iter().position(is_working).context("a working sensor has no number")?;
+                let mut no = in_log.sensors.iter().position(is_working).context("a working sensor has no number")?;
+                // A relabel cuts a run only if the rule reads that label.
+                while let Some(earlier) =
+                    in_log.sensors.iter().position(|it| it.name == name && it.retired == Some(in_log.sensors[no].added))
+                    && labels_under(&self.versions, in_log.sensors[earlier].added, number, name)?["kind"] == kind
+                {
+                    no = earlier;
+                }
                 let spare = labels.get("spare").cloned();
                 let reading = Acknowledged { logged_at, time, value: self.values[index], kind, region, spare };
                 self.readings.entry((number, name, no as SensorNo)).or_default().push(reading);
@@ -322,16 +369,8 @@ impl Rewinds {
         if !answers.throttled.is_empty() && self.world.ingress.excuses_throttling(self.world.now) {
             self.throttled_at = Some(self.world.now);
         }
-        let lost = answers
-            .sources
-            .iter()
-            .find(|source| !(source.lost.is_empty() || self.may_lose) || source.reset_at.is_some());
+        let lost = answers.sources.iter().find(|source| !source.lost.is_empty() || source.reset_at.is_some());
         ensure!(lost.is_none(), "an intact disk has a loss: {lost:?}");
-        for (&(depot, ..), readings) in &mut self.readings {
-            let lost = &answers.sources[depot].lost;
-            readings.retain(|it| lost.iter().all(|range| !(range.0..=range.1).contains(&it.logged_at)));
-        }
-        self.readings.retain(|_, readings| !readings.is_empty());
         let twice = rows(&answers, "count").find(|row| row.value > Some(1.0));
         ensure!(twice.is_none(), "a sensor is in `latest` twice: {twice:?}");
 
@@ -363,14 +402,53 @@ impl Rewinds {
         Ok(())
     }
 
-    /// Ends every fault, and checks what can be known only once every depot has the roots' fleet.
+    /// Ends every fault, checks the end, and then that one more restore changes nothing of it.
     pub fn come_to_rest(&mut self) -> Result<()> {
+        self.check_the_end()?;
+        let before = self.lasting(Time::MAX)?;
+        let step = pick(&mut self.rng, &[Step::Restore(0), Step::Restore(99), Step::StartAnew]);
+        let until = before.1.iter().filter_map(|row| row.window).max().unwrap_or(0);
+        self.after(step, 0).and_then(|()| self.heal())?;
+        let after = self.lasting(until)?;
+        ensure!(after.0 == before.0, "a restore has changed the catalog: {step:?}");
+        let changed = before.1.iter().zip(&after.1).find(|(old, new)| old != new);
+        ensure!(
+            after.1 == before.1,
+            "a restore has changed a settled row: {changed:?} of {}, then {}",
+            before.1.len(),
+            after.1.len()
+        );
+        ensure!(after.2 == before.2, "a restore has changed the excursions: {:?}, then {:?}", before.2, after.2);
+        Ok(())
+    }
+
+    /// The catalog, the rows that have settled with something in them up to this window, and the excursions.
+    fn lasting(&mut self, until: Time) -> Result<(Vec<u8>, Vec<Row>, Vec<String>)> {
+        let (answers, state) = (self.answers()?, &self.world.control.state);
+        let settled =
+            rows(&answers, "windows").filter(|row| row.settled && row.window <= Some(until) && row.value > Some(0.0));
+        let settled = settled.map(|row| Row { covered_to: None, ..row.clone() }).collect();
+        let record = state.excursions();
+        let listed = record.newest_first(None, false);
+        let listed = listed
+            .map(|(id, it)| format!("{} {:?}", record.text_of(state.catalog(), id), it.end.filter(|_| !it.is_cut)));
+        Ok((super::histories::lasting(state.catalog()), settled, listed.collect()))
+    }
+
+    fn heal(&mut self) -> Result<()> {
         self.after(Step::Fault(Action::Heal), 45_000)?;
         // Several restores in a minute fill the budget with handshakes, and promise 6 then waits for `throttled` to end.
         while self.throttled_at.is_some_and(|at| self.world.now - at < 10_000) {
             ensure!(self.world.now < 3_600_000, "a hub is still throttled: after an hour");
             self.run_for(1000)?;
         }
+        ensure!(self.await_history()?, "the roots take no changes: though every hub has a path");
+        Ok(())
+    }
+
+    /// Checks what can be known only once every depot has the roots' fleet.
+    pub fn check_the_end(&mut self) -> Result<()> {
+        self.heal()?;
         let answers = self.answers()?;
         let late = answers.sources.iter().find(|it| it.stale || it.silent.keys().any(|name| NAMES.contains(&&**name)));
         ensure!(late.is_none(), "a depot or sensor with a path is stale: {late:?}");

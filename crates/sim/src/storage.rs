@@ -148,7 +148,7 @@ impl World {
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();
-        self.control.restore(&snapshot, self.rng.u64(1..))?;
+        self.control.restore(&snapshot, Some(self.rng.u64(1..)))?;
         let is_in_vain =
             self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);
         ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");

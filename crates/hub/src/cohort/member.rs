@@ -73,6 +73,8 @@ pub(crate) struct Member {
     silent: Silent,
     /// From the place that it came by.
     pub staged_through: Option<Time>,
+    /// As in its place.
+    pub until: Option<Time>,
     batches: VecDeque<Additions>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -117,6 +119,7 @@ impl Member {
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             staged_through: place.staged_through,
+            until: place.until,
             batches: VecDeque::new(),
             backlog: None,
             published: None,

@@ -9,9 +9,11 @@ pub const STEPS: Steps = &[
     ("Layout", Step::Drop(&["read_elsewhere"])),
     ("Layout", Step::Rewrite(keep_only_lineage)),
     ("Lineage", Step::Drop(&["older", "older_columns"])),
-    ("Catalog", Step::Drop(&["is_restored"])),
-    ("DepotEntry", Step::Drop(&["filled"])),
+    ("Catalog", Step::Drop(&["is_restored", "applied"])),
+    ("DepotEntry", Step::Drop(&["filled", "moved"])),
+    ("Layout", Step::Drop(&["applied", "moved"])),
     ("Depot", Step::Drop(&["turns_since_restore", "revivals_paid_at"])),
+    ("Depot", Step::Rename("may_claim_sensors", "is_unheard")),
 ];
 
 fn keep_only_lineage(layout: &mut Value) -> Result<(), Error> {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, Coverage, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, Time, Version,
+    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, Time, Version,
 };
 
 use crate::{Token, TokenHash};
@@ -62,6 +62,11 @@ pub enum Act {
     },
     /// What a restore has found to be revoked, or has had to take to be.
     RevokeAgain(Revocations),
+    /// A retired depot was covered this far in the end, and restored roots cover it as far again.
+    LetGo {
+        depot: DepotId,
+        covered_to: Time,
+    },
     /// A certificate could not be revoked if it were forgotten.
     Join {
         depot: String,

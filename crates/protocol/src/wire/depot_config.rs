@@ -54,8 +54,6 @@ pub(super) fn code(
         mut revived,
         mut lineage,
         mut branches,
-        mut applied,
-        mut moved,
         mut stays,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
@@ -76,8 +74,6 @@ pub(super) fn code(
     coder.usually(context!(Field::Layout, 12), &old.layout.lineage, &mut lineage);
     coder.usually(context!(Field::Layout, 14), &old.layout.branches, &mut branches);
     coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
-    coder.usually(context!(Field::Layout, 20), &old.layout.applied, &mut applied);
-    coder.usually(context!(Field::Layout, 21), &Vec::new(), &mut moved);
     let mut listed = Vec::from_iter(stays);
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
@@ -99,8 +95,6 @@ pub(super) fn code(
         revived,
         lineage,
         branches,
-        applied,
-        moved,
         stays,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();

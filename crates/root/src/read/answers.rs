@@ -394,10 +394,10 @@ impl<'a> View<'a> {
         let fold = query.rule.fold;
         let superseded = fold.is_extreme() && cells.iter().flatten().any(|span| span.is_superseded());
         let is_exact = || !superseded && cells.iter().flatten().all(|span| span.width() == 0);
-        // A restore may have undone the return of a retired sensor, and only its depot can tell.
+        // Restored roots may lack the return of a retired sensor. Its depot reports only once they have that.
         let may_return = |&id: &DepotId| {
             let depot = &snapshot.depots[id as usize];
-            depot.may_claim_sensors && Some(depot.cursor.time) <= window_end
+            depot.is_unheard && Some(depot.cursor.time) <= window_end
         };
         let is_awaited =
             || if summary.time == Time::MAX { &contributors[..] } else { &departed }.iter().any(may_return);

@@ -66,7 +66,7 @@ pub(super) struct DepotView {
     /// Of a depot that has been released, and only if it is past the cursor.
     pub uncounted: Option<(Time, Time)>,
     pub was_brought_back: bool,
-    pub may_claim_sensors: bool,
+    pub is_unheard: bool,
     pub last_words: Vec<(Time, Time)>,
     pub lost: Vec<tiertrack_protocol::LostRange>,
     pub released: bool,
@@ -150,7 +150,7 @@ impl State {
             resumed_at: depot.losses.resumed_at,
             uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
             was_brought_back: depot.losses.was_brought_back,
-            may_claim_sensors: depot.may_claim_sensors && !depot.released,
+            is_unheard: depot.is_unheard && !depot.released,
             last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
             released: depot.released,

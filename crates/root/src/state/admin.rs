@@ -54,6 +54,9 @@ impl State {
 
     /// Makes a change that other roots made first.
     pub(super) fn replay(&mut self, entry: Entry) {
+        if let Act::LetGo { depot, covered_to } = entry.act {
+            return self.owe(depot, covered_to, entry.time);
+        }
         let before = self.catalog.clone();
         let diff = entry.apply_to(&mut self.catalog).expect("a change that has been made can be made again");
         assert_eq!(self.catalog.version, entry.version, "a change that is made again has the version that it had");
@@ -124,7 +127,7 @@ impl State {
         self.recall_joins(&revocations.joins);
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
-            Act::Begin(_) => unreachable!("only the first entry begins a history"),
+            Act::Begin(_) | Act::LetGo { .. } => unreachable!("nobody asks for it"),
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_addresses(&diff.hubs_readdressed);

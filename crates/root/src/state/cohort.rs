@@ -36,10 +36,11 @@ pub(crate) struct Depot {
     /// See [`super::held`].
     #[serde(default)]
     pub is_held: bool,
+    pub arrears: Option<super::arrears::Arrears>,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
-    /// The roots have been restored since its last report, so it may know of sensors that they have forgotten.
-    pub may_claim_sensors: bool,
+    /// The roots have been restored since its last report, so it may have sensors that they have yet to get back.
+    pub is_unheard: bool,
     /// While it was retired, it had a reading of this log time that was not covered when it said so, at that time. Only a cursor
     /// that passes it puts an end to that, since a depot that is brought back may never report.
     pub uncounted: Option<(Time, Time)>,
@@ -64,8 +65,9 @@ impl Default for Depot {
             evicted: false,
             released: false,
             is_held: false,
+            arrears: None,
             staged: None,
-            may_claim_sensors: false,
+            is_unheard: false,
             uncounted: None,
             breaks_at: None,
             values_asked: None,

@@ -40,7 +40,7 @@ impl State {
     fn is_departing(&self, id: DepotId) -> bool {
         let depot = &self.depots[id as usize];
         match self.catalog.depots[id as usize].retired_at {
-            Some(_) => !depot.released,
+            Some(_) => !depot.released && !self.awaits_arrears(id),
             None => depot.breaks_at == Some(depot.reported.cursor.time),
         }
     }
@@ -184,7 +184,7 @@ impl State {
         (depot.breaks_at, depot.values_asked) = (None, None);
         if is_retired {
             (depot.reported.silent, depot.released) = (Silent::default(), true);
-            return;
+            return self.record_letting_go(id);
         }
         // It stays as fresh as it was, but no sensor has a reading after the break.
         let sensors = self.catalog.depots[id as usize].sensors.iter().zip(0..);
@@ -199,19 +199,24 @@ impl State {
     /// together with others, whose values nobody could part, has to break.
     pub(super) fn readmit_depots(&mut self, before: &Catalog) {
         for id in (0..before.depots.len() as DepotId).filter(|&id| before.depots[id as usize].retired_at.is_some()) {
-            if self.catalog.depots[id as usize].retired_at.is_some() {
-                continue;
+            if self.catalog.depots[id as usize].retired_at.is_none() {
+                self.readmit(id);
             }
-            let depot = &mut self.depots[id as usize];
-            if !std::mem::take(&mut depot.released) {
-                (depot.evicted, depot.values_asked) = (false, None);
-            } else if let Some(values) = depot.last_values.take() {
-                self.put_back(id, LastValues::clone(&values));
-            } else if depot.reported.cursor.covered_to().is_some() {
-                let is_quiet = depot.losses.is_quiet_at(depot.reported.cursor);
-                self.release(id);
-                self.depots[id as usize].losses.was_brought_back = is_quiet;
-            }
+        }
+    }
+
+    pub(super) fn readmit(&mut self, id: DepotId) {
+        let depot = &mut self.depots[id as usize];
+        if !std::mem::take(&mut depot.released) {
+            // A hub that has it in arrears would stop it short, so it is placed afresh.
+            (depot.evicted, depot.values_asked) = (depot.arrears.take().is_some(), None);
+            depot.cohort.filter(|_| depot.evicted).into_iter().for_each(|cohort| self.fence(cohort));
+        } else if let Some(values) = depot.last_values.take() {
+            self.put_back(id, LastValues::clone(&values));
+        } else if depot.reported.cursor.covered_to().is_some() {
+            let is_quiet = depot.losses.is_quiet_at(depot.reported.cursor);
+            self.release(id);
+            self.depots[id as usize].losses.was_brought_back = is_quiet;
         }
     }
 

@@ -1,8 +1,8 @@
 //! The ids of excursions as users see them.
 //!
-//! Every backup has the sensors that the network was founded with, so their ids have the catalog's numbers. Restored roots may give
-//! a later sensor another number, so its ids have a digest of its name and its depot's instead. A name has one reading for each time,
-//! and so the start tells apart the sensors that have had it. Ids that release 0.2.0 has given stay as they are.
+//! The sensors that the network was founded with have the catalog's numbers in their ids, as do those that a migration says have had.
+//! A later one has a digest of its name and its depot's instead, which holds even if the catalog's history is lost. A name's times rise
+//! at one depot, and so the start tells apart the sensors that have had it.
 //!
 //! So it is with rules. A name that the network was founded with keeps that rule's number through every change, and another name
 //! is a digest. A run that outlasts a change of its rule is listed again under the same name, and that id ends with an ordinal.

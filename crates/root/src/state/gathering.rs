@@ -71,6 +71,10 @@ impl State {
         }
     }
 
+    pub(super) fn is_rolling_forward(&self) -> bool {
+        self.gathering.bars_changes && self.gathering.asked.is_some()
+    }
+
     pub(super) fn hear_head(&mut self, hub: HubId, head: Head) {
         if let Some((known, Standing::Unheard)) = self.gathering.heads.get_mut(&hub) {
             *known = head;

@@ -58,6 +58,7 @@ impl State {
                 home: self.home(depot),
                 digest: self.index.digest(depot),
                 came_through: via.map(|via| self.catalog.hubs[via as usize].name.clone()),
+                until: self.arrears_of(depot),
                 staged_through: self.staged_through(depot),
                 ..Place::default()
             };
@@ -118,7 +119,7 @@ impl State {
         let hub = self.cohorts[&to].hub.expect("only a hub adopts");
         let is_unmoved = |&(id, time): &(DepotId, Time)| {
             self.depots.get(id as usize).is_some_and(|d| d.cohort == adoption.from && d.reported.cursor.time == time)
-                && self.catalog.depots[id as usize].retired_at.is_none()
+                && self.may_report(id)
                 && self.depots[id as usize].ownership.may_be_adopted_by(hub)
         };
         adoption.from != Some(to)

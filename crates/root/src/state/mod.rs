@@ -5,7 +5,7 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
-//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering` |
+//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
@@ -20,6 +20,7 @@ pub(super) mod alarms;
 pub(super) mod alerts;
 mod allowance;
 mod archive;
+mod arrears;
 pub(super) mod assembly;
 pub(super) mod backlog;
 mod budget;
@@ -285,7 +286,7 @@ impl State {
         self.budget.forget();
         self.registry.moves.note_restore();
         self.alarms.note_restore();
-        self.depots.iter_mut().for_each(|depot| depot.may_claim_sensors = true);
+        self.depots.iter_mut().for_each(|depot| depot.is_unheard = true);
     }
 
     /// Tells one network from another that was founded anew. A restore keeps it.
@@ -334,6 +335,7 @@ impl State {
         self.gather();
         self.choose_archive();
         self.send_moves();
+        self.tend_arrears();
         self.release_departing();
         self.review_allowances();
         self.backlog.sweep(time, self.version);

@@ -153,9 +153,10 @@ impl State {
         let (mut unknown, mut changed) = (Vec::new(), Vec::new());
         let (mut changes, asked_at) = (changes.into_iter().peekable(), self.witnessed_at(hub));
         while let Some(Presence { name, mut link }) = changes.next() {
-            let is_working = |depot: &DepotId| self.catalog.depots[*depot as usize].retired_at.is_none();
-            match self.index.depots.get(&name).copied() {
-                Some(depot) if link.is_none() || is_working(&depot) => {
+            let known = self.index.depots.get(&name).copied();
+            known.filter(|_| link.is_some()).into_iter().for_each(|depot| self.resume_arrears(depot));
+            match known {
+                Some(depot) if link.is_none() || self.may_report(depot) => {
                     let asker = |link: Option<Standby>| Some(link?.request?.applicant.process);
                     let ownership = &mut self.depots[depot as usize].ownership;
                     if let Some(first) = asker(link) {
@@ -484,7 +485,7 @@ impl State {
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
             (has_rival && !is_holder(link), !is_alone, pace(hub), !is_invited, hub != entry.home, link.standby.rank)
         };
-        let mut open: Vec<_> = self.placement.of(id).filter(|_| entry.retired_at.is_none()).filter(is_open).collect();
+        let mut open: Vec<_> = self.placement.of(id).filter(|_| self.may_report(id)).filter(is_open).collect();
         open.sort_by_key(preference);
         open.into_iter().map(|(hub, link)| (hub, link.standby)).collect()
     }

@@ -74,7 +74,7 @@ impl State {
             depot.losses.add(&member.lost);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
-            depot.may_claim_sensors &= !has_moved;
+            depot.is_unheard &= !has_moved;
             depot.is_held &= !has_moved;
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {

@@ -7,6 +7,7 @@
 mod absent_neighbours;
 mod answers;
 mod archive;
+mod arrears;
 mod backlogs;
 mod budget;
 mod changes;

@@ -1,18 +1,32 @@
 //! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
 
 use tiertrack_query::{Log, Millis, Profile, Reading, Time};
+use tiertrack_root::{Change, Command};
 
 use super::calm;
-use super::fixtures::{WARM, have_excursion, hushed, plan, put_rule, read};
+use super::fixtures::{WARM, change, have_excursion, hushed, plan, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};
+use crate::excursions::Rule;
+use crate::oracle::Edit;
 use crate::plan::Plan;
+use crate::question::{Column, Condition};
 use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
 const RELABEL: Action = Action::Relabel { depot: 1, sensor: 0 };
+
+/// It reads the labels that the first sensor began with, so that a change of either cuts a run.
+fn put_rule(world: &mut World, held_for: Millis) {
+    let labels = &world.plan.roster.depots[1].sensors[0].labels;
+    let own =
+        Condition::And([Condition::Is(Column::Kind, labels.kind), Condition::Is(Column::Region, labels.region)].into());
+    let parts = [Condition::Between(-100, 100), own];
+    let (time, rule) = (world.control.time(world.now), Rule { condition: Condition::And(parts.into()), held_for });
+    change(world, time, Change::PutRule { name: "x".into(), text: rule.text() }, Edit::Rule("x".into(), Some(rule)));
+}
 
 /// The first sensor has this period, and has read since its depot was backed up if it `has_read`.
 fn with_an_image(period: Option<Millis>, has_read: bool) -> World {
@@ -42,11 +56,10 @@ fn run_the_image(world: &mut World) {
     assert!(listed[0].0 == second && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
 }
 
-/// The oracle has no model of a restore that undoes a relabel.
 fn restore_roots(world: &mut World) {
-    world.has_own_checker = true;
+    let version = world.control.state.catalog().version;
     play(world, &[(Action::RestoreRoots, 30_000)]);
-    assert!(world.control.state.catalog().depots[1].ended.contains_key(&0));
+    assert_eq!(world.control.state.catalog().version, version);
 }
 
 fn listed(world: &World) -> Vec<(Time, Option<Time>, bool)> {
@@ -71,7 +84,7 @@ fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
 }
 
 #[test]
-fn an_old_copys_excursions_are_listed_at_a_sensor_that_a_restore_has_ended() {
+fn an_old_copys_excursions_are_listed_at_a_sensor_that_was_relabelled_before_a_restore() {
     for ((period, has_read), is_applied_again) in variants().flat_map(|it| [(it, true), (it, false)]) {
         let mut world = with_an_image(period, has_read);
         play(&mut world, &[(Action::BackupRoots, 0), (RELABEL, 20_000)]);
@@ -83,9 +96,8 @@ fn an_old_copys_excursions_are_listed_at_a_sensor_that_a_restore_has_ended() {
     }
 }
 
-/// The roots take a depot's word for what follows a sensor's end, so the depot must not let a period confirm a run there.
 #[test]
-fn a_period_confirms_no_run_after_the_end_that_restored_roots_are_told_of() {
+fn a_period_confirms_no_run_after_a_relabel_that_restored_roots_make_again() {
     let mut world = with_an_image(Some(60_000), true);
     play(&mut world, &[(Action::BackupRoots, 0)]);
     read(&mut world, 0, WARM, 100);
@@ -189,7 +201,7 @@ fn a_period_confirms_a_run_though_the_depot_hears_of_an_edit_from_a_root_that_la
 #[test]
 fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleets_version_to_a_relabel() {
     // An edit at another depot changes only the version of this one's fleet.
-    for (depot, is_quiet) in [(0, true), (1, true), (1, false)] {
+    for (depot, is_quiet) in [(0, true), (0, false), (1, true), (1, false)] {
         let mut world = with_an_image(Some(60_000), true);
         world.has_own_checker = true;
         // A depot goes on sealing until it has given up its link, and such a seal would confirm the run.
@@ -197,12 +209,20 @@ fn a_period_confirms_a_run_at_a_quiet_depot_though_restored_roots_give_its_fleet
         play(&mut world, &[(Action::BackupRoots, 0), (Action::Relabel { depot, sensor: 1 }, 20_000), cut]);
         read(&mut world, 0, WARM, 15_000);
         let fleet = world.control.state.cursor(1).fleet;
-        // Its offer of a sensor that the roots have forgotten would use up the version.
-        play(&mut world, &[(Action::Kill { node: Node::Depot(0) }, 0)][..usize::from(is_quiet)]);
-        play(&mut world, &[(Action::RestoreRoots, 30_000), (RELABEL, 2000)]);
+        let hub = Node::Hub(0);
+        world.histories.may_be_lost = true;
+        play(&mut world, &[(Action::Kill { node: hub }, 0), (Action::RestoreRoots, 30_000)]);
+        let change = Change::GiveUpOnHubs(vec![hub.to_string()]);
+        world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+        play(&mut world, &[(Action::Mend { node: hub }, 1000), (RELABEL, 2000), (Action::Start { node: hub }, 0)]);
         assert_eq!(world.control.state.catalog().compiler().layout(1).fleet, fleet);
         let mended = EPOCH + world.now;
         play(&mut world, &[(MEND, 60_000)]);
+        // The lost edit was of this depot's own sensors.
+        if depot == 1 {
+            assert!(world.control.state.is_held(1) && listed(&world).is_empty());
+            continue;
+        }
         let listed = listed(&world);
         assert_eq!(listed.len(), 1, "it is never listed");
         assert!(listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
@@ -224,13 +244,12 @@ fn listed_after_damage(is_put_back: bool) -> usize {
     world.sites[1].disk().damage(damaged - 1, damaged).unwrap();
     play(&mut world, &[(MEND, 0), (START, 30_000)]);
     play(&mut world, if is_put_back { &[(RESTORE, 0), (START, 120_000)] } else { &[(MEND, 120_000)] });
-    assert_eq!(world.control.answers(world.now, None).unwrap().sources[1].reset_at.is_some(), is_put_back);
+    assert_eq!(world.control.state.cursor(1).readings, 3 + u64::from(is_put_back));
     listed(&world).len()
 }
 
 #[test]
-#[should_panic(expected = "the excursion is never listed")]
-fn known_issue_the_reset_for_a_backups_lost_readings_drops_a_run_that_had_yet_to_be_confirmed() {
+fn a_backup_that_brings_back_lost_readings_drops_no_run_that_had_yet_to_be_confirmed() {
     assert_eq!(listed_after_damage(false), 1);
     assert_eq!(listed_after_damage(true), 1, "the excursion is never listed");
 }
@@ -299,10 +318,8 @@ fn a_run_that_begins_before_an_outage_and_ends_in_it_is_listed() {
     finish_a_covered_run_in_an_outage(false);
 }
 
-/// The reset that brings the depot back cuts the run at its cursor, though it was over before the retirement.
 #[test]
-#[should_panic(expected = "it is never listed")]
-fn known_issue_a_run_that_began_before_an_outage_is_not_listed_if_its_depot_is_retired_and_brought_back() {
+fn a_run_that_began_before_an_outage_is_listed_if_its_depot_is_retired_and_brought_back() {
     finish_a_covered_run_in_an_outage(true);
 }
 

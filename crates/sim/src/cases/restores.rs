@@ -1,6 +1,6 @@
 //! Plans in which the roots go back past changes of the fleet. The first sensor starts as a thermometer.
 
-use tiertrack_query::{FleetSensor, MAX_GROUPS};
+use tiertrack_root::{Change, Command, Outcome};
 
 use crate::action::Action;
 use crate::rewinds::Step::{ApplyAgain, Backup, Column, Fault, Hush, Move, Relabel, RelabelDepot, Restore, StartAnew};
@@ -30,20 +30,6 @@ fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
 fn two_relabels_that_are_applied_again_as_one_are_kept_apart() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     play(&[Backup, relabel(1), relabel(2), first, second, Restore(0), ApplyAgain]).come_to_rest().unwrap();
-}
-
-/// The two fleets have one version, and their layouts one digest.
-#[test]
-fn a_relabel_after_a_restore_is_not_taken_for_another_that_the_restore_undid() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let mut rewinds = play(&[Backup]);
-    for (region, steps) in [("east", &[first, second, Restore(0)][..]), ("west", &[])] {
-        let mut fleet = rewinds.fleet.clone();
-        fleet.depots[0].labels[0] = region.to_owned();
-        rewinds.apply(fleet).and_then(|()| rewinds.run_for(20_000)).unwrap();
-        steps.iter().for_each(|&step| rewinds.after(step, 0).unwrap());
-    }
-    rewinds.come_to_rest().unwrap();
 }
 
 #[test]
@@ -157,49 +143,107 @@ fn sensors_that_are_taken_back_keep_their_texts_in_a_column_that_the_roots_are_y
 }
 
 /// Whether the first sensor is in `latest`, and what `silent` says of it.
-fn first_sensor(rewinds: &mut Rewinds) -> (bool, Option<i64>) {
+fn first_sensor(rewinds: &mut Rewinds) -> (bool, Option<Option<i64>>) {
     let answers = rewinds.answers().unwrap();
     let rows = &answers.answers.iter().find(|it| it.query == "count").unwrap().rows;
     let is_in_latest = rows.iter().any(|row| &*row.group["sensor"] == "s0-0" && row.value == Some(1.0));
-    (is_in_latest, answers.sources[0].silent["s0-0"])
+    (is_in_latest, answers.sources[0].silent.get("s0-0").copied())
 }
 
 #[test]
-#[should_panic(expected = "it has left `latest`")]
-fn known_issue_a_quiet_sensor_leaves_latest_if_a_restore_undoes_its_relabel() {
-    let mut rewinds = play(&[Hush(Some(0)), Backup]);
-    let before = first_sensor(&mut rewinds);
-    assert!(before.0 && before.1.is_some());
-    [relabel(1), Restore(0)].into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
-    assert_eq!(first_sensor(&mut rewinds), before, "it has left `latest`");
-    rewinds.after(Hush(None), 0).unwrap();
+fn a_restore_leaves_a_quiet_sensor_as_it_was_in_both_latest_and_silent() {
+    for change in [Backup, relabel(1), Move { sensor: 0, depot: 1 }] {
+        for steps in [[Hush(Some(0)), Backup, change], [Backup, change, Hush(Some(0))]] {
+            let mut rewinds = play(&steps);
+            let before = first_sensor(&mut rewinds);
+            rewinds.after(Restore(0), 25_000).unwrap();
+            assert_eq!(first_sensor(&mut rewinds), before);
+            rewinds.after(Hush(None), 0).and_then(|()| rewinds.come_to_rest()).unwrap();
+        }
+    }
+}
+
+fn awaited(rewinds: &Rewinds) -> Vec<(&str, bool)> {
+    rewinds.world.control.state.awaited_hubs().collect()
+}
+
+fn held(rewinds: &Rewinds) -> Vec<u32> {
+    (0..3).filter(|&depot| rewinds.world.control.state.is_held(depot)).collect()
+}
+
+fn give_up(rewinds: &mut Rewinds) {
+    let (world, change) = (&mut rewinds.world, Change::GiveUpOnHubs(HUBS.map(|hub| hub.to_string()).into()));
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: 0, change }, None);
+    world.histories.may_be_lost = true;
+    rewinds.run_for(1000).unwrap();
+}
+
+#[test]
+fn changes_wait_for_the_last_hub_and_answers_do_not() {
+    let mut rewinds = play(&[Backup, relabel(1), Fault(Action::Kill { node: HUBS[1] }), Restore(0)]);
+    assert_eq!(awaited(&rewinds), [("h1", false)]);
+    assert!(rewinds.answers().unwrap().sources.iter().all(|source| !source.stale && source.fleet == 1));
+    let change = Command::Admin { who: "operator".into(), time: 0, change: Change::DeleteQuery { name: "top".into() } };
+    assert_eq!(rewinds.world.control.state.duplicate().apply(change).outcome, Outcome::Awaiting(vec!["h1".into()]));
     rewinds.come_to_rest().unwrap();
 }
 
-/// It may have read at the other depot, and a run must not leap that.
 #[test]
-fn a_quiet_sensor_starts_afresh_in_both_latest_and_silent_if_a_restore_undoes_its_move() {
-    let mut rewinds = play(&[Hush(Some(0)), Backup, Move { sensor: 0, depot: 1 }, Restore(0)]);
-    assert_eq!(first_sensor(&mut rewinds), (false, None));
+fn a_depot_is_held_only_until_the_one_hub_that_has_its_fleet_is_back() {
+    let ([first, second], back) =
+        (HUBS.map(|node| Fault(Action::Kill { node })), Fault(Action::Start { node: HUBS[1] }));
+    let mut rewinds = play(&[Backup, second, relabel(1), first, Restore(0), back, Backup]);
+    assert_eq!(held(&rewinds), [0]);
+    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.stale).eq([true, false, false]));
+    rewinds.come_to_rest().unwrap();
+    assert_eq!(held(&rewinds), [0; 0]);
+}
+
+/// The two fleets have one version, and their sensors the same names and numbers.
+#[test]
+fn a_relabel_after_a_restore_is_not_taken_for_another_that_was_given_up_on() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup, relabel(1), first, second, Restore(0)]);
+    give_up(&mut rewinds);
+    let covered = rewinds.world.control.state.cursor(0);
+    [Hush(Some(0)), relabel(2), Fault(Action::Heal)].into_iter().for_each(|step| rewinds.after(step, 100_000).unwrap());
+    assert_eq!((held(&rewinds), rewinds.world.control.state.cursor(0)), (vec![0], covered));
+    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.stale).eq([true, false, false]));
+    let own = rewinds.world.control.state.history().head();
+    assert!(rewinds.world.histories.at_hubs.values().all(|history| history.head() == own));
+}
+
+/// The change that is lost touched no sensor. Its version then goes to a relabel.
+#[test]
+fn a_depot_whose_sensors_a_lost_change_left_alone_carries_on() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let mut rewinds = play(&[Backup, Step::ToggleColumn, first, second, Restore(0)]);
+    give_up(&mut rewinds);
+    [Fault(Action::Heal), relabel(1)].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
+    rewinds.come_to_rest().unwrap();
+}
+
+/// The second hub comes back with a change that was given up on, and reaches the next restored roots first.
+#[test]
+fn a_hub_keeps_a_history_that_has_parted_from_the_roots_until_it_is_given_up_on() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let back = HUBS.map(|node| Fault(Action::Start { node }));
+    let mut rewinds = play(&[Backup, first, Step::ToggleColumn, second, Restore(0)]);
+    give_up(&mut rewinds);
+    [back[0], relabel(1), first].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
+    let true_one = rewinds.world.control.state.history().head();
+    [Restore(0), back[1], back[0]].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
+    assert_eq!((awaited(&rewinds), held(&rewinds)), (vec![("h0", true)], vec![0]));
+    assert_eq!(rewinds.world.histories.at_hubs[&0].head(), true_one);
+
+    [second, Restore(0)].into_iter().for_each(|step| rewinds.after(step, 40_000).unwrap());
+    give_up(&mut rewinds);
+    rewinds.come_to_rest().unwrap();
 }
 
 #[test]
 fn random_restores_and_changes_of_columns_count_every_reading_under_its_own_texts() {
     (0..60).for_each(|seed| run_seed_with_columns(seed).unwrap_or_else(|e| panic!("{seed}: {e:#}")));
-}
-
-/// One query has a group for each sensor.
-#[test]
-fn readings_that_restored_roots_have_no_room_for_are_listed_as_lost() {
-    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
-    let mut rewinds = play(&[Backup, Relabel { sensor: 5, kind: 0 }, first, second, Restore(0)]);
-    let (mut fleet, last) = (rewinds.fleet.clone(), rewinds.fleet.sensors[5].clone());
-    let more = (fleet.sensors.len()..MAX_GROUPS).map(|no| FleetSensor { name: format!("x{no}"), ..last.clone() });
-    fleet.sensors.extend(more);
-    rewinds.apply(fleet).unwrap();
-    rewinds.may_lose = true;
-    rewinds.come_to_rest().unwrap();
-    assert!(rewinds.answers().unwrap().sources.iter().map(|source| source.lost.len()).eq([1, 0, 0]));
 }
 
 /// Each costs every hub three handshakes. The simulation holds every minute to the limit.
@@ -226,8 +270,5 @@ fn a_retired_sensor_is_known_again_though_other_roots_filled_a_later_column_othe
     let otherwise = [Fault(Action::Heal), Step::ToggleColumn, Restore(0)];
     unheard.into_iter().for_each(|step| rewinds.after(step, 3000).unwrap());
     otherwise.into_iter().for_each(|step| rewinds.after(step, 25_000).unwrap());
-    // It has had three changes of kind. With one more, the roots would have its first readings under another number.
-    let sensors = &rewinds.world.control.state.catalog().depots[0].sensors;
-    assert_eq!(sensors.iter().filter(|sensor| sensor.name == "s0-0").count(), 4);
     rewinds.come_to_rest().unwrap();
 }

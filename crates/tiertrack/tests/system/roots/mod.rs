@@ -1,8 +1,8 @@
 //! Three roots lose leaders, disks and each other, while readings pour in and every root is watched.
 
 mod damage;
-mod forgotten_sensors;
 mod revocations;
+mod rolling_forward;
 mod watch;
 
 use std::collections::BTreeMap;

@@ -61,14 +61,20 @@ fn a_restore_revives_no_revoked_token_or_key_and_no_invitation() {
 fn restore_a_root_that_missed_a_revocation() -> (Network, String) {
     let mut network = Network::start_with(write_fleet, &["--no-sensors", "--roots", "3"]);
     let leaver = create_admin(&network, "leaver");
+    until("a depot knows it", || {
+        Client::new(&network.node("d1").http, &leaver).stream("/api/v1/readings?sensor=t1").is_ok()
+    });
     until("a backup is taken", || network.cli("r1", &["backup", "saved"]).status.success());
     network.kill("r1");
-    let record = network.node("r2").tls.join("revocations");
+    let record = network.node("r2").tls.join("history");
     let before = eventually("r2 has a record", || fs::read(&record).ok());
     until("r2 records the revocation", || {
         network.api("r3").delete("/api/v1/tokens/leaver").ok();
         fs::read(&record).unwrap() != before
     });
+
+    let depot = Client::new(&network.node("d1").http, &leaver);
+    until("a depot has heard of it", || depot.stream("/api/v1/readings?sensor=t1").is_err());
 
     ["r1", "r2", "r3"].into_iter().for_each(|root| network.wipe(root));
     succeeded(restore(&network, &[]));
@@ -76,17 +82,18 @@ fn restore_a_root_that_missed_a_revocation() -> (Network, String) {
 }
 
 #[test]
-#[should_panic(expected = "a revoked token works again")]
-fn known_issue_a_revocation_that_the_restored_root_missed_is_undone_until_another_starts() {
+fn a_revocation_that_the_restored_root_missed_comes_back_from_the_hubs() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
     network.restart("r1");
-    network.await_ready("r1");
+    let heard = |status: serde_json::Value| status["awaited"] == json!([]);
+    until("every hub has been heard", || network.api("r1").get("/api/v1/catalog").is_ok_and(heard));
     assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
 }
 
 #[test]
 fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
     let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     ["r1", "r2"].into_iter().for_each(|root| network.restart(root));
     network.await_ready("r1");
     until("the token is revoked again", || status_for(&network, &leaver) == 401);
@@ -99,7 +106,7 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
     succeeded(network.cli("r1", &["backup", "saved"]));
     for (option, status) in [(&["--trust-backup"][..], 200), (&["--new-admin-token", "new.token"], 401)] {
         network.wipe("r1");
-        fs::remove_file(network.node("r1").tls.join("revocations")).unwrap();
+        fs::remove_file(network.node("r1").tls.join("history")).unwrap();
         assert_refused(restore(&network, &[]), "Copy that file from another root");
         succeeded(restore(&network, option));
         network.restart("r1");
@@ -119,7 +126,7 @@ fn the_record_of_a_network_that_was_founded_anew_does_not_pass_for_the_backups()
     let leaver = create_admin(&network, "leaver");
     succeeded(network.cli("r1", &["backup", "saved"]));
     network.api("r1").delete("/api/v1/tokens/leaver").unwrap();
-    let record = network.node("r1").tls.join("revocations");
+    let record = network.node("r1").tls.join("history");
     let found_anew = |network: &mut Network| {
         fs::remove_file(network.node("r1").tls.join("witness")).unwrap();
         network.restart("r1");
@@ -129,11 +136,13 @@ fn the_record_of_a_network_that_was_founded_anew_does_not_pass_for_the_backups()
         network.wipe("r1");
     };
 
-    // A machine that has kept its record has followed both networks.
+    // A machine that has kept its history carries on with it.
     network.wipe("r1");
     found_anew(&mut network);
     succeeded(restore(&network, &[]));
 
+    // So would this one, if it heard a hub.
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.wipe("r1");
     fs::remove_file(&record).unwrap();
     found_anew(&mut network);

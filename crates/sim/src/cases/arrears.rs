@@ -1,0 +1,63 @@
+//! Plans in which a depot is retired between a backup of the roots and its restore.
+
+use tiertrack_protocol::answers::Source;
+use tiertrack_query::Time;
+
+use super::fixtures::{CUT, DEPOT, MEND, START, all_rows, plan, play, running};
+use crate::action::Action;
+use crate::trial::come_to_rest;
+use crate::world::World;
+
+/// It is cut off when it is retired, so its last readings never count.
+fn retired() -> World {
+    let mut world = running(plan());
+    play(
+        &mut world,
+        &[(Action::BackupRoots, 70_000), (CUT, 20_000), (Action::Retire { node: DEPOT }, 10_000), (MEND, 120_000)],
+    );
+    world
+}
+
+fn source(world: &mut World) -> Source {
+    world.control.answers(world.now, None).unwrap().retired.remove(0)
+}
+
+/// How far it is covered, its readings, and the settled windows that it has a part in.
+fn outcome(world: &mut World) -> (Option<Time>, u64, Vec<Option<f64>>) {
+    let Source { covered_to, readings, .. } = source(world);
+    (covered_to, readings, all_rows(world, 0)[..3].iter().filter(|row| row.settled).map(|row| row.value).collect())
+}
+
+#[test]
+fn restored_roots_cover_a_retired_depot_just_as_far_again() {
+    let mut world = retired();
+    let before = outcome(&mut world);
+    play(&mut world, &[(Action::RestoreRoots, 45_000)]);
+    assert_eq!(outcome(&mut world), before);
+    come_to_rest(&mut world).unwrap();
+}
+
+#[test]
+fn what_a_retired_depot_had_reported_is_listed_as_lost_until_it_is_switched_on() {
+    let mut world = retired();
+    let before = outcome(&mut world);
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 0), (Action::RestoreRoots, 120_000)]);
+    let Source { covered_to, lost, .. } = source(&mut world);
+    assert_eq!(lost, [(covered_to.unwrap() + 1, before.0.unwrap())]);
+    play(&mut world, &[(START, 45_000)]);
+    assert_eq!(outcome(&mut world), before);
+    come_to_rest(&mut world).unwrap();
+}
+
+#[test]
+fn a_depot_that_is_brought_back_at_any_moment_of_its_arrears_becomes_current() {
+    for millis in (0..12_000).step_by(250) {
+        let mut world = retired();
+        play(&mut world, &[(Action::RestoreRoots, 0)]);
+        while !world.control.takes_changes() {
+            world.run_for(10).unwrap();
+        }
+        play(&mut world, &[(MEND, millis), (Action::BringBack { node: DEPOT }, 45_000)]);
+        come_to_rest(&mut world).unwrap();
+    }
+}

@@ -1,0 +1,309 @@
+//! A root is restored from before some changes, or is founded anew, and gets them back from the catalog's history.
+
+use std::fs;
+use std::io::read_to_string;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tiertrack::client::Client;
+
+use crate::common::{Network, SENSORS, bare_client, eventually, free_address, now, refusal, succeeded, until};
+
+/// Makes these the only added sensors.
+fn add(network: &Network, depot: &str, added: &[&str]) {
+    let lines: String = added.iter().map(|name| format!("{name},{depot},temperature\n")).collect();
+    fs::write(network.path("fleet/sensors.csv"), format!("{SENSORS}{lines}")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+}
+
+/// The same for `d3`, and then waits until that depot knows the last of them.
+fn apply(network: &Network, added: &[&str]) {
+    add(network, "d3", added);
+    let version = network.api("r1").get("/api/v1/catalog").unwrap()["version"].clone();
+    network.await_source("d3", "knows the sensor", |source| source["fleet"] == version);
+}
+
+fn restore_with(network: &mut Network, options: &[&str]) {
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(
+        network.cli("r1", &[&["restore", "saved", "--name", "r1", "--data", data, "--tls", tls], options].concat()),
+    );
+    network.restart("r1");
+    network.await_ready("r1");
+}
+
+/// Stops a node, and leaves it with no history.
+fn lose_history(network: &mut Network, node: &str) {
+    network.kill(node);
+    fs::remove_file(network.node(node).tls.join("history")).unwrap();
+}
+
+/// As on a new machine, so that only the hubs have what followed the backup.
+fn restore(network: &mut Network) {
+    lose_history(network, "r1");
+    restore_with(network, &["--trust-backup"]);
+}
+
+fn awaited(network: &Network) -> Value {
+    eventually("r1 answers", || network.api("r1").get("/api/v1/catalog").ok())["awaited"].take()
+}
+
+fn await_hubs(network: &Network) {
+    until("every hub has been heard", || awaited(network) == json!([]));
+}
+
+/// Only the superuser can give files away, so for any other it shows nothing.
+#[test]
+fn what_the_superuser_restores_belongs_to_the_owner_of_the_roots_keys() {
+    let mut network = Network::start();
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let (data, tls) = (network.node("r1").data.clone(), network.node("r1").tls.clone());
+    chown(&tls, Some(65_534), Some(65_534)).ok();
+    restore_with(&mut network, &[]);
+    let owner = |path: &Path| path.metadata().unwrap().uid();
+    assert_eq!([data.join("group"), data.join("group/log.redb")].map(|path| owner(&path)), [owner(&tls); 2]);
+}
+
+fn readings_in_windows(network: &Network) -> f64 {
+    let windows = network.api("r1").get("/api/v1/answers?query=readings&from=0").unwrap();
+    windows["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap()).sum()
+}
+
+/// Makes a change of every kind. Returns a token that it made, and one that it revoked.
+fn change_everything(network: &Network) -> [String; 2] {
+    let root = network.api("r1");
+    root.put(
+        "/api/v1/queries/hottest",
+        &json!({"sql": "SELECT max(value) FROM readings", "every": "10s", "within": 0}),
+    )
+    .unwrap();
+    root.delete("/api/v1/queries/warm_units").unwrap();
+    root.put("/api/v1/rules/warm", &json!({"when": "value > 80", "for": "5s"})).unwrap();
+    let made =
+        ["stayer", "leaver"].map(|name| root.post("/api/v1/tokens", &json!({"name": name, "role": "view"})).unwrap());
+    root.delete("/api/v1/tokens/leaver").unwrap();
+    root.post("/api/v1/revocations", &json!({"serial": 77})).unwrap();
+    apply(network, &["t4"]);
+    made.map(|made| made["token"].as_str().unwrap().to_owned())
+}
+
+fn catalog(network: &Network) -> [Value; 5] {
+    ["catalog", "queries", "rules", "tokens", "revocations"]
+        .map(|part| eventually("r1 answers", || network.api("r1").get(&format!("/api/v1/{part}")).ok()))
+}
+
+/// Changes everything after a backup, has the root `go_back`, and demands that nothing is undone.
+fn loses_no_change(go_back: impl FnOnce(&mut Network)) {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    let (tokens, before) = (change_everything(&network), catalog(&network));
+    assert_eq!(network.await_value("total", network.log("d3", "t4", 50.0)), Some(51.0));
+
+    go_back(&mut network);
+    until("the root has rolled forward", || catalog(&network)[0] == before[0]);
+    assert_eq!(catalog(&network), before);
+    let [stayer, leaver] = tokens.map(|token| Client::new(&network.node("r1").http, &token).get("/api/v1/queries"));
+    assert_eq!((stayer.is_ok(), refusal(leaver)), (true, 401));
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(52.0));
+    assert_eq!(network.await_source("d3", "is listed", |_| true)["readings"], 3);
+}
+
+fn found_anew(network: &mut Network) {
+    network.wipe("r1");
+    fs::remove_file(network.node("r1").tls.join("witness")).unwrap();
+    network.restart("r1");
+    network.await_ready("r1");
+}
+
+#[test]
+fn a_restore_undoes_no_change_that_the_root_itself_holds() {
+    loses_no_change(|network| {
+        network.kill("r1");
+        ["h1", "h2"].into_iter().for_each(|hub| lose_history(network, hub));
+        ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+        restore_with(network, &[]);
+    });
+}
+
+#[test]
+fn a_restore_undoes_no_change_that_only_one_hub_holds_though_that_has_lost_its_data() {
+    loses_no_change(|network| {
+        network.kill("r1");
+        lose_history(network, "h2");
+        network.wipe("h1");
+        ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+        restore(network);
+    });
+}
+
+#[test]
+fn a_root_that_is_founded_anew_takes_up_its_own_history() {
+    loses_no_change(found_anew);
+}
+
+#[test]
+fn a_root_that_is_founded_anew_on_a_new_machine_takes_up_the_hubs_history() {
+    loses_no_change(|network| {
+        lose_history(network, "r1");
+        found_anew(network);
+    });
+}
+
+#[test]
+fn a_sensor_that_is_added_after_a_restore_inherits_no_readings_of_an_earlier_one() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    assert_eq!(network.await_value("total", network.log("d3", "t4", 50.0)), Some(51.0));
+
+    restore(&mut network);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(52.0));
+    network.restart("d3");
+    network.await_ready("d3");
+    await_hubs(&network);
+    apply(&network, &["t5"]);
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 3.0)), Some(3.0));
+    network.await_source("d3", "has never heard t5", |source| source["silent"].get("t5") == Some(&Value::Null));
+    assert_eq!(network.await_value("total", network.log("d3", "t5", 400.0)), Some(403.0));
+
+    apply(&network, &["t5", "t4"]);
+    // It is brought back, so it starts afresh, and what it logged before has counted in its windows.
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 4.0)), Some(404.0));
+    network.await_source("d3", "has not heard t4 since", |source| source["silent"].get("t4") == Some(&Value::Null));
+    assert_eq!(readings_in_windows(&network), 6.0);
+    assert_eq!(network.await_value("total", network.log("d3", "t4", 40.0)), Some(444.0));
+    let root = network.api("r1");
+    let units = root.get("/api/v1/units?query=total").unwrap();
+    assert_eq!([0, 1, 2].map(|place| &units["units"][place]["sensor"]), ["t5", "t4", "t3"]);
+    let history =
+        root.get(&format!("/api/v1/history?sensor=t4&from={}&to={}&points=1", now() - 3_600_000, now())).unwrap();
+    assert_eq!(history["points"][0]["max"], 50.0);
+    let log = read_to_string(network.api("d3").stream("/api/v1/readings?sensor=t4").unwrap()).unwrap();
+    assert!(log.lines().count() == 3 && log.contains(",50\n") && log.ends_with(",40\n"), "{log}");
+}
+
+#[test]
+fn changes_get_503_until_the_hubs_are_back_and_a_newer_sensor_misses_no_window() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.await_value("total", network.log("d3", "t4", 50.0));
+
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    restore(&mut network);
+    assert_eq!(refusal(network.api("r1").delete("/api/v1/queries/total")), 503);
+    assert!(succeeded(network.cli("r1", &["catalog", "status"])).contains("waiting for h2, which may hold more"));
+    assert_eq!(refusal(network.api("r1").post("/api/v1/catalog/gone", &json!({"hubs": ["h1", "h9"]}))), 400);
+    assert_eq!(awaited(&network).as_array().unwrap().len(), 2);
+    let logged_at = network.log("d3", "t4", 60.0);
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    assert_eq!(network.await_value("total", logged_at), Some(61.0));
+    assert_eq!(readings_in_windows(&network), 3.0);
+    await_hubs(&network);
+}
+
+/// The root takes what `d1` says that it had from the dead hub's part, which `d2` keeps alive.
+#[test]
+fn a_sensor_from_after_the_backup_is_subtracted_once_when_its_depot_moves() {
+    let mut network = Network::start();
+    network.log("d2", "t2", 10.0);
+    network.await_value("total", network.log("d1", "t1", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    add(&network, "d1", &["t4"]);
+    network.await_source("d1", "knows the sensor", |source| source["fleet"] != 0);
+    assert_eq!(network.await_value("total", network.log("d1", "t4", 50.0)), Some(61.0));
+
+    restore(&mut network);
+    assert_eq!(network.await_value("total", network.log("d1", "t1", 2.0)), Some(62.0));
+    network.await_snapshot("d1 and d2 are at home", |all| [0, 1].iter().all(|&no| all["sources"][no]["hub"] == "h1"));
+    ["d2", "h1"].into_iter().for_each(|node| network.kill(node));
+    network.await_source("d1", "has moved", |source| source["hub"] == "h2");
+    let logged_at = network.log("d1", "t4", 60.0);
+    network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
+    assert_eq!(network.await_value("total", 0), Some(72.0));
+}
+
+#[test]
+fn a_sensors_history_is_asked_of_the_depot_that_it_moved_to_before_a_restore() {
+    let mut network = Network::start();
+    add(&network, "d1", &["t4"]);
+    network.await_source("d1", "knows the sensor", |source| source["fleet"] != 0);
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.log("d3", "t3", 50.0);
+
+    restore(&mut network);
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    let history = network.api("r1").get(&format!("/api/v1/history?sensor=t4&from={}", now() - 60_000)).unwrap();
+    assert_eq!(history["depot"], "d3");
+}
+
+fn is_held(network: &Network) -> bool {
+    let alarms = eventually("r1 lists the alarms", || network.api("r1").get("/api/v1/alarms").ok());
+    alarms["active"].as_array().unwrap().iter().any(|it| it["kind"] == "held" && it["depot"] == "d3")
+}
+
+/// Its last steps are those of the operations guide.
+#[test]
+fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_once() {
+    let mut network = Network::start();
+    network.await_value("total", network.log("d3", "t3", 1.0));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    apply(&network, &["t4"]);
+    network.await_value("total", network.log("d3", "t4", 50.0));
+    network.kill("r1");
+    ["h1", "h2"].into_iter().for_each(|hub| lose_history(&mut network, hub));
+    network.restart("h2");
+    restore(&mut network);
+
+    until("d3 is held", || is_held(&network));
+    assert_eq!(awaited(&network), json!([{"hub": "h1", "differs": false}]));
+    succeeded(network.cli("r1", &["catalog", "give-up", "h1"]));
+    network.restart("h1");
+    // The first gets the number that t4 has in the depot's log, and in its hub's copy.
+    add(&network, "d3", &["t5", "t4"]);
+    network.log("d3", "t4", 60.0);
+    let logged_at = network.log("d1", "t1", 100.0);
+    network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() >= Some(logged_at));
+    let source = network.await_source("d3", "is listed", |_| true);
+    assert_eq!((&source["stale"], &source["readings"], is_held(&network)), (&json!(true), &json!(1), true));
+
+    network.kill("d3");
+    let dump = succeeded(network.cli("r1", &["log", "dump", network.node("d3").data.to_str().unwrap()]));
+    network.wipe("d3");
+    network.restart("d3");
+    network.await_source("d3", "is current", |source| source["stale"] == false);
+    let post = bare_client().post(format!("{}/api/v1/readings", network.node("d3").http)).bearer_auth(&network.token);
+    let reply = post.header("content-type", "text/csv").body(dump).send().unwrap();
+    assert!(reply.status().is_success(), "{:?}", reply.text());
+    assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(162.0));
+    assert_eq!(readings_in_windows(&network), 5.0);
+    until("the alarm has ended", || !is_held(&network));
+}
+
+/// These are the steps of the control room's guide.
+#[test]
+fn a_deleted_querys_windows_are_read_from_a_backup_by_a_root_that_no_hub_knows() {
+    let mut network = Network::start();
+    network.log("d3", "t3", 1.0);
+    let export =
+        |network: &Network| String::from_utf8(network.cli("r1", &["export", "windows", "readings"]).stdout).unwrap();
+    let windows = eventually("its window has settled", || Some(export(&network)).filter(|it| it.contains(",1,")));
+    succeeded(network.cli("r1", &["backup", "saved"]));
+    network.api("r1").delete("/api/v1/queries/readings").unwrap();
+
+    let listen = network.node("r1").listen.clone().unwrap();
+    network
+        .node_mut("r1")
+        .command
+        .iter_mut()
+        .filter(|it| **it == listen)
+        .for_each(|it| *it = free_address().to_string());
+    restore(&mut network);
+    assert!(export(&network).starts_with(&windows));
+}
