@@ -54,3 +54,8 @@ fetches it. The price: with no archive nobody has it, so that query costs the de
 - A backup that was copied over the folder put a piece of a line that had been left back on this one. The marker now has the count that was kept.
 - Two lines can part inside one millisecond. `shared_with` called that millisecond shared, and the other line's further batch would never have been fetched. I saw this one while reading the trace of another.
 - Batches that were said to follow a time inside a gap were appended at the gap's start, under new marks. That is now refused.
+
+Real processes found two more, which the simulator's small batches and exact damage had hidden:
+
+- A gap whose last batch was larger than one piece of a fetch was never filled. The first piece ended at the gap's own last mark, which passed for the place where the two logs meet.
+- Damage to the end of a segment and its mirror always listed a loss, even if a hub gave everything back, since nothing said how far the log had got. `length` now has the last record's log time, which is exact while the machine has not rebooted.

@@ -34,17 +34,21 @@ fn name(Cut { after, to, is_open }: Cut) -> String {
 
 /// Completes those that have begun, and returns all of them in order.
 pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Vec<Cut>> {
-    let open = |after| Cut { after, to: length::former_end(disk).map_or(after, |end| end.max(after)), is_open: true };
+    let open = |after| length::cut_to_former_end(disk, after, after == last_time);
     let mut cuts = Vec::new();
     for file in disk.list()? {
         let mut words = file.split('.');
         let cut = match (words.next(), &Vec::from_iter(words.map(str::parse::<Time>))[..]) {
-            (Some(OPEN), []) => open(last_time),
-            (Some(OPEN), &[Ok(after)]) if after >= last_time => open(after),
+            (Some(OPEN), []) => open(last_time)?,
+            (Some(OPEN), &[Ok(after)]) if after >= last_time => open(after)?,
             (Some(CLOSED), &[Ok(to)]) => Cut { after: last_time.min(to), to, is_open: false },
             (Some("lost"), &[Ok(after), Ok(to), ref rest @ ..]) => Cut { after, to, is_open: !rest.is_empty() },
             _ => continue,
         };
+        if !cut.is_open && cut.to <= cut.after {
+            disk.remove(&file)?;
+            continue;
+        }
         if file != name(cut) {
             disk.rename(&file, &name(cut)).and_then(|()| disk.sync())?;
         }

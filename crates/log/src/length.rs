@@ -6,14 +6,16 @@
 //! A copy of a live folder may take the note later than the segment. So the note names its own file, and gives no length in another.
 //!
 //! It also has the last log time. The stretch that is listed for a lost end must run that far, and a slow clock would end it sooner.
+//! If the machine has run since, the note is exact, and then its last record shows just where the loss ends.
 
 use std::io;
 
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Cut, Millis, Time};
 
+use crate::checkpoint::Checkpoint;
 use crate::names::SegmentId;
 use crate::segment::{Head, MAX_FILE, Segment};
-use crate::{Disk, DiskFile, Fault, copies, cut, folder, frame, mirror};
+use crate::{Disk, DiskFile, Fault, copies, cut, folder, frame, mirror, sealed};
 
 pub const NAME: &str = "length";
 /// Its name from the start of a recovery, which may shorten the segment, until any cut is complete.
@@ -36,9 +38,12 @@ impl Length {
         Ok(Length { file, identity: disk.identity(NAME)?, machine_boot: machine_boot(disk), synced_to: None })
     }
 
-    pub fn note(&mut self, number: u64, bytes: usize, time: Time) {
-        let payload = [self.identity, number, bytes as u64, time as u64, self.machine_boot].map(u64::to_le_bytes);
-        drop(self.file.write(0, &frame::begin_file(payload.as_flattened())));
+    /// A note that could not be written must not pass for exact, so it is removed.
+    pub fn note(mut self, disk: &dyn Disk, number: u64, bytes: usize, end: &Checkpoint) -> Option<Length> {
+        let [time, last_record] = [end.last_time, end.tip.last_logged_at()].map(|time| time.unwrap_or(-1) as u64);
+        let payload = [self.identity, number, bytes as u64, time, self.machine_boot, last_record].map(u64::to_le_bytes);
+        let written = self.file.write(0, &frame::begin_file(payload.as_flattened()));
+        written.inspect_err(|_| drop(disk.remove(NAME))).ok().map(|()| self)
     }
 
     /// Call once a batch of readings has been noted.
@@ -55,9 +60,13 @@ fn machine_boot(disk: &dyn Disk) -> u64 {
 }
 
 fn words(disk: &dyn Disk, name: &str) -> Option<[u64; 5]> {
+    all_words(disk, name)?.first_chunk().copied()
+}
+
+/// Release 0.3.0 wrote five, and this one six.
+fn all_words(disk: &dyn Disk, name: &str) -> Option<Vec<u64>> {
     let file = disk.read(name, MAX_FILE).ok()?;
-    let words: [[u8; 8]; 5] = frame::first(name, &file).ok()?.0.as_chunks().0.try_into().ok()?;
-    Some(words.map(u64::from_le_bytes))
+    Some(frame::first(name, &file).ok()?.0.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
 }
 
 fn read(disk: &dyn Disk) -> Option<(u64, u64)> {
@@ -65,10 +74,21 @@ fn read(disk: &dyn Disk) -> Option<(u64, u64)> {
     (disk.identity(NAME).ok()? == identity).then_some((number, bytes))
 }
 
-/// The latest log time that a reading can have had before the recovery, if that was noted.
-pub fn former_end(disk: &dyn Disk) -> Option<Time> {
-    let [.., time, boot] = words(disk, FORMER)?;
-    Some((time as Time).saturating_add(if boot == machine_boot(disk) { 0 } else { MOST_UNSYNCED }))
+/// The cut from `after` to where the log ended before the recovery. If that is known exactly, its last seal is put back.
+pub fn cut_to_former_end(disk: &dyn Disk, after: Time, is_end_of_line: bool) -> io::Result<Cut> {
+    let to = match all_words(disk, FORMER).unwrap_or_default()[..] {
+        [identity, _, _, time, boot @ (1..), last_record]
+            if is_end_of_line && boot == machine_boot(disk) && disk.identity(FORMER)? == identity =>
+        {
+            sealed::make(disk, None, time as Time)?;
+            return Ok(Cut { after, to: after.max(last_record as Time), is_open: false });
+        }
+        [_, _, _, time, boot, ..] => {
+            (time as Time).saturating_add(if boot == machine_boot(disk) { 0 } else { MOST_UNSYNCED })
+        }
+        _ => after,
+    };
+    Ok(Cut { after, to: to.max(after), is_open: true })
 }
 
 pub fn forget_former(disk: &dyn Disk) {

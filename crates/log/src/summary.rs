@@ -102,7 +102,39 @@ fn cover(mut spans: Vec<Span>, most: usize) -> Vec<Span> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tiertrack_query::{Log, MemoryLog, Reading, Side};
+
     use super::*;
+    use crate::segment::{Segment, with_trailer};
+    use crate::{Directory, DiskLog, folder, frame};
+
+    #[test]
+    fn segments_that_an_earlier_release_packed_are_searched_like_any_others() {
+        let (path, mut truth) = (tempfile::tempdir().unwrap(), MemoryLog::new());
+        let disk = Arc::new(Directory::lock(path.path()).unwrap());
+        let mut log = DiskLog::on(disk.clone(), 150).unwrap();
+        for time in 1..200i64 {
+            let reading = Reading { sensor: time.trailing_zeros() as u16, time: 3 * time, value: time };
+            [&mut log as &mut dyn Log, &mut truth].into_iter().for_each(|log| log.append(time, 7, &[reading]).unwrap());
+        }
+        for id in log.reader().ids().rev().skip(1) {
+            let segment = Segment::read(&*disk, id).unwrap();
+            let body = frame::decode(segment.head.salt, segment.bytes(), segment.start).unwrap().0;
+            let mut old = frame::begin_file(&with_trailer(&segment.head, None::<()>));
+            old[frame::MAGIC.len()] = 2;
+            old.extend(frame::encode(segment.head.salt, old.len(), body));
+            folder::replace(&*disk, &id.name(), &old).unwrap();
+        }
+        let log = DiskLog::on(disk, 150).unwrap();
+        for (sensor, time) in (0..8).flat_map(|sensor| (0..600).map(move |time| (sensor, time))) {
+            for side in [Side::Before, Side::At, Side::After] {
+                let sought = Sought { sensor, time, side, after: -1, to: Time::MAX };
+                assert_eq!(log.nearest_kept(sought).unwrap(), truth.nearest_kept(sought).unwrap(), "{sought:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_cover_leaves_out_the_widest_stretches() {

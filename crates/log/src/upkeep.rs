@@ -44,15 +44,16 @@ impl DiskLog {
     pub(crate) fn renew_guards(&mut self) -> io::Result<()> {
         if self.is_guarded() && !self.synced.disk.has_room_to_spare() {
             copies::give_up_some(&*self.synced.disk, None)?;
-        } else if self.active.as_ref().is_some_and(|active| active.mirror.is_none()) {
+        } else if self.length.is_none() || self.active.as_ref().is_some_and(|active| active.mirror.is_none()) {
             self.start_guards();
         }
         Ok(())
     }
 
     pub(crate) fn note_length(&mut self) {
-        if let Some((length, active)) = self.length.as_mut().zip(self.active.as_ref().filter(|it| it.is_synced())) {
-            length.note(active.id.number, active.end, self.synced.end.last_time.unwrap_or(-1));
+        if let Some(active) = self.active.as_ref().filter(|it| it.is_synced()) {
+            let (disk, end) = (&*self.synced.disk, &self.synced.end);
+            self.length = self.length.take().and_then(|length| length.note(disk, active.id.number, active.end, end));
         }
     }
 

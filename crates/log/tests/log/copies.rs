@@ -132,6 +132,28 @@ fn an_open_cut_reaches_past_all_that_was_lost_though_starts_are_interrupted() {
 }
 
 #[test]
+fn a_cut_ends_at_the_last_record_if_the_machine_has_run_since_and_its_seal_stands() {
+    let disk = FaultyDisk::default();
+    disk.state().machine_boot = Some("boot".into());
+    let (mut log, mut lengths) = (sample(&disk, 8), Vec::new());
+    for time in [9, 10] {
+        append(&mut log, time, 7).unwrap();
+        lengths.push(disk.files()[SEGMENT].len());
+    }
+    log.append(500, 7, &[]).unwrap();
+    for (length, cuts) in lengths.into_iter().zip([vec![Cut { after: 9, to: 10, is_open: false }], vec![]]) {
+        let mut files = disk.files();
+        [SEGMENT, MIRROR].into_iter().for_each(|name| files.get_mut(name).unwrap().truncate(length));
+        let disk = FaultyDisk::holding(files);
+        disk.state().machine_boot = Some("boot".into());
+        for _ in 0..2 {
+            let log = open(&disk).unwrap();
+            assert_eq!((&log.cuts(), log.last_time(), log.damaged_files()), (&cuts, Some(500), 1));
+        }
+    }
+}
+
+#[test]
 fn an_open_cut_reaches_past_all_that_was_lost_after_a_power_cut() {
     let disk = FaultyDisk::holding(lose_the_last_minute(FaultyDisk::with_only_what_is_synced));
     disk.state().machine_boot = Some("the next".into());

@@ -39,6 +39,8 @@ enum Goal {
 struct Base {
     /// This disk may already have the mark that the fetch starts from.
     may_have_end: bool,
+    /// It starts from the end of a gap, whose mark this disk has without the records before it.
+    is_gap: bool,
     /// No later totals are of use.
     by: Time,
     is_seeking: bool,
@@ -61,8 +63,16 @@ impl Base {
 
 impl Walk {
     pub fn new(want: Want) -> Walk {
-        let base =
-            |may_have_end, by| Goal::Base(Base { may_have_end, by, is_seeking: true, totals: None, false_totals: 0 });
+        let base = |may_have_end: bool, by| {
+            Goal::Base(Base {
+                may_have_end,
+                is_gap: !may_have_end,
+                by,
+                is_seeking: true,
+                totals: None,
+                false_totals: 0,
+            })
+        };
         let mut walk = match want {
             Want::Rebuild { end, time } => Walk::from(End { mark: end, time }, base(true, time)),
             Want::Gap { end, time } => Walk::from(End { mark: end, time }, base(false, time - 1)),
@@ -144,9 +154,11 @@ impl Walk {
     }
 
     fn take_records(&mut self, Traced { back_to, mut stretches }: Traced, log: Option<&dyn Log>) {
-        if let (Goal::Base(_), Some(log)) = (&self.goal, log) {
+        if let (Goal::Base(base), Some(log)) = (&self.goal, log) {
             let to = stretches.last().map_or(back_to, End::of).time;
-            self.fetched.shared = drop_shared(&mut stretches, back_to, &marks_in_log(log, back_to.time, to));
+            let mut marks = marks_in_log(log, back_to.time, to);
+            marks.retain(|&time, _| !base.is_gap || time < self.filter.to);
+            self.fetched.shared = drop_shared(&mut stretches, back_to, &marks);
         }
         let before = self.records;
         self.records += stretches.iter().map(Stretch::len).sum::<usize>();

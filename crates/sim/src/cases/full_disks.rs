@@ -139,8 +139,13 @@ fn a_full_disk_gives_up_a_little_of_what_is_archived_to_rebase() {
     world.run_for(200_000).unwrap();
     play(&mut world, &[(BACKUP, 20_000), (RESTORE, 0), (Action::FillDisk { depot: 1 }, 0)]);
     world.sites[1].disk().is_freed_by_trimming = true;
-    after(&mut world, START, 30_000);
-    assert!(!source(&mut world).stale && world.sites[1].disk().gaps()[0].to < EPOCH + 30_000);
+    after(&mut world, START, 0);
+    let mut trimmed_to = None;
+    for _ in 0..3000 {
+        world.run_for(10).unwrap();
+        trimmed_to = trimmed_to.max(world.sites[1].disk().gaps().first().map(|gap| gap.to));
+    }
+    assert!(!source(&mut world).stale && trimmed_to.is_some_and(|to| to < EPOCH + 30_000), "{trimmed_to:?}");
     crate::trial::come_to_rest(&mut world).unwrap();
 }
 

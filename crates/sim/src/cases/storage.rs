@@ -153,8 +153,7 @@ fn damage_around_a_lost_range_causes_no_reset_when_a_quiet_sensor_next_reads() {
 
 /// Promise 6 excuses only a backlog of over an hour, and the rest may have to wait for its turn.
 #[test]
-#[should_panic(expected = "a short backlog is left")]
-fn known_issue_many_lost_ranges_cut_the_last_step_of_a_long_backlog_in_two() {
+fn many_lost_ranges_do_not_cut_the_last_step_of_a_long_backlog_in_two() {
     let mut world = running(calm(1, 2), 20_000);
     after(&mut world, Action::cut(DEPOT, None), 0);
     after(&mut world, Action::Outage { millis: 2 * HOUR }, 0);

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use serde_json::{Value, json};
 
-use super::{covering, list, log, rows, source, start};
+use super::{covering, list, log, post, rows, source, start};
 use crate::common::{DEPOTS, Flow, Network, SENSORS, eventually, now, until};
 
 const QUERIES: &str = "[day]\nsql = 'SELECT count(*) FROM readings'\nevery = '1d'\nwithin = 0\n\
@@ -78,9 +78,23 @@ fn damage_to_covered_readings_changes_no_answer_and_raises_an_alarm() {
     network.restart("d1");
     let (d1, values) = state(&network);
     assert_eq!((&d1["lost"], &d1["reset_at"], values), (&json!([]), &Value::Null, [3 * SEGMENT + 1, 5, 1]));
-    until("its readings are fetched", || export(&network).lines().count() as i64 == 3 * SEGMENT + 2);
     fs::remove_file(aside).unwrap();
     await_alarm(&network, false);
+}
+
+#[test]
+fn a_ruined_segment_that_a_hub_has_is_fetched_back() {
+    let mut network = start(DEPOTS, SENSORS, QUERIES);
+    let from = now() - 3 * SEGMENT;
+    let last = [0, 1].map(|round| fill(&network, from + round * SEGMENT, 1.0))[1];
+    network.await_source("d1", "is copied", |source| source["copied_to"].as_i64() >= Some(last));
+    let logged = export(&network);
+    network.kill("d1");
+    ruin(&network, 0);
+    network.restart("d1");
+    await_alarm(&network, true);
+    until("its readings are fetched", || export(&network) == logged);
+    assert_eq!(post(&network, "d1", &[("t1", from + 5, 1.0)])["duplicate"], 1);
 }
 
 #[test]

@@ -145,28 +145,37 @@ fn verify_names_a_lost_end_and_dump_takes_it_from_the_mirror_and_neither_changes
 fn a_dump_tells_of_damage_to_the_start_of_the_log_and_verify_of_an_end_that_was_once_lost() {
     let mut network = Network::start();
     let (start, data) = (now() - 1000, network.node("d1").data.clone());
-    let mut spoil = |times: std::ops::Range<i64>, spoil: fn(&mut Vec<u8>)| {
+    let spoil = |network: &mut Network, times: std::ops::Range<i64>, spoil: fn(&mut Vec<u8>)| {
+        ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
         for n in times {
             network.api("d1").post(READINGS, &json!([reading("t1", start + n, n)])).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(2));
         }
         network.kill("d1");
-        for file in ["0000000000.log", "0000000000.mirror"].map(|name| data.join(name)) {
+        let mut files = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
+        let mirror = files.find(|path| path.extension().is_some_and(|it| it == "mirror")).unwrap();
+        for file in [mirror.with_extension("log"), mirror] {
             let mut bytes = fs::read(&file).unwrap();
             spoil(&mut bytes);
             fs::write(file, bytes).unwrap();
         }
-        network.restart("d1");
-        network.await_ready("d1");
     };
-    spoil(0..20, |bytes| bytes.truncate(bytes.len() - 50));
-    spoil(20..40, |bytes| bytes[..100].fill(0));
-    network.log("d1", "t1", 1.0);
+    spoil(&mut network, 0..20, |bytes| bytes[..100].fill(0));
+    let dump = offline(&network, "dump");
+    assert!(String::from_utf8_lossy(&dump.stderr).contains("Damage has taken what was logged from 0 to"));
+    assert!(succeeded(dump).ends_with(&format!(",t1,{},19\n", start + 19)));
+
+    let come_back = |network: &mut Network| {
+        ["d1", "h1", "h2"].into_iter().for_each(|node| network.restart(node));
+        let back = now();
+        network.await_source("d1", "is covered", |source| source["covered_to"].as_i64() > Some(back))
+    };
+    come_back(&mut network);
+    spoil(&mut network, 20..40, |bytes| bytes.truncate(bytes.len() - 150));
+    let lost = come_back(&mut network)["lost"].as_array().unwrap().last().unwrap().clone();
     network.kill("d1");
-    assert!(
-        String::from_utf8_lossy(&offline(&network, "dump").stderr)
-            .contains("Damage has taken what was logged from 0 to")
-    );
-    assert!(succeeded(offline(&network, "verify")).contains("its end was once lost"));
+    let sentence = format!("Damage has taken what was logged from {} to {}.", lost[0], lost[1]);
+    assert!(succeeded(offline(&network, "verify")).contains(&sentence));
 }
 
 /// Damage takes the last reading of an outage off the segment and its mirror. The depot then boots with a clock that has stood
