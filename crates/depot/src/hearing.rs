@@ -3,8 +3,6 @@
 //! The catalog says what changed, but not where in a depot's log. So the depot logs that it has heard, and values then depend on nothing
 //! but the log and the catalog. A new config goes to the note first. The records are then **owed** until the log has them, which is before
 //! any reading is logged under it. Until then, as on a full disk or after a crash, reports go on naming the fleet that the log has.
-//!
-//! A log with no readings has no values, so it owes nothing until its first.
 
 use std::io;
 use std::sync::Arc;
@@ -51,6 +49,20 @@ impl<L: Log> Depot<L> {
         records
     }
 
+    /// All that a cursor shows of what its log had heard, for a log that has to start afresh there.
+    pub(super) fn facts_at_break(&self, cursor: Cursor) -> Facts {
+        let (Numbering { layout, table, fingerprint, .. }, fleet) = (&*self.numbering, cursor.fleet);
+        let sensors = layout.sensors.iter().rposition(|sensor| sensor.added <= fleet).map_or(0, |last| last as u32 + 1);
+        let version = cursor.ending.map_or(cursor.version, |first| first.saturating_sub(1)).max(fleet);
+        Facts {
+            roots: layout.branch(),
+            heard: vec![(cursor.time + 1, Heard { version, fleet, sensors, lineage: *fingerprint })],
+            periods: changed_periods(&Facts::default(), layout),
+            numbers: table.clone(),
+            ..Facts::default()
+        }
+    }
+
     /// Logs what is owed, at `time` or as soon after it as is free. Comes before any other record is logged.
     pub(super) fn log_heard(&mut self, time: Time) -> io::Result<()> {
         self.save_unsaved_note()?;
@@ -72,7 +84,7 @@ impl<L: Log> Depot<L> {
 
     /// The same, unless that has to wait.
     pub(super) fn log_heard_if_possible(&mut self) -> io::Result<()> {
-        if self.unsaved != Unsaved::Nothing || self.note.is_none() || self.log.tip().mark.count == 0 {
+        if self.unsaved != Unsaved::Nothing || self.note.is_none() {
             return Ok(());
         }
         self.log_heard(0).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::HOLE_AFTER;
 use tiertrack_protocol::{Cursor, Now};
-use tiertrack_query::{Base, Batch, Facts, Gap, Log, LogNumbers, Mark, Millis, Record, Time};
+use tiertrack_query::{Base, Batch, Gap, Log, Mark, Millis, Record, Time};
 
 use super::fetch::{FetchId, Want};
 use super::offering::without_resolved;
@@ -147,10 +147,7 @@ impl<L: Log> Depot<L> {
         let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
         let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
-        let numbers = self.numbering.table.clone();
-        records.extend(
-            (numbers != LogNumbers::default()).then(|| Record::Inherited(Facts { numbers, ..Facts::default() }.into())),
-        );
+        records.push(Record::Inherited(self.facts_at_break(cursor).into()));
         // A break forgets what was pending. That in the part which is left behind is offered anyway.
         let mut batches = Vec::new();
         for (from, to) in self.log.tip_at(shared).map(|tip| tip.facts.pending.to_read()).unwrap_or_default() {

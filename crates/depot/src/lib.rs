@@ -112,6 +112,8 @@ pub struct Status {
 pub struct Depot<L> {
     log: L,
     boot: u64,
+    /// The last few that this process has left behind.
+    earlier_boots: [u64; 3],
     retention: Millis,
     longest_for: Millis,
     /// `None` until the root has been reached.
@@ -183,6 +185,7 @@ impl<L: Log> Depot<L> {
         note.iter().for_each(|note| parents.recall_homes(&note.homes));
         let mut depot = Depot {
             boot: config.boot,
+            earlier_boots: [config.boot; 3],
             retention: config.retention,
             longest_for: config.longest_for,
             numbering: numbering.into(),

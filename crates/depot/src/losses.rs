@@ -8,7 +8,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::{LostRange, Now};
-use tiertrack_query::{Batch, Cut, Facts, Log, Record, Time};
+use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip};
 
 use super::rebase::Switch;
 use super::{Depot, IntakeError};
@@ -53,6 +53,14 @@ impl<L: Log> Depot<L> {
             ranges[MOST_AT_ONCE - 1].1 = end;
         }
         Ok(ranges.into_iter().map(|(from, to)| Record::Lost { from: from.max(time + 1), to }).collect())
+    }
+
+    /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.
+    pub(super) fn heard_within(&self, gap: Gap, kept: &Facts) -> Vec<Record> {
+        let Ok(Tip { facts, .. }) = self.log.tip_at(gap.to) else { return Vec::new() };
+        let is_news = facts.heard.len() > kept.heard.len() && facts.heard.starts_with(&kept.heard);
+        let release = (facts.released > kept.released).then_some(Record::Release(facts.released));
+        is_news.then(|| Record::Inherited(Facts::clone(&facts).into())).into_iter().chain(release).collect()
     }
 
     /// What an open cut took may have been logged at any time before the next reading. If a slow clock has dated that, then at any

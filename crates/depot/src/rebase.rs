@@ -10,8 +10,8 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_protocol::{Cursor, LostRange, Now};
-use tiertrack_query::{Base, Batch, Log, Mark, Record, Stretch, Time};
+use tiertrack_protocol::{Cursor, Now};
+use tiertrack_query::{Base, Batch, Log, Mark, Rebased, Record, Stretch, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Depot;
@@ -74,29 +74,47 @@ impl<L: Log> Depot<L> {
             return self.rebuild(now, cursor);
         };
         let shared = self.log.shared_with(&[&base.tip.facts.boot_ends[..], &[base.tip.mark]].concat())?;
-        let last_covered = batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at());
-        let is_same_disk = match last_covered.filter(|&last| last > shared) {
-            Some(last) => self.has_had_log_time(last)?,
-            None => self.damage().iter().any(|range| range.0 <= time && time <= range.1),
+        let damage = Vec::from_iter(self.damage().into_iter().filter(|range| range.1 > shared));
+        let is_damaged = |time: Time| damage.iter().any(|range| range.0 <= time && time <= range.1);
+        // A disk that has logged the last covered record needs no alarm for being another.
+        let is_same_disk = match batches.last().map(|batch| batch.logged_at).or(base.tip.last_logged_at()) {
+            Some(last) if last > shared => {
+                self.earlier_boots.contains(&mark.boot)
+                    || is_damaged(last)
+                    || (!damage.is_empty() && self.has_batch_at(last)?)
+            }
+            _ => is_damaged(time),
         };
         let mut records = self.losses_after(now, time)?;
+        let fetched =
+            batches.iter().scan(base.tip.mark, |mark, batch| Some(std::mem::replace(mark, mark.after(batch))));
+        let marks = || base.tip.facts.boot_ends.iter().copied().chain(fetched.clone()).chain([mark]);
+        let has_counted = |end: Mark| marks().any(|it| it.boot == end.boot && it.count >= end.count);
+        // Another disk has taken the log times of these losses, so they are listed just after.
+        if self.log.gaps().iter().any(|gap| gap.after >= shared.max(0) && gap.to <= time && !has_counted(gap.end)) {
+            records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
+        }
         records.extend((!is_same_disk).then_some(Record::Reset { at: time }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }
 
-    /// Whether it has logged something just then, or may have and has lost it to damage. Such a disk needs no alarm for being another.
-    fn has_had_log_time(&self, time: Time) -> io::Result<bool> {
-        let mut has_had = self.damage().iter().any(|&(from, to): &LostRange| from <= time && time <= to);
+    fn has_batch_at(&self, time: Time) -> io::Result<bool> {
+        let mut has_one = false;
         self.log.batches(time - 1, time, &mut |_, _| {
-            has_had = true;
+            has_one = true;
             ControlFlow::Break(())
         })?;
-        Ok(has_had)
+        Ok(has_one)
     }
 
     pub(super) fn rebase(&mut self, switch: Switch, cursor: Cursor) -> io::Result<()> {
-        let Switch { shared, base, fetched: mut batches, sealed, records } = switch;
+        let Switch { shared, base, fetched: mut batches, sealed, mut records } = switch;
+        if let Some(gap) = self.log.gaps().into_iter().find(|gap| gap.after <= sealed && sealed <= gap.to) {
+            let kept = Rebased::plan(&self.log, shared, base.as_ref(), &batches)?.end.tip.facts;
+            let has_break = records.iter().any(|record| matches!(record, Record::Break { .. }));
+            records.extend(self.heard_within(gap, &kept).into_iter().filter(|_| !has_break));
+        }
         let promised = self.sealed.max(self.log.last_time().unwrap_or(-1));
         // Its records may be of sensors that only the note in memory has.
         self.save_unsaved_note()?;
@@ -124,6 +142,7 @@ impl<L: Log> Depot<L> {
 
     /// Every start draws its first boot at random, so each of these is as unlikely to be another's.
     pub(super) fn start_boot(&mut self) {
+        self.earlier_boots = [self.boot, self.earlier_boots[0], self.earlier_boots[1]];
         self.boot = xxh3_64(&self.boot.to_le_bytes()).max(1);
     }
 

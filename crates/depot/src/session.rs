@@ -299,8 +299,7 @@ impl Session {
         let time = self.evaluator.time();
         let fleet_at = |time| facts.fleet_at(time).map_or(layout.fleet, |it| it.min(layout.fleet));
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.tip_at(time)?);
-        // A log with no readings has yet to log what it has heard, and has nothing for a rule to find.
-        let is_reached = |ended| log.tip().mark.count == 0 || facts.heard_at(ended).is_some_and(|at| at <= time);
+        let is_reached = |ended| facts.heard_at(ended).is_some_and(|at| at <= time);
         self.cursor = Cursor {
             time,
             ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),

@@ -27,7 +27,11 @@ fn rebuild_after_three_hours(speed: Option<i64>, loss: Action) {
     let (started, counted) = (EPOCH + world.now, world.shown.0.sources[0].readings);
     after(&mut world, Action::Start { node: Node::Depot(0) }, 0);
     let current_in = time_until(&mut world, |world| world.shown.0.sources[0].covered_to > Some(started));
-    assert!(current_in < 30_000 && world.sites[0].log().gaps().len() == 1, "it took {current_in} ms");
+    assert!(
+        current_in < 30_000 && world.sites[0].log().gaps().len() == 1,
+        "{current_in} ms: {:?}",
+        world.sites[0].log().gaps()
+    );
 
     world.run_for(3000).unwrap();
     let whole_in = time_until(&mut world, |world| {

@@ -104,12 +104,12 @@ fn a_depot_that_is_brought_back_is_known_to_have_lost_its_disk_only_if_it_has() 
         play(&mut world, actions);
         after(&mut world, Action::BringBack { node: DEPOT }, 40_000);
         let source = &world.shown.0.sources[1];
-        assert!(source.reset_at.is_some() && !source.stale, "{source:?}");
-        (source.was_brought_back, source.unarchived.is_some_and(|it| Some(it.to) >= source.reset_at))
+        assert!(source.broke_at.is_none() && source.unarchived.is_none() && !source.stale, "{source:?}");
+        source.reset_at.is_some()
     };
-    assert_eq!(after_return(&[(retire, 120_000)]), (true, false));
-    assert_eq!(after_return(&[(retire, 120_000), (wipe, 0), (START, 0)]), (true, true));
-    assert_eq!(after_return(&[(wipe, 0), (START, 30_000), (retire, 120_000)]), (false, false));
+    assert!(!after_return(&[(retire, 120_000)]));
+    assert!(after_return(&[(retire, 120_000), (wipe, 0), (START, 0)]));
+    assert!(after_return(&[(wipe, 0), (START, 30_000), (retire, 120_000)]));
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn a_disk_shows_that_it_was_not_lost_however_often_it_has_started_since_its_last
     play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 5000); 40]);
     play(&mut world, &[(Action::BringBack { node: DEPOT }, 5000), (MEND, 40_000)]);
     let (source, _) = outcome(world);
-    assert!(source.reset_at.is_some() && source.lost.is_empty(), "{source:?}");
+    assert!(source.reset_at.is_none() && source.lost.is_empty(), "{source:?}");
 }
 
 /// The image holds readings that counted after a reset which it never heard of. What it takes later must not pass for those.
@@ -307,11 +307,12 @@ fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
 }
 
 #[test]
-fn a_copy_that_is_on_for_a_moment_resets_nothing() {
+fn a_copy_that_is_on_for_a_moment_costs_no_reading() {
     let mut world = network(true);
     play(&mut world, &[(MEND, 10_000), (CUT, 15_000), (Action::Displace { depot: 1 }, 11_000)]);
     play(&mut world, &[(Action::StopCopy { depot: 1 }, 0), (MEND, 30_000)]);
-    assert_eq!(outcome(world).0.reset_at, None);
+    let (source, _) = outcome(world);
+    assert!(source.lost.is_empty() && source.pending == 0 && source.broke_at.is_none(), "{source:?}");
 }
 
 #[test]
@@ -362,10 +363,10 @@ fn readings_that_were_logged_again_count_once_through_a_second_fault() {
 fn restored_roots_learn_again_of_a_reset_that_they_had_forgotten() {
     let mut world = network(true);
     play(&mut world, &[(Action::BackupRoots, 10_000), (BACKUP, 20_000), (RESTORE, 0), (START, 30_000)]);
-    let copied_at = EPOCH + world.now - 50_000;
+    let reset_at = world.shown.0.sources[1].reset_at;
     after(&mut world, Action::RestoreRoots, 45_000);
     let (source, _) = outcome(world);
-    assert!(source.reset_at.is_some_and(|at| (copied_at - 2000..=copied_at).contains(&at)), "{source:?}");
+    assert!(reset_at.is_some() && source.reset_at == reset_at, "{source:?}");
 }
 
 /// The depot logs through an outage, in which an empty disk has its place for a while and is sent the same sensors' readings.
@@ -443,11 +444,11 @@ fn a_backup_brings_back_readings_that_were_listed_as_lost() {
     assert!(source.readings == 4, "a reading on the disk does not count: {source:?}");
     // Its log shows the reading once, where it counts.
     let (depot, mut shown) = (world.sites[1].process.as_ref().unwrap(), Vec::new());
-    let mut show = |at, batch: &[tiertrack_query::Replayed]| {
-        shown.extend(batch.iter().map(|_| at));
+    let mut show = |_, batch: &tiertrack_query::Batch| {
+        shown.extend(batch.counted().map(|_| batch.logged_at));
         std::ops::ControlFlow::Continue(())
     };
-    tiertrack_query::Log::replay(depot.log(), -1, i64::MAX, &mut show).unwrap();
+    depot.log().batches(-1, i64::MAX, &mut show).unwrap();
     assert!(shown.len() == 4 && shown.is_sorted() && Some(shown[3]) > source.reset_at, "{shown:?}: {source:?}");
     for _ in 0..2 {
         send(&mut world, 0, [0]);
@@ -661,12 +662,10 @@ fn a_depots_uncovered_readings_count_though_an_image_has_started_at_once_in_its_
     assert!(counted_after_an_image_has_stood_in(0) == 3, "a reading is in doubt");
 }
 
-/// The backup has the depot's return, and an `archived_to` that is past a reading which the copy passed over.
 #[test]
 fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored() {
     let mut world = network(false);
     send(&mut world, 0, [0]);
-    // A hub that restarts no longer knows which of its records had counted.
     play(
         &mut world,
         &[(MEND, 5000), (CUT, 0), (Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 15_000)],
@@ -674,7 +673,7 @@ fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored
     after(&mut world, Action::Displace { depot: 1 }, 36_000);
     play(&mut world, &[(Action::ArchiveDown { millis: 40_000 }, 0), (Action::StopCopy { depot: 1 }, 0)]);
     play(&mut world, &[(MEND, 30_000), (Action::BackupRoots, 4000)]);
-    assert!(world.unstored(1) == 1 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));
+    assert!(world.unstored(1) == 0 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));
     after(&mut world, Action::RestoreRoots, 60_000);
     come_to_rest(&mut world).unwrap();
     assert_eq!(world.unstored(1), 0);

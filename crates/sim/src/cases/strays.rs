@@ -6,6 +6,7 @@ use tiertrack_query::{Millis, Time};
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH};
+use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
 use crate::trial::come_to_rest;
@@ -185,6 +186,7 @@ fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too()
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
+    after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0);
     play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
     assert_reset_at(&mut world, copied_at);
 }
