@@ -63,6 +63,12 @@ impl<L: Log> Depot<L> {
         }
     }
 
+    /// The log time at which the log heard that this sensor is retired. Later queries may leave it out of windows that begin after that.
+    pub(super) fn retired_at(&self, sensor: SensorNo) -> Option<Time> {
+        let retired = self.numbering.layout.sensors.get(usize::from(sensor))?.retired?;
+        self.log.tip().facts.heard.iter().rev().take_while(|it| it.1.fleet >= retired).last().map(|it| it.0)
+    }
+
     /// Logs what is owed, at `time` or as soon after it as is free. Comes before any other record is logged.
     pub(super) fn log_heard(&mut self, time: Time) -> io::Result<()> {
         self.save_unsaved_note()?;
@@ -82,9 +88,9 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    /// The same, unless that has to wait.
+    /// The same, unless that has to wait. An empty log has no time to date it by.
     pub(super) fn log_heard_if_possible(&mut self) -> io::Result<()> {
-        if self.unsaved != Unsaved::Nothing || self.note.is_none() {
+        if self.unsaved != Unsaved::Nothing || self.note.is_none() || self.log.last_time().is_none() {
             return Ok(());
         }
         self.log_heard(0).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })

@@ -134,7 +134,12 @@ impl<'a, L: Log> Judge<'a, L> {
         match self.depot.place(incoming.sensor, incoming.time, self.origin) {
             Place::Here => {
                 let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor)).or(own);
-                number.map(|no| (no, None)).ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
+                let is_over = |no| {
+                    self.depot.retired_at(no).is_some_and(|at| incoming.time > at) && self.origin != Origin::Accepted
+                };
+                number
+                    .map(|no| (no, is_over(no).then_some(Doubt::Retired)))
+                    .ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
             }
             Place::Under(last) => Ok((own.filter(|&own| stay_of(own) == stay_of(last)).unwrap_or(last), None)),
             Place::Pending(no, doubt) => Ok((no, Some(doubt))),

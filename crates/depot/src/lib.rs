@@ -41,6 +41,7 @@ mod trimming;
 mod upload;
 mod welcome;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -131,6 +132,7 @@ pub struct Depot<L> {
     held_welcome: Option<HeldWelcome>,
     holes: Holes,
     strays: Queue,
+    postponed_branches: BTreeSet<u64>,
     /// The log's, when this boot began.
     known_cuts: Vec<Cut>,
     /// The root's time has shown that its clock was slow after an open cut.
@@ -197,6 +199,7 @@ impl<L: Log> Depot<L> {
             held_welcome: None,
             holes: Holes::default(),
             strays: Queue::default(),
+            postponed_branches: BTreeSet::new(),
             known_cuts: log.cuts(),
             was_slow_at_cut: false,
             confirmed: -1,
@@ -229,8 +232,8 @@ impl<L: Log> Depot<L> {
             log,
         };
         depot.numbering = depot.with_periods(depot.numbering.clone());
-        if depot.is_admitted() && !depot.log.branches().is_empty() {
-            depot.begin_offering(depot.sealed);
+        if depot.is_admitted() {
+            depot.offer_any_branches(now.mono);
         }
         Ok(depot)
     }

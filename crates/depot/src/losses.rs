@@ -23,9 +23,7 @@ impl<L: Log> Depot<L> {
         if std::mem::replace(&mut self.known_cuts, cuts) == self.known_cuts || self.known_cuts.is_empty() {
             return;
         }
-        if let Some(conn) = self.session.as_ref().map(|session| session.conn) {
-            self.seek_again(now.mono, conn);
-        }
+        self.end_session(now.mono);
         self.start_boot();
         self.follow_new_line(self.known_cuts.iter().fold(self.sealed, |sealed, cut| sealed.max(cut.to)));
     }

@@ -126,6 +126,12 @@ impl<L: Log> Depot<L> {
         times.any(|time| time > self.confirmed)
     }
 
+    pub(super) fn end_session(&mut self, mono: Mono) {
+        if let Some(conn) = self.session.as_ref().map(|session| session.conn) {
+            self.seek_again(mono, conn);
+        }
+    }
+
     pub(super) fn seek_again(&mut self, mono: Mono, conn: Conn) {
         let need = Need::Seeking(self.digest());
         self.parents.ping(mono, conn, need, &mut self.out);

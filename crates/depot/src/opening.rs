@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, Welcome};
 use tiertrack_protocol::timing::SEAL_LEASE;
 use tiertrack_protocol::{Conn, Cursor, Now};
-use tiertrack_query::{Evaluator, Floor, Gap, Log, gap_in, gone, is_gone};
+use tiertrack_query::{Evaluator, Floor, Gap, Log, MemoryLog, gap_in, gone, is_gone};
 
 use super::Depot;
 use super::numbering::Numbering;
@@ -76,7 +76,11 @@ impl<L: Log> Depot<L> {
         }
         let has_place = self.has_place(cursor)?;
         let break_ahead = self.log.tip().facts.broke.map(|it| it.logged_at).filter(|&at| at > cursor.time);
-        let switch = if cursor.is_at_break() && !(has_place && break_ahead == Some(cursor.time + 1)) {
+        let switch = if cursor.is_at_break() {
+            let has_break = has_place && break_ahead == Some(cursor.time + 1);
+            if has_break && self.switch_past_losses(now, cursor.time)?.is_none() && !self.outruns_a_move(cursor)? {
+                return Ok(Fit::Fits);
+            }
             self.switch_to_break(now, cursor)?
         } else if !has_place {
             return Ok(if matches!(self.rebuild(now, cursor)?, Rebuilding::Impossible) {
@@ -84,7 +88,7 @@ impl<L: Log> Depot<L> {
             } else {
                 Fit::NotYet
             });
-        } else if break_ahead.is_some() && !cursor.is_at_break() {
+        } else if break_ahead.is_some() {
             // Restored roots know nothing of it.
             Switch { records: self.losses_after(now, cursor.time)?, ..Switch::at(cursor.time) }
         } else if let Some(switch) = self.switch_past_losses(now, cursor.time)? {
@@ -104,7 +108,10 @@ impl<L: Log> Depot<L> {
             _ if cursor.covered_to().is_none() => Ok(true),
             // Every report rests on a write, so an empty log is a lost one even if it never held a reading.
             _ if self.log.last_time().is_none() => Ok(false),
-            Err(error) if is_gone(&error) => Ok(false),
+            Err(error) if is_gone(&error) => {
+                let ends_there = |gap: &Gap| (gap.to, gap.end) == (cursor.time, cursor.mark());
+                Ok(cursor.is_at_break() && self.log.gaps().iter().any(ends_there))
+            }
             tip => tip.map(|tip| tip.mark == cursor.mark() && (cursor.is_at_break() || !tip.is_of_hole())),
         }
     }
@@ -142,15 +149,16 @@ impl<L: Log> Depot<L> {
             return Err(gone(gap.to));
         }
         let layout = numbering.layout.looked_back_to(cursor.looked_back());
+        let floor = Floor { logged_at: cursor.broke_at.unwrap_or(-1), time: -1 };
+        if cursor.is_at_break() {
+            return Evaluator::at(&MemoryLog::new(), layout, floor, cursor.time);
+        }
         if let Some(evaluator) = self.snapshots.rewind(&self.log, &layout, cursor)? {
             return Ok(evaluator);
         }
         match self.gap_that_rules_read(cursor).filter(|_| !layout.monitors.is_empty()) {
             Some(gap) => Err(gone(gap.to)),
-            None => {
-                let floor = Floor { logged_at: cursor.broke_at.unwrap_or(-1), time: -1 };
-                Evaluator::at(&self.log, layout, floor, cursor.time)
-            }
+            None => Evaluator::at(&self.log, layout, floor, cursor.time),
         }
     }
 }

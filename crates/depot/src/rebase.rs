@@ -11,7 +11,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::{Cursor, Now};
-use tiertrack_query::{Base, Batch, Log, Mark, Rebased, Record, Stretch, Time};
+use tiertrack_query::{Base, Batch, Log, Mark, Rebased, Record, Stretch, Time, Tip};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Depot;
@@ -73,7 +73,7 @@ impl<L: Log> Depot<L> {
             self.holes.add(now.mono, mark);
             return self.rebuild(now, cursor);
         };
-        let shared = self.log.shared_with(&[&base.tip.facts.boot_ends[..], &[base.tip.mark]].concat())?;
+        let shared = self.shared_with(&base.tip)?;
         let damage = Vec::from_iter(self.damage().into_iter().filter(|range| range.1 > shared));
         let is_damaged = |time: Time| damage.iter().any(|range| range.0 <= time && time <= range.1);
         // A disk that has logged the last covered record needs no alarm for being another.
@@ -86,17 +86,18 @@ impl<L: Log> Depot<L> {
             _ => is_damaged(time),
         };
         let mut records = self.losses_after(now, time)?;
-        let fetched =
-            batches.iter().scan(base.tip.mark, |mark, batch| Some(std::mem::replace(mark, mark.after(batch))));
-        let marks = || base.tip.facts.boot_ends.iter().copied().chain(fetched.clone()).chain([mark]);
-        let has_counted = |end: Mark| marks().any(|it| it.boot == end.boot && it.count >= end.count);
-        // Another disk has taken the log times of these losses, so they are listed just after.
-        if self.log.gaps().iter().any(|gap| gap.after >= shared.max(0) && gap.to <= time && !has_counted(gap.end)) {
-            records.insert(0, Record::Lost { from: time + 1, to: time + 1 });
-        }
         records.extend((!is_same_disk).then_some(Record::Reset { at: time }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
+    }
+
+    /// The log time up to which this line is the start of the one that has this tip.
+    fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
+        let marks = [&tip.facts.boot_ends[..], &[tip.mark]].concat();
+        let own = self.log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))?;
+        // A boot begins at a new log time, so a line that has all of one has all of its last log time too.
+        let whole = marks.iter().position(|end| own.is_some_and(|own| own.boot == end.boot && own.count >= end.count));
+        self.log.shared_with(&marks[..whole.map_or(marks.len(), |place| place + 1)])
     }
 
     fn has_batch_at(&self, time: Time) -> io::Result<bool> {

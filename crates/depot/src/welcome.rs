@@ -81,9 +81,7 @@ impl<L: Log> Depot<L> {
         self.clock.reach(now, cursor.time);
         self.hurry_clock_for_open_cut(now, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
-        if !self.standing.is_offering() && !self.log.branches().is_empty() {
-            self.begin_offering(self.sealed);
-        }
+        self.offer_any_branches(now.mono);
         self.held_welcome = Some(HeldWelcome { conn, welcome });
         Ok(())
     }

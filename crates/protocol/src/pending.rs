@@ -62,6 +62,7 @@ pub enum Wait {
     MovedAway,
     Clock,
     Judging,
+    Retired,
 }
 
 impl Wait {
@@ -70,6 +71,7 @@ impl Wait {
             Wait::Hole => "may have counted in log that is out of reach",
             Wait::MovedHere => "may have counted at a depot that the sensor has come from",
             Wait::MovedAway => "to be passed on to the sensor's new depot",
+            Wait::Retired => "dated after the sensor was retired",
             Wait::Clock => "ahead of a clock that has yet to be confirmed",
             Wait::Judging => "about to be judged",
         }

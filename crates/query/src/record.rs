@@ -94,6 +94,8 @@ pub enum Doubt {
     Clock,
     /// Its sensor has moved away, so it is to be passed on.
     Left,
+    /// It is dated after its sensor was retired, and queries since then may have left that out.
+    Retired,
 }
 
 /// How much of the catalog a depot has heard of.

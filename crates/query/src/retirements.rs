@@ -2,7 +2,7 @@
 //!
 //! A new query should have no group for a label that was corrected long ago. But a depot that is offline goes on logging
 //! for a sensor until it hears of the retirement, and those readings belong in the query's windows. So a sensor is left out
-//! only once its depot has been covered past the change. Nothing is logged for it after that. A migrated catalog may have sensors for
+//! only once its depot has been covered past the change. Nothing that is dated later counts for it. A migrated catalog may have sensors for
 //! which something was. Those are **revived**: they are in every query whose windows their readings may fall in, and in every rule.
 
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ impl Retirements {
     }
 }
 
-/// A depot is covered under this version of the fleet, and has no covered reading after `newest`.
+/// A depot is covered under this version of the fleet, and no sensor that it retired will have a reading after `newest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
     pub depot: DepotId,

@@ -101,8 +101,8 @@ impl World {
         for &((id, time), doubt) in &pending {
             let depots = Vec::from_iter(roster.places_of(id).map(|it| it.0));
             let is_homeless = roster.newest_of(id).is_some_and(|it| it.retired_in.is_some());
-            let has_no_judge =
-                depots.iter().any(|&depot| roster.depots[depot].retired) || depots.len() > 1 && is_homeless;
+            let has_no_judge = depots.iter().any(|&depot| roster.depots[depot].retired)
+                || (depots.len() > 1 || doubt == Doubt::Retired) && is_homeless;
             let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
             if !(depots.iter().any(|&depot| has_hole[depot]) || has_no_judge || is_ahead) {
                 bail!("a reading is pending for good: {:?} for {doubt:?}, and {} more", (id, time), pending.len() - 1);

@@ -14,7 +14,7 @@ use tiertrack_query::{Batch, Doubt, Log, Millis, Reading, Record, Time, runs_of,
 
 use super::hearing::changed_periods;
 use super::standing::Standing;
-use super::{Depot, IntakeError, Origin};
+use super::{Depot, IntakeError, MOST_PENDING, Origin};
 
 /// The most batches and records in one step: some tens of milliseconds of work, so that links are still attended to.
 const SLICE: (usize, usize) = (256, 20_000);
@@ -74,12 +74,28 @@ impl<L: Log> Depot<L> {
             promised = promised.max(unfinished.promised);
         }
         // Should this reach into time that is covered, the log no longer fits the cursor, and is rebased.
-        (self.sealed, self.unwritten_seal) = (self.log.last_time().map_or(-1, |last| last - 1), None);
+        let of_earlier_boot = self.log.tip().last_logged_at().filter(|_| self.log.tip().mark.boot != self.boot);
+        let sealed = self.log.last_time().map(|last| last - 1).max(of_earlier_boot);
+        (self.sealed, self.unwritten_seal) = (sealed.unwrap_or(-1), None);
         self.enter(Standing::Offering(Offering { queue: Queue::default(), branch: None, promised }));
+    }
+
+    /// A hole can put years of an old image in doubt, which is more than can be kept pending. The rest waits on the disk for room.
+    pub(super) fn offer_any_branches(&mut self, mono: Mono) {
+        if (self.log.tip().facts.pending.count() as usize) < MOST_PENDING / 4 {
+            self.postponed_branches.clear();
+        }
+        if !self.standing.is_offering() && self.log.branches().iter().any(|id| !self.postponed_branches.contains(id)) {
+            self.end_session(mono);
+            self.begin_offering(self.sealed);
+        }
     }
 
     /// Does one slice of work, if there is any. Returns when to call again.
     pub(super) fn offer_if_due(&mut self, now: Now) -> Mono {
+        if !self.postponed_branches.is_empty() && self.session.is_some() {
+            self.offer_any_branches(now.mono);
+        }
         let is_offering = self.standing.is_offering();
         if self.session.is_some() && self.strays.batches.is_empty() {
             self.take_strays();
@@ -134,13 +150,20 @@ impl<L: Log> Depot<L> {
         Ok(())
     }
 
-    /// Returns whether there was one. If not, the offering is over.
+    /// Returns whether there is more to do in this step. Once there are no branches left, the offering is over.
     fn take_next_branch(&mut self, queue: &mut Queue) -> io::Result<bool> {
         let Standing::Offering(offering) = &mut self.standing else { return Ok(false) };
         offering.branch.map_or(Ok(()), |done| self.log.mark_offered(done))?;
         offering.branch = None;
-        if let Some(&next) = self.log.branches().first() {
-            queue.add(self.log.branch(next)?);
+        if let Some(next) = self.log.branches().into_iter().find(|id| !self.postponed_branches.contains(id)) {
+            let batches = self.log.branch(next)?;
+            let in_doubt_to = self.log.gaps().iter().map(|gap| gap.newest).max();
+            let is_crowded = self.log.tip().facts.pending.count() as usize >= MOST_PENDING / 2;
+            if is_crowded && batches.iter().flat_map(Batch::counted).all(|reading| Some(reading.time) <= in_doubt_to) {
+                self.postponed_branches.insert(next);
+                return Ok(false);
+            }
+            queue.add(batches);
             self.log.defer_syncs();
             offering.branch = Some(next);
             return Ok(true);

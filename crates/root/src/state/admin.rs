@@ -117,7 +117,11 @@ impl State {
     /// Lets what is added next leave out the sensors that can have no more readings.
     fn retirements_heard(&self) -> Vec<Coverage> {
         let cursors = (0..).zip(self.depots.iter().map(|depot| depot.reported.cursor));
-        let all = cursors.map(|(depot, cursor)| Coverage { depot, fleet: cursor.fleet, newest: cursor.newest });
+        let all = cursors.map(|(depot, cursor)| Coverage {
+            depot,
+            fleet: cursor.fleet,
+            newest: cursor.newest.max(cursor.time),
+        });
         all.filter(|&coverage| self.catalog.is_news(coverage)).collect()
     }
 

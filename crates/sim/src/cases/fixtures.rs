@@ -39,14 +39,14 @@ pub(super) fn count(every: Millis) -> Question {
 }
 
 pub(super) fn running(plan: Plan) -> World {
-    let mut world = World::new(plan, std::env::var("TR").is_ok()).unwrap();
+    let mut world = World::new(plan, false).unwrap();
     world.run_for(40_000).unwrap();
     world
 }
 
 /// Its sensors say nothing until they are told to.
 pub(super) fn hushed(plan: Plan) -> World {
-    let mut world = World::new(plan, std::env::var("TR").is_ok()).unwrap();
+    let mut world = World::new(plan, false).unwrap();
     world.feeding = false;
     world.run_for(20_000).unwrap();
     world

@@ -10,28 +10,29 @@ use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
-fn time_until(world: &mut World, holds: impl Fn(&World) -> bool) -> Millis {
+fn time_until(world: &mut World, mut holds: impl FnMut(&World) -> bool) -> Millis {
     let began = world.now;
     while !holds(world) {
-        assert!(world.now < began + 600_000, "{:?}", world.shown.0.sources[0]);
+        assert!(world.now < began + 600_000, "{:?}: {:?}", world.sites[0].log().gaps(), world.shown.0.sources[0]);
         world.run_for(50).unwrap();
     }
     world.now - began
 }
 
 /// The image is of the first 65 minutes, and the disk is lost 110 minutes later, when its last totals are nearly an hour old.
-fn rebuild_after_three_hours(speed: Option<i64>, loss: Action) {
-    let mut world = slow_copies::network(40, speed, true);
+fn rebuild_after_three_hours(sensors: usize, speed: Option<i64>, loss: Action) {
+    let mut world = slow_copies::network(sensors, speed, true);
     world.run_for(HOUR + 300_000).unwrap();
     play(&mut world, &[(Action::Backup { depot: 0 }, 2 * HOUR - 600_000), (loss, 15_000)]);
     let (started, counted) = (EPOCH + world.now, world.shown.0.sources[0].readings);
     after(&mut world, Action::Start { node: Node::Depot(0) }, 0);
-    let current_in = time_until(&mut world, |world| world.shown.0.sources[0].covered_to > Some(started));
-    assert!(
-        current_in < 30_000 && world.sites[0].log().gaps().len() == 1,
-        "{current_in} ms: {:?}",
-        world.sites[0].log().gaps()
-    );
+    let mut kept_to = None;
+    let current_in = time_until(&mut world, |world| {
+        kept_to = kept_to.or(world.sites[0].log().gaps().first().map(|gap| gap.after));
+        world.shown.0.sources[0].covered_to > Some(started)
+    });
+    assert!(current_in < 30_000, "it took {current_in} ms");
+    assert_eq!(kept_to.map(|time| time > EPOCH + HOUR), Some(loss == Action::Restore { depot: 0 }));
 
     world.run_for(3000).unwrap();
     let whole_in = time_until(&mut world, |world| {
@@ -47,12 +48,20 @@ fn rebuild_after_three_hours(speed: Option<i64>, loss: Action) {
 
 #[test]
 fn an_empty_disk_is_current_from_its_totals_before_it_has_its_whole_log() {
-    [None, Some(2000)].into_iter().for_each(|speed| rebuild_after_three_hours(speed, Action::Wipe { depot: 0 }));
+    rebuild_after_three_hours(3, Some(2000), Action::Wipe { depot: 0 });
 }
 
 #[test]
 fn an_image_that_is_older_than_the_totals_keeps_what_it_shares_with_the_log() {
-    [None, Some(2000)].into_iter().for_each(|speed| rebuild_after_three_hours(speed, Action::Restore { depot: 0 }));
+    rebuild_after_three_hours(3, Some(2000), Action::Restore { depot: 0 });
+}
+
+#[test]
+#[ignore = "it measures, and takes minutes"]
+fn a_depot_of_forty_sensors_is_rebuilt_within_half_a_minute() {
+    for loss in [Action::Wipe { depot: 0 }, Action::Restore { depot: 0 }] {
+        [None, Some(2000)].into_iter().for_each(|speed| rebuild_after_three_hours(40, speed, loss));
+    }
 }
 
 /// The image is sent one reading that has counted and three that have not, and then hears of a relabel.

@@ -281,8 +281,11 @@ fn an_image_from_just_before_a_reset_brings_back_what_damage_kept_from_counting(
         play(&mut world, &[(Action::StopCopy { depot: 1 }, 5000), (BACKUP, 2000)]);
         after(&mut world, Action::Damage { depot: 1, percent: 60, batches: 5 }, 2000);
         play(&mut world, &[(Action::ArchiveDown { millis: archive_down }, 0), (MEND, 40_000)]);
+        world.feeding = false;
+        world.run_for(10_000).unwrap();
+        let damaged = world.shown.0.sources[1].readings;
         play(&mut world, &[(RESTORE, 0), (START, 150_000)]);
-        assert!(!outcome(world).0.lost.is_empty());
+        assert!(outcome(world).0.readings >= damaged + 5);
     }
 }
 
@@ -291,7 +294,6 @@ fn displace(world: &mut World) {
     after(world, Action::StopCopy { depot: 1 }, 12_000);
 }
 
-/// Unless a hub has it, the copy passes over what had yet to be archived, as lost.
 #[test]
 fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
     for hubs_have_room in [false, true] {
@@ -300,7 +302,8 @@ fn all_that_a_displaced_depot_logged_counts_and_is_archived_when_it_returns() {
         displace(&mut world);
         set_hubs_disks(&mut world, DiskFault::Well);
         after(&mut world, MEND, 30_000);
-        assert_eq!(world.store.excused == 0, hubs_have_room);
+        come_to_rest(&mut world).unwrap();
+        assert_eq!(world.unstored(1), 0, "{hubs_have_room}: {:?}", world.shown.0.sources[1]);
         let (source, logged_again) = outcome(world);
         assert!(logged_again > 100 && source.lost.is_empty(), "{logged_again}, {source:?}");
     }
@@ -501,7 +504,7 @@ fn damaged_readings_are_archived_from_the_hubs_copy_where_they_were_logged_again
     assert_eq!((source.readings, logged_again), (2, 1), "{source:?}");
 }
 
-/// The depot has saved where its readings are to count, but the root has heard of none of them.
+/// The depot has logged its readings again, but the root has heard of none of them.
 #[test]
 fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
     let cases = [(0, 1), (50, 1), (40, 3), (100, 1)].into_iter();
@@ -517,10 +520,9 @@ fn damage_to_some_readings_that_are_to_be_logged_again_costs_no_others() {
         // The hub may or may not have adopted it by then.
         world.run_for(wait).unwrap();
         after(&mut world, Action::Unplug { node: Node::Hub(0) }, 1000);
-        let is_covered = world.shown.0.sources[1].readings > 0;
         after(&mut world, Action::Damage { depot: 1, percent, batches }, 0);
         after(&mut world, Action::Start { node: Node::Hub(0) }, 60_000);
-        assert_eq!(outcome(world).0.readings, if is_covered { 10 } else { 10 - batches as u64 });
+        assert_eq!(outcome(world).0.readings, 10, "the disk still has them where they were first logged");
     }
 }
 
@@ -632,7 +634,7 @@ fn a_backup_brings_back_readings_that_were_damaged_between_a_reset_and_its_repor
     play(&mut world, &[(Action::Unplug { node: Node::Hub(0) }, 1000)]);
     play(&mut world, &[(Action::Damage { depot: 1, percent: 40, batches: 3 }, 0)]);
     after(&mut world, Action::Start { node: Node::Hub(0) }, 60_000);
-    assert_eq!(world.shown.0.sources[1].readings, 7);
+    assert_eq!(world.shown.0.sources[1].readings, 10, "the disk still has them where they were first logged");
     play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
     assert!(world.shown.0.sources[1].readings == 10, "a reading on the disk does not count");
 }

@@ -74,5 +74,8 @@ fn an_old_images_excursion_is_listed_though_its_sensor_was_retired_and_a_clone_h
     have_excursion(&mut world);
     play(&mut world, &[(STOP_COPY, 0), (Action::Mend { node: DEPOT }, 0)]);
     come_to_rest(&mut world).unwrap();
+    assert_eq!(source(&mut world).pending, 4);
+    after(&mut world, Action::BringBackSensor { depot: 1, sensor: 0 }, 20_000);
+    come_to_rest(&mut world).unwrap();
     assert_eq!((source(&mut world).readings, excursion_starts(&world).len()), (4, 1));
 }

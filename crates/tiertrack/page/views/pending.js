@@ -10,6 +10,7 @@ import { Card, Table, useFetch } from "./parts.js";
 const REASONS = {
   hole: "May have counted in log that is out of reach",
   moved_here: "May have counted at a depot that the sensor has come from",
+  retired: "Dated after the sensor was retired",
   moved_away: "To be passed on to the sensor's new depot",
   clock: "Ahead of a clock that has yet to be confirmed",
   judging: "About to be judged",
