@@ -42,8 +42,18 @@ pub struct Feeder {
 }
 
 impl Feeder {
-    pub async fn run(self) {
-        if let Err(error) = self.send_all().await.and(self.keep_log().await) {
+    pub async fn run(self) -> Feeder {
+        self.note(self.send_all().await).await;
+        self
+    }
+
+    /// Call once no reading is pending anywhere, since one may be passed on to this depot.
+    pub async fn close(self) {
+        self.note(self.keep_log().await).await;
+    }
+
+    async fn note(&self, outcome: Result<()>) {
+        if let Err(error) = outcome {
             self.feed.lock().await.violations.add(Kind::Progress, now(), || format!("{}: {error:#}", self.name()));
         }
     }
@@ -198,7 +208,10 @@ impl Feeder {
             || fleet.depots[self.depot].sensors.iter().any(|&sensor| fleet.is_moved(sensor));
         while is_needed && feed.log.is_none() {
             match self.log("").await {
-                Ok(log) => feed.log = Some(log),
+                Ok(log) => {
+                    feed.last_logged_at = feed.last_logged_at.max(log.last().map(|line| line.logged_at));
+                    feed.log = Some(log);
+                }
                 Err(error) => self.pause_after(error).await?,
             }
         }

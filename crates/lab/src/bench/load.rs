@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::Mutex;
@@ -18,9 +19,13 @@ use super::traffic::Traffic;
 use super::usage::Usage;
 use super::workload::Workload;
 use tiertrack_check::Ms;
+use tiertrack_check::api::Frame;
 
 /// Processes are looked at in one second out of this many.
 const USAGE_EVERY: Ms = 5;
+
+/// How long after the load a moved sensor's readings are waited for. The contract sets no time.
+const PASSED_ON_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Load {
     pub workload: Arc<Workload>,
@@ -54,7 +59,11 @@ impl Load {
         };
         let (outages, violations) = injector.run(if with_faults { &workload.schedule } else { &[] }).await?;
         let (traffic, usage) = metering.await??;
-        feeders.join_all().await;
+        let feeders = feeders.join_all().await;
+        if !workload.fleet.corrections.is_empty() {
+            let _ = tokio::time::timeout(PASSED_ON_WITHIN, await_none_pending(&network.nodes)).await;
+        }
+        futures_util::future::join_all(feeders.into_iter().map(Feeder::close)).await;
 
         let mut evidence = Evidence::new(workload.plan.clone(), workload.start);
         for (depot, feed) in feeds {
@@ -62,6 +71,16 @@ impl Load {
         }
         let link_bytes = link_bytes(&network.nodes).await;
         Ok(Evidence { outages, violations, traffic: vec![traffic], usage: vec![usage], link_bytes, ..evidence })
+    }
+}
+
+async fn await_none_pending(nodes: &Nodes) {
+    for (_, root) in Vec::from_iter(nodes.of(Role::Root).map(|root| nodes.api(root))).iter().cycle() {
+        let frame = root.get("/api/v1/answers").await.ok().and_then(|json| serde_json::from_str::<Frame>(&json).ok());
+        if frame.is_some_and(|frame| frame.sources.iter().all(|source| source.pending == 0 && !source.stale)) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
