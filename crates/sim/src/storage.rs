@@ -104,13 +104,17 @@ impl World {
         self.while_stopped(depot, |world, times| {
             let (site, end) = (&mut world.sites[depot], times.len().saturating_sub(spared));
             let (held, hit) = (Written::held_by(site.log())?, &times[end.saturating_sub(batches)..end]);
-            let gap = match hit.first().zip(hit.last()) {
-                Some((from, to)) => site.disk().damage_at_end(from - 1, *to),
-                None => {
-                    site.disk().cut_at_end();
-                    Some(Gap { after: times[times.len() - 1], to: Time::MAX, newest: -1, end: site.read_to })
-                }
+            let Some((from, to)) = hit.first().zip(hit.last()) else {
+                site.disk().cut_at_end();
+                let gap = Gap { after: times[times.len() - 1], to: Time::MAX, newest: -1, end: site.read_to };
+                world.oracle.truths[depot].events.damage.push(gap);
+                return world.note_disk_fault(depot);
             };
+            // Nobody can know how far a file went that is damaged to its end.
+            let gap = site
+                .disk()
+                .damage_at_end(from - 1, *to)
+                .map(|gap| if spared == 0 { Gap { to: Time::MAX, ..gap } } else { gap });
             gap.map_or(Ok(()), |gap| world.note_damage(depot, held, gap))
         })
     }

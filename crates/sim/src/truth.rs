@@ -12,11 +12,11 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::Source;
-use tiertrack_query::{Doubt, Gap, Mark, Reading, Record, RuleTerms, Time, Version};
+use tiertrack_query::{Gap, Mark, Reading, Record, RuleTerms, Time, Version};
 
 pub use self::stays::{Fact, Stay};
 pub use self::written::{Line, Written};
-use super::clock::{EPOCH, Instant};
+use super::clock::Instant;
 use super::ledger::Ledger;
 use super::receipts::Receipts;
 use super::roster;
@@ -243,9 +243,7 @@ impl DepotTruth {
             ensure!(logged_at > self.covered_to, "a reading appeared in covered time: {line:?}");
             let sensor = &entry.sensors[usize::from(reading.sensor)];
             if let Err(Record::Pending { doubt, .. }) = line.record {
-                // Clocks that are called true are up to a second out.
-                let is_from_the_future = doubt == Doubt::Clock && reading.time > EPOCH + at + 58_000;
-                ledger.keep((sensor.id, reading.time), (!is_from_the_future).then_some(doubt));
+                ledger.keep((sensor.id, reading.time), (!line.is_from_the_future()).then_some(doubt));
                 continue;
             }
             ledger.count((sensor.id, reading.time), reading.value).with_context(|| format!("{line:?}"))?;

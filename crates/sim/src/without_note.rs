@@ -33,7 +33,8 @@ impl World {
             let status = depot.status(site.clock.now(self.now));
             let start = depot.log().last_time().unwrap_or(0).max(status.log_time) + 2000;
             let cursors = Vec::from_iter(truth.reports().iter().map(|it| &it.cursor).filter(|it| truth.covers(**it)));
-            if cursors.is_empty() {
+            // A new process may judge pending readings before its first report, or after it.
+            if cursors.is_empty() || depot.log().tip().facts.pending.count() > 0 {
                 continue;
             }
             for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {

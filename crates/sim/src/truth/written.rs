@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Batch, Log, Mark, Reading, Record, Time, Version};
+use tiertrack_query::{Batch, Doubt, Log, Mark, Reading, Record, Time, Version};
 
-use crate::clock::Instant;
+use crate::clock::{EPOCH, Instant};
 
 #[derive(Clone, Debug)]
 pub struct Line {
@@ -27,6 +27,11 @@ impl Line {
             Ok(reading) | Err(Record::Late { reading, .. } | Record::Pending { reading, .. }) => Some(reading),
             Err(_) => None,
         }
+    }
+
+    /// Whether it is kept only until the depot is sure of the time, and may then be rejected. Clocks that are called true are up to a second out.
+    pub fn is_from_the_future(&self) -> bool {
+        matches!(self.record, Err(Record::Pending { reading, doubt: Doubt::Clock }) if reading.time > EPOCH + self.at + 58_000)
     }
 
     pub fn is_pending(&self) -> bool {
