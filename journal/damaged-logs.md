@@ -52,3 +52,5 @@ The note also keeps the floor from before a reset that left the disk in place, s
 A reading after a lost range finds its `previous` before that range, so a trim must not end inside one. That was checked for the time up to which
 readings had expired, but not for the earlier time up to which they were archived, nor for a full disk's parts. A new rule then could not read
 back, and an intact depot was reset. Every trim is now checked.
+
+**Since then** a gap is fetched and causes no reset, and recovery [no longer renumbers](rebasing-a-log.md).
