@@ -215,8 +215,8 @@ impl Selection {
         Ok(None)
     }
 
-    /// Looks for losses after the period, since they may have been late uploads of it. A sensor's times rise, so it stops
-    /// where each has read past the period. It passes over objects that cannot be read.
+    /// Looks for losses after the period, since they may have been late uploads of it. It stops where each sensor has read
+    /// past the period, so it misses a loss of back-fill. It passes over objects that cannot be read.
     pub async fn with_later_losses(mut self) -> Selection {
         let mut later = std::mem::take(&mut self.later);
         later.sort_by_key(|(_, name)| *name.logged.start());

@@ -1,10 +1,10 @@
 //! A depot's side of drill-down. History is read a piece at a time, between reports.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, SensorNo, Time};
+use tiertrack_query::{Evaluator, Log, SensorNo, Side, Sought, Time};
 
 use super::numbering::Numbering;
 use tiertrack_protocol::inquiry::{Question, Sample, Stretches};
@@ -13,6 +13,8 @@ use tiertrack_protocol::rejections::Rejections;
 
 /// Some tens of milliseconds of work.
 const PIECE: usize = 200_000;
+/// A search for late readings may decode a segment for each batch that it finds some in.
+const LATE_BATCHES: usize = 16;
 /// Further questions go unanswered, and the depot is named as unreachable.
 const MOST_WAITING: usize = 4;
 
@@ -21,6 +23,8 @@ struct Task {
     question: Question,
     /// The log time read up to.
     read_to: Option<Time>,
+    /// Once its readings in order have passed the period: the numbers that may have late ones after that, and the time reached in each.
+    late: Option<Vec<(SensorNo, Time)>>,
     stretches: Option<Stretches>,
 }
 
@@ -30,7 +34,7 @@ pub(super) struct DrillDown(VecDeque<Task>);
 impl DrillDown {
     pub fn ask(&mut self, id: u64, question: Question) {
         if self.0.len() < MOST_WAITING {
-            self.0.push_back(Task { id, question, read_to: None, stretches: Stretches::of(question) });
+            self.0.push_back(Task { id, question, read_to: None, late: None, stretches: Stretches::of(question) });
         }
     }
 
@@ -87,25 +91,48 @@ impl Task {
         };
         let Some(no) = numbering.in_log(sensor) else { return Ok(true) };
         let numbers = numbering.all_of_name(&numbering.layout.sensors[usize::from(no)].name);
-        let lasts = numbers.iter().filter_map(|&no| *log.tip().last.get(usize::from(no))?);
-        let Some(last) = lasts.max_by_key(|last| last.logged_at) else { return Ok(true) };
-        let (mut read, mut is_done) = (0, true);
-        log.replay(self.read_to.unwrap_or_else(|| log.before(from)), last.logged_at, &mut |logged_at, batch| {
-            if read >= PIECE && self.read_to != Some(logged_at) {
-                is_done = false;
+        let after = *self.read_to.get_or_insert_with(|| log.before(from));
+        if let Some(late) = &mut self.late {
+            return read_late(log, after, late, stretches);
+        }
+        let last = numbers.iter().filter_map(|&no| log.tip().last_of(no)).map(|it| it.logged_at).max();
+        let last = last.or(log.tip().facts.broke.map(|it| it.logged_at)).unwrap_or(after);
+        let (mut read, mut has_passed, mut has_more) = (0, false, false);
+        log.batches(after, last.max(after), &mut |_, batch| {
+            if (has_passed || read >= PIECE) && self.read_to != Some(batch.logged_at) {
+                has_more = !has_passed;
                 return ControlFlow::Break(());
             }
-            (read, self.read_to) = (read + batch.len(), Some(logged_at));
-            for reading in
-                batch.iter().map(|item| item.reading).filter(|r| numbers.contains(&r.sensor) && r.time >= from)
-            {
-                if reading.time > to {
-                    return ControlFlow::Break(());
-                }
+            (read, self.read_to) = (read + batch.len(), Some(batch.logged_at));
+            for reading in batch.counted().filter(|it| numbers.contains(&it.sensor)) {
+                has_passed |= reading.time > to;
                 stretches.add(reading.time, reading.value);
             }
             ControlFlow::Continue(())
         })?;
-        Ok(is_done)
+        let has_late = |no: &&SensorNo| log.tip().facts.late.get(no).copied() > self.read_to;
+        self.late =
+            (!has_more).then(|| numbers.iter().filter(has_late).map(|&no| (no, from.saturating_sub(1))).collect());
+        Ok(self.late.as_ref().is_some_and(Vec::is_empty))
     }
+}
+
+/// Adds some of the readings of the period that were logged `after` a time. Returns whether that was all.
+fn read_late(
+    log: &dyn Log,
+    after: Time,
+    left: &mut Vec<(SensorNo, Time)>,
+    stretches: &mut Stretches,
+) -> io::Result<bool> {
+    let (mut read, mut batches) = (0, BTreeSet::new());
+    while let Some((sensor, time)) = left.pop_if(|_| read < PIECE / 10 && batches.len() < LATE_BATCHES) {
+        let next = log.nearest_kept(Sought { sensor, time, side: Side::After, after, to: Time::MAX })?;
+        if let Some(next) = next.filter(|it| stretches.period().contains(&it.time)) {
+            stretches.add(next.time, next.value);
+            left.push((sensor, next.time));
+            batches.insert(next.logged_at);
+            read += 1;
+        }
+    }
+    Ok(left.is_empty())
 }

@@ -284,6 +284,7 @@ impl<L: Log> Depot<L> {
             let batch = Batch { logged_at, boot: self.boot, readings: draft.readings, others: draft.others };
             self.log.append_batch(batch).inspect_err(|error| self.note_if_full(error))?;
             (self.has_no_room, receipt.logged_at) = (false, Some(logged_at));
+            self.note_late(now, draft.late);
         }
         // A duplicate may be anywhere in the log.
         (receipt.log, receipt.through) = (self.log_id(), self.log.last_time().unwrap_or(0));

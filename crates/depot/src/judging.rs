@@ -4,7 +4,7 @@
 //! searched for. If it is absent it is **late**, and is logged with its neighbours in time. If a gap of the log may have it, it is
 //! pending, and nothing is guessed.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use tiertrack_protocol::rejections::Reason;
@@ -48,6 +48,8 @@ pub(super) struct Draft {
     pub pending: usize,
     /// The last gap that some of those wait for.
     pub lacks: Option<Gap>,
+    /// The sensors that have just sent late readings.
+    pub late: BTreeSet<SensorNo>,
 }
 
 impl Draft {
@@ -220,6 +222,8 @@ impl<'a, L: Log> Judge<'a, L> {
             Position::Newest => self.draft.readings.push(reading),
             Position::Between(before, after) => {
                 self.late.insert(self.depot.numbering.relabels.stay(&reading.sensor)[0], (reading, after));
+                let sender = self.is_first_hand().then_some(reading.sensor);
+                self.draft.late.extend(sender);
                 self.draft.others.push(Record::Late { reading, before, after });
             }
             Position::Unknown(doubt) => {

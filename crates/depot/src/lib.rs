@@ -20,6 +20,7 @@ mod moves;
 mod note;
 mod numbering;
 mod offering;
+mod only_late;
 mod opening;
 mod pace;
 mod parents;
@@ -160,6 +161,7 @@ pub struct Depot<L> {
     snapshots: Snapshots,
     looking_back: LookingBack,
     rejections: RejectionLog,
+    late_senders: only_late::LateSenders,
     unnoted: Unnoted,
     pending: PendingIndex,
     judging: Judging,
@@ -219,6 +221,7 @@ impl<L: Log> Depot<L> {
             snapshots: Snapshots::load(&log),
             looking_back: LookingBack::new(config.look_back),
             rejections: RejectionLog::default(),
+            late_senders: Default::default(),
             unnoted: Unnoted::default(),
             pending: PendingIndex::default(),
             judging: Judging::default(),

@@ -330,7 +330,8 @@ impl Session {
         let excursions =
             events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
                 let (owner, last) = self.evaluator.owner_of(&event);
-                let is_over = layout.is_over(owner, fleet_at(event.at), event.at) && last < Some(event.at);
+                let is_over = layout.is_over(owner, fleet_at(event.at), event.at)
+                    && (last < Some(event.at) || matches!(event.stage, tiertrack_query::Stage::Cut(_)));
                 let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_over)?;
                 Some(ExcursionEvent { sensor, ..event })
             });

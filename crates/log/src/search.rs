@@ -9,7 +9,7 @@ use std::hash::Hash;
 use std::io;
 use std::sync::{Arc, MutexGuard};
 
-use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Tip};
+use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Time, Tip};
 
 use crate::Reader;
 use crate::names::SegmentId;
@@ -17,18 +17,51 @@ use crate::segment::Head;
 
 /// In readings, of 24 bytes each. That is a dozen segments of a 40-sensor depot, or three of one with 20,000.
 const WHOLE_SEGMENTS: usize = 1 << 20;
-/// Likewise. A logger's memory is one sensor's readings over many segments: this is a year of them at one a minute.
-const SINGLE_SENSORS: usize = 1 << 19;
+/// Likewise. A logger's memory is one sensor's readings over many segments: this is seven weeks of them at one a second.
+const SINGLE_SENSORS: usize = 1 << 22;
+/// More than one sensor has in a segment of a 40-sensor depot's live readings.
+const LEAST_EXCERPT: usize = 4096;
 /// In sensors, of 32 bytes each.
 const CHECKPOINTS: usize = 1 << 17;
 
 #[derive(Default)]
 pub struct Cache {
     segments: Bounded<SegmentId, Arc<OwnTimeIndex>, WHOLE_SEGMENTS>,
-    sensors: Bounded<(SegmentId, SensorNo), Arc<[Logged]>, SINGLE_SENSORS>,
+    sensors: Bounded<(SegmentId, SensorNo), Excerpt, SINGLE_SENSORS>,
     checkpoints: Bounded<SegmentId, Arc<Tip>, CHECKPOINTS>,
     /// How many segments have been decoded for it.
     pub decoded: u64,
+}
+
+/// Consecutive readings of one sensor in one segment, and whether that has others before and after them.
+#[derive(Clone)]
+struct Excerpt {
+    readings: Arc<[Logged]>,
+    has_older: bool,
+    has_newer: bool,
+}
+
+impl Excerpt {
+    /// At `most` so many of `all`, nearly all after `time`, since a batch is searched for in rising time.
+    fn around(all: &[Logged], time: Time, most: usize) -> Excerpt {
+        let place = all.partition_point(|it| it.time < time);
+        let from = place.saturating_sub(most / 8).min(all.len().saturating_sub(most));
+        let to = all.len().min(from + most);
+        Excerpt { readings: all[from..to].into(), has_older: from > 0, has_newer: to < all.len() }
+    }
+
+    /// What the whole would give, if this shows that.
+    fn answer(&self, sought: Sought) -> Option<Option<Logged>> {
+        let is_before = self.has_older && self.readings.first().is_none_or(|it| sought.time < it.time);
+        let is_after = self.has_newer && self.readings.last().is_none_or(|it| sought.time > it.time);
+        let may_lie_beyond = match sought.side {
+            Side::Before => self.has_older,
+            Side::At => false,
+            Side::After => self.has_newer,
+        };
+        Some(sought.among(&self.readings))
+            .filter(|found| !is_before && !is_after && (found.is_some() || !may_lie_beyond))
+    }
 }
 
 /// Forgets its oldest entries once they weigh more than `MOST` together, but never the last.
@@ -84,20 +117,22 @@ impl Reader {
         }
         let distance =
             |found: Option<Logged>| found.and_then(|it| sought.distance(it.time, it.time)).unwrap_or(u64::MAX);
-        let mut candidates = Vec::new();
-        for place in older.unwrap_or(0).max(first)..self.len().saturating_sub(1) {
+        let (places, mut candidates) = (older.unwrap_or(0).max(first)..self.len().saturating_sub(1), Vec::new());
+        // Shuffled history makes every segment a candidate for every search, so all of them must fit in the cache together.
+        let most = (SINGLE_SENSORS / 4 * 3 / places.len().max(1)).max(LEAST_EXCERPT);
+        for place in places {
             if distance(nearest) == 0 || self.start(place)?.logged_at > sought.to {
                 break;
             }
             match self.summary(place)?.distance(sought).filter(|&it| it < distance(nearest)) {
                 // None can be more promising than one that spans the time.
-                Some(..=1) => nearest = sought.nearer(nearest, sought.among(&self.readings_of(place, sought.sensor)?)),
+                Some(..=1) => nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?),
                 further => candidates.extend(further.map(|it| (it, place))),
             }
         }
         candidates.retain(|other| other.0 < distance(nearest));
         while let Some(&(_, place)) = candidates.iter().min() {
-            nearest = sought.nearer(nearest, sought.among(&self.readings_of(place, sought.sensor)?));
+            nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?);
             let limit = distance(nearest);
             candidates.retain(|other| other.0 < limit && other.1 != place);
         }
@@ -128,10 +163,11 @@ impl Reader {
         Ok((index, batches.iter().map(|batch| batch.len()).sum()))
     }
 
-    fn readings_of(&self, place: usize, sensor: SensorNo) -> io::Result<Arc<[Logged]>> {
-        let id = self.id(place);
-        if let Some(readings) = self.cache().sensors.get((id, sensor)) {
-            return Ok(readings);
+    /// It keeps at `most` so many readings for the next search.
+    fn search_segment(&self, place: usize, sought: Sought, most: usize) -> io::Result<Option<Logged>> {
+        let (id, sensor) = (self.id(place), sought.sensor);
+        if let Some(found) = self.cache().sensors.get((id, sensor)).and_then(|it| it.answer(sought)) {
+            return Ok(found);
         }
         let cached = self.cache().segments.get(id);
         let index = cached.map_or_else(
@@ -143,12 +179,31 @@ impl Reader {
             },
             Ok,
         )?;
-        let readings = index.of(sensor);
-        Ok(self.cache().sensors.insert((id, sensor), readings.len(), readings.into()))
+        let excerpt = Excerpt::around(index.of(sensor), sought.time, most);
+        self.cache().sensors.insert((id, sensor), excerpt.readings.len(), excerpt);
+        Ok(sought.among(index.of(sensor)))
     }
 
     /// It is never held while a file is read, so a search on another thread does not hold up the writer.
     pub(crate) fn cache(&self) -> MutexGuard<'_, Cache> {
         self.cache.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_excerpt_answers_as_the_whole_would_or_not_at_all() {
+        let all = Vec::from_iter((0..40).map(|no| Logged { logged_at: no % 7, time: 2 * no, value: 0 }));
+        let excerpt = Excerpt::around(&all, 30, 16);
+        for (time, to) in (-1..82).flat_map(|time| [(time, 0), (time, 9)]) {
+            for side in [Side::Before, Side::At, Side::After] {
+                let sought = Sought { sensor: 0, time, side, after: -1, to };
+                assert!(excerpt.answer(sought).is_none_or(|found| found == sought.among(&all)), "{sought:?}");
+                assert!(excerpt.answer(sought).is_some() || to == 0 || !(30..50).contains(&time));
+            }
+        }
     }
 }

@@ -37,10 +37,12 @@ pub enum Reason {
     LostSession,
     /// Lines of two measurements name one sensor.
     TwoMeasurements,
+    /// A sensor sends only readings that are older than its latest. They count, but never in `latest`.
+    OnlyLate,
 }
 
 impl Reason {
-    const ALL: [Reason; 10] = {
+    const ALL: [Reason; 11] = {
         use Reason::*;
         [
             Malformed,
@@ -53,6 +55,7 @@ impl Reason {
             SharedSession,
             LostSession,
             TwoMeasurements,
+            OnlyLate,
         ]
     };
 
@@ -67,6 +70,7 @@ impl Reason {
             Reason::BatchTooWide => "batches that span too many windows",
             Reason::SharedSession => "or missed MQTT messages, since a copy of it seems to keep taking its session",
             Reason::LostSession => "or missed MQTT messages, since its broker has lost its session",
+            Reason::OnlyLate => "nothing, but a sensor sends only late readings",
             Reason::TwoMeasurements => "lines of a second measurement under one sensor's tag",
         }
     }

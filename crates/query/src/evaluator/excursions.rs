@@ -230,7 +230,10 @@ impl ExcursionFinder {
                 }
                 (read, last) = (read + batch.len() as u64 + news.take(&relabels, records), logged_at);
                 self.reach(logged_at - 1, events);
-                batch.iter().for_each(|replayed| self.add(logged_at, replayed, events));
+                batch
+                    .iter()
+                    .filter(|it| !news.holds_back(&relabels, it))
+                    .for_each(|it| self.add(logged_at, it, events));
                 ControlFlow::Continue(())
             })?;
             for (sensor, changed) in &news.0 {
@@ -386,10 +389,15 @@ impl Track {
         let Numbered { sensor, logged: reading } = reading;
         self.wait_until(monitor, reading.logged_at - 1, events);
         if !self.follows(sensor) {
-            return self.cut(monitor, reading.logged_at, reading.time, events);
+            return self.end(monitor, reading.logged_at, Stage::Cut(reading.time), events);
         } else if previous.is_none() {
             // The sensor starts afresh, so nothing is known of its run after the last reading in it.
-            self.cut(monitor, reading.logged_at, self.run.map_or(reading.time, |run| run.last.time), events);
+            self.end(
+                monitor,
+                reading.logged_at,
+                Stage::Cut(self.run.map_or(reading.time, |run| run.last.time)),
+                events,
+            );
         }
         if sensor != self.number() {
             events.keep_last(monitor.rule, self.number());
@@ -408,10 +416,7 @@ impl Track {
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
         }
-        if self.may_be_open(monitor, reading.logged_at) {
-            self.emit(monitor, reading.logged_at, Stage::Ended(reading.time), events);
-        }
-        (self.run, self.is_in_doubt) = (None, false);
+        self.end(monitor, reading.logged_at, Stage::Ended(reading.time), events);
     }
 
     /// Whether the root may have an open excursion. A period that the sensor no longer has may have confirmed a run, and so may
@@ -422,9 +427,9 @@ impl Track {
         self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run))
     }
 
-    fn cut(&mut self, monitor: &Monitor, at: Time, end: Time, events: &mut Events) {
+    fn end(&mut self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
         if self.may_be_open(monitor, at) {
-            self.emit(monitor, at, Stage::Cut(end), events);
+            self.emit(monitor, at, stage, events);
         }
         (self.run, self.is_in_doubt) = (None, false);
     }

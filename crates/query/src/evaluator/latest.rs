@@ -168,7 +168,7 @@ impl Latest {
     ) -> io::Result<()> {
         let Some(newest) = plan.relabels.newest(sensor, &self.last) else { return Ok(()) };
         if let Some(kept) = self.previous.get_mut(usize::from(newest.sensor))
-            && changed.0.contains_key(&newest.time)
+            && changed.readings.contains_key(&newest.time)
         {
             *kept = series.before(newest.time)?.map(|it| it.logged);
         }

@@ -175,11 +175,14 @@ impl Evaluator {
                         reached = *time;
                         return ControlFlow::Break(());
                     }
+                    let counted = batch.len() as u64 + news.take(&plan.relabels, records);
                     finder.reach(logged_at - 1, &mut events);
                     for replayed @ &Replayed { reading, previous } in batch {
                         step.newest = step.newest.max(Some(reading.time));
                         latest.add(plan, reading.sensor, *Numbered::new(reading, logged_at), previous);
-                        finder.add(logged_at, replayed, &mut events);
+                        if !news.holds_back(&plan.relabels, replayed) {
+                            finder.add(logged_at, replayed, &mut events);
+                        }
                         windows.add(plan, &firsts, reading, previous);
                     }
                     windows.add_late(plan, &firsts, logged_at, records);
@@ -189,7 +192,6 @@ impl Evaluator {
                         }
                     }
                     windows.end(plan, logged_at, &mut step.entries);
-                    let counted = batch.len() as u64 + news.take(&plan.relabels, records);
                     (step.counted, read, *time) = (step.counted + counted, read + counted, logged_at);
                     ControlFlow::Continue(())
                 },

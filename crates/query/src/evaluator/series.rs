@@ -63,9 +63,13 @@ impl<'a> Series<'a> {
 #[derive(Debug, Default)]
 pub(super) struct LateNews(pub BTreeMap<SensorNo, Changed>);
 
-/// By time, each reading that is new or has a new `previous`, with the value of that.
 #[derive(Debug, Default)]
-pub(super) struct Changed(pub BTreeMap<Time, (Reading, Option<i64>)>);
+pub(super) struct Changed {
+    /// By time, each reading that is new or has a new `previous`, with the value of that.
+    pub readings: BTreeMap<Time, (Reading, Option<i64>)>,
+    /// The time of the newest that the finder of excursions has been given, if newer ones were [held back](LateNews::holds_back).
+    pub held_after: Option<Time>,
+}
 
 impl LateNews {
     /// Returns how many of the records are late readings.
@@ -73,12 +77,21 @@ impl LateNews {
         let mut count = 0;
         for record in records {
             let &Record::Late { reading, before, after } = record else { continue };
-            let Changed(changed) = self.0.entry(relabels.stay(&reading.sensor)[0]).or_default();
+            let changed = &mut self.0.entry(relabels.stay(&reading.sensor)[0]).or_default().readings;
             changed.insert(after.time, (after, Some(reading.value)));
             changed.insert(reading.time, (reading, before.map(|it| it.value)));
             count += 1;
         }
         count
+    }
+
+    /// Takes a reading in order too, if its stay has news, since it may not carry on the run that it seems to. Returns whether it did.
+    #[inline]
+    pub fn holds_back(&mut self, relabels: &Relabels, &Replayed { reading, previous }: &Replayed) -> bool {
+        let Some(changed) = self.0.get_mut(&relabels.stay(&reading.sensor)[0]) else { return false };
+        changed.readings.entry(reading.time).or_insert((reading, previous.map(|it| it.value)));
+        changed.held_after.get_or_insert(previous.map_or(-1, |it| it.time));
+        true
     }
 }
 
@@ -86,7 +99,7 @@ impl Changed {
     /// Whether the run that ends at the stay's newest reading may now begin elsewhere. It is known to reach back to `since`, and if
     /// that makes it `is_long` enough, nothing earlier matters.
     pub fn may_move(&self, since: Option<Time>, is_long: bool, predicate: &Predicate) -> bool {
-        let mut within = self.0.range(since.unwrap_or(Time::MAX)..).map(|it| it.1);
+        let mut within = self.readings.range(since.unwrap_or(Time::MAX)..).map(|it| it.1);
         match is_long {
             true => within.any(|&(reading, previous)| !predicate.holds(reading.value, previous)),
             false => within.next().is_some() || predicate.reads_previous(),

@@ -77,6 +77,8 @@ pub enum Trouble {
     Hole(String),
     /// The named depot has long had readings that it cannot judge.
     Pending(String),
+    /// The named depot has a sensor that sends only late readings.
+    OnlyLate(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -164,6 +166,9 @@ impl Trouble {
             Self::RootFault(root) => ("root_fault", "TiertrackRootFault", "warning", "has a fault", Root(root)),
             Self::Pending(depot) => {
                 ("pending", "TiertrackReadingsPending", "warning", "has readings that it cannot judge", Depot(depot))
+            }
+            Self::OnlyLate(depot) => {
+                ("only_late", "TiertrackOnlyLateReadings", "warning", "has a sensor that reads only late", Depot(depot))
             }
             Self::Rejecting(depot) => {
                 ("rejecting", "TiertrackReadingsRejected", "warning", "is rejecting readings", Depot(depot))

@@ -365,7 +365,9 @@ impl State {
             match (self.merge_run(run, &overlapped), run.ending()) {
                 (true, _) => {}
                 (false, None) => self.list_or_hold(run.id, run.extremes),
-                (false, Some((end, is_cut))) => self.list_unless_repeat((run.id, run.extremes, end, is_cut)),
+                (false, Some((end, is_cut))) => {
+                    self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))
+                }
             }
         } else if let Some(id) = open {
             let excursion = self.excursions.amend(id);
@@ -377,10 +379,10 @@ impl State {
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.
-    pub(super) fn list_ended_excursion(&mut self, id: ExcursionId, extremes: Extremes, end: Time, is_cut: bool) {
+    pub(super) fn list_ended_excursion(&mut self, id: ExcursionId, run: Repeat, end: Time, is_cut: bool) {
         let key = (id.depot, id.sensor, id.rule);
         let later = self.excursions.open.get(&key).copied();
-        self.list_excursion(id, extremes);
+        self.list_repeat(id, run);
         if self.excursions.open.get(&key) == Some(&id.start) {
             self.excursions.end(id, end, is_cut, self.ticked_at.unwrap_or(end));
             self.excursions.open.extend(later.filter(|&start| start != id.start).map(|start| (key, start)));

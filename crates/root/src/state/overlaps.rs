@@ -13,18 +13,27 @@ use super::excursions::{ExcursionId, ExcursionRecord};
 /// A run in progress that is listed under another rule of the same name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Repeat {
+    /// That of the id which it would be listed under.
     start: Time,
-    extremes: Extremes,
+    pub extremes: Extremes,
+    /// The time of its first reading, if late readings have moved that.
+    #[serde(default)]
+    pub widened_to: Option<Time>,
+}
+
+impl Repeat {
+    pub fn new(start: Time, extremes: Extremes) -> Repeat {
+        Repeat { start, extremes, widened_to: None }
+    }
 }
 
 /// One that has ended in the report in hand, with its end and whether that was a cut.
-pub(super) type EndedRepeat = (ExcursionId, Extremes, Time, bool);
+pub(super) type EndedRepeat = (ExcursionId, Repeat, Time, bool);
 
 impl ExcursionRecord {
-    pub(super) fn take_repeats(&mut self, depot: DepotId) -> Vec<(ExcursionId, Extremes)> {
+    pub(super) fn take_repeats(&mut self, depot: DepotId) -> Vec<(ExcursionId, Repeat)> {
         let own = self.repeats.range((depot, 0, 0)..=(depot, SensorNo::MAX, RuleId::MAX));
-        let own =
-            own.map(|(&(_, sensor, rule), it)| (ExcursionId { start: it.start, depot, sensor, rule }, it.extremes));
+        let own = own.map(|(&(_, sensor, rule), &it)| (ExcursionId { start: it.start, depot, sensor, rule }, it));
         let taken = Vec::from_iter(own);
         for (id, _) in &taken {
             self.repeats.remove(&(depot, id.sensor, id.rule));
@@ -32,8 +41,8 @@ impl ExcursionRecord {
         taken
     }
 
-    fn hold(&mut self, id: ExcursionId, extremes: Extremes) {
-        self.repeats.insert((id.depot, id.sensor, id.rule), Repeat { start: id.start, extremes });
+    fn hold(&mut self, id: ExcursionId, repeat: Repeat) {
+        self.repeats.insert((id.depot, id.sensor, id.rule), repeat);
     }
 }
 
@@ -53,7 +62,7 @@ impl State {
         let name = self.catalog.rules.get(id.rule).map(|rule| &rule.name);
         let twins = self
             .namesakes(id)
-            .flat_map(|id| self.excursions.of_same_run(id))
+            .flat_map(|id| self.excursions.of_same_run(id).chain(self.excursions.widened_to(id)))
             .filter(|(other, _)| Some(&self.excursions.rule(other.rule).name) == name);
         twins.map(|(_, twin)| twin.end.map(|end| (end, twin.is_cut))).collect()
     }
@@ -63,7 +72,7 @@ impl State {
         match self.excursions.get(id) {
             Some(_) => {}
             None if self.ends_of_twins(id).is_empty() => self.list_excursion(id, extremes),
-            None => self.excursions.hold(id, extremes),
+            None => self.excursions.hold(id, Repeat::new(id.start, extremes)),
         }
     }
 
@@ -80,33 +89,37 @@ impl State {
         let Some((sensor, repeat)) = repeat.filter(|it| it.1.start < limit) else { return false };
         let id = ExcursionId { start: repeat.start, depot, sensor, rule };
         let extremes = extremes.into_iter().fold(repeat.extremes, Extremes::merge);
+        let start = if let Stage::Confirmed(start) | Stage::Found { start, .. } = stage { start } else { id.start };
+        let widened_to =
+            Some(start).filter(|&start| start < repeat.widened_to.unwrap_or(id.start)).or(repeat.widened_to);
+        let repeat = Repeat { extremes, widened_to, ..repeat };
         if let Stage::Ended(end) | Stage::Cut(end) = stage {
             self.excursions.repeats.remove(&(depot, sensor, rule));
-            ended.push((id, extremes, end.max(id.start), stage == Stage::Cut(end)));
+            ended.push((id, repeat, end.max(id.start), stage == Stage::Cut(end)));
         } else {
-            self.excursions.hold(id, extremes);
+            self.excursions.hold(id, repeat);
         }
         true
     }
 
     /// Lists a run that is over, unless it is listed just so under another rule of its name.
-    pub(super) fn list_unless_repeat(&mut self, (id, extremes, end, is_cut): EndedRepeat) {
+    pub(super) fn list_unless_repeat(&mut self, (id, repeat, end, is_cut): EndedRepeat) {
         if !self.ends_of_twins(id).contains(&Some((end, is_cut))) {
-            self.list_ended_excursion(id, extremes, end, is_cut);
+            self.list_ended_excursion(id, repeat, end, is_cut);
         }
     }
 
     /// Call once a report's events have been taken, and what it has overtaken has been cut. It lists the repeats that are other runs.
     pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
         ended.into_iter().for_each(|repeat| self.list_unless_repeat(repeat));
-        for (id, extremes) in self.excursions.take_repeats(depot) {
+        for (id, repeat) in self.excursions.take_repeats(depot) {
             let twins = self.ends_of_twins(id);
             match self.cut_at(id, relabels) {
-                None if twins.contains(&None) => self.excursions.hold(id, extremes),
-                None => self.list_excursion(id, extremes),
+                None if twins.contains(&None) => self.excursions.hold(id, repeat),
+                None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.
                 Some(_) if twins.iter().any(|end| end.is_none_or(|(_, is_cut)| is_cut)) => {}
-                Some(end) => self.list_ended_excursion(id, extremes, end, true),
+                Some(end) => self.list_ended_excursion(id, repeat, end, true),
             }
         }
     }

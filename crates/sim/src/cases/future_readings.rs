@@ -1,9 +1,10 @@
 //! Readings that a wrong clock lets in, or keeps out.
 
-use tiertrack_query::Millis;
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_query::{Millis, Reading};
 
 use super::after;
-use super::fixtures::{CUT, DEPOT, MEND, START, WIPE, hushed, plan, play, read, rejects_a_true_reading, source};
+use super::fixtures::{CUT, DEPOT, MEND, START, WIPE, hushed, now, plan, play, read, rejects_a_true_reading, source};
 use crate::action::Action;
 use crate::clock::{DAY, HOUR};
 use crate::world::World;
@@ -20,9 +21,31 @@ fn with_a_reading_from(ahead: Millis) -> World {
 }
 
 #[test]
-#[should_panic(expected = "a true reading is rejected")]
-fn known_issue_a_reading_that_a_fast_clock_let_in_shuts_out_its_sensor() {
-    assert!(!rejects_a_true_reading(&mut with_a_reading_from(3 * HOUR)), "a true reading is rejected");
+fn a_reading_that_a_fast_clock_let_in_shuts_out_no_true_one_and_raises_an_alarm() {
+    counts_a_true_reading_and_tells(with_a_reading_from(3 * HOUR));
+}
+
+fn counts_a_true_reading_and_tells(mut world: World) {
+    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+    world.run_for(5000).unwrap();
+    let source = source(&mut world);
+    assert_eq!((source.readings, source.rejecting), (2, vec![Reason::OnlyLate]));
+}
+
+/// Its clock is set back an hour. A logger that only sends its memory raises nothing.
+#[test]
+fn a_sensor_that_sends_only_late_readings_is_told_of_until_it_reads_in_order() {
+    let mut world = hushed(plan());
+    read(&mut world, 0, 1, 0);
+    for minute in 0..8 {
+        let reading = Reading { sensor: 0, time: now(&world) - HOUR, value: 1 };
+        world.send(1, &[reading]).unwrap();
+        world.run_for(59_000).unwrap();
+        assert_eq!(source(&mut world).rejecting, Vec::from_iter((minute > 5).then_some(Reason::OnlyLate)));
+    }
+    read(&mut world, 0, 1, 310_000);
+    let source = source(&mut world);
+    assert_eq!((source.readings, source.rejecting), (10, vec![]));
 }
 
 /// As when they share a time server. The sensors keep true time.
@@ -41,11 +64,10 @@ fn known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings() {
 
 /// The thief runs a depot of their own with its key. The real one is then given a new disk.
 #[test]
-#[should_panic(expected = "a true reading is rejected")]
-fn known_issue_a_false_reading_from_next_week_outlasts_a_new_disk() {
+fn a_false_reading_from_next_week_shuts_out_no_true_one_on_a_new_disk() {
     let mut world = with_a_reading_from(6 * DAY);
     play(&mut world, &[(WIPE, 0), (START, 60_000)]);
-    assert!(!rejects_a_true_reading(&mut world), "a true reading is rejected");
+    counts_a_true_reading_and_tells(world);
 }
 
 #[test]

@@ -66,18 +66,19 @@ fn readings_keep_the_labels_that_they_were_logged_under_even_at_a_depot_that_was
     relays.iter().for_each(|relay| relay.set(Flow::Open));
     assert_eq!(await_fleet(&network, "d1", version)["silent"], json!({"t1": null}));
     assert_eq!(network.await_value("total", now()), Some(0.0));
-    // Sending again is still safe, and times must still rise.
+    // Sending again is still safe, and a late reading counts under the labels that it is logged under.
     assert_eq!(send(&network, "d1", "t1", time, 1.0)["duplicate"], 1);
     assert_eq!(send(&network, "d1", "door1", time, 10.0)["duplicate"], 1);
-    assert_eq!(send(&network, "d1", "t1", time - 1, 2.0)["accepted"], 0);
+    assert_eq!(send(&network, "d1", "t1", time, 2.0)["accepted"], 0);
     assert_eq!(send(&network, "d1", "door1", time + 2, 3.0)["accepted"], 0);
     assert_eq!(send(&network, "d1", "t1", time + 2, 1000.0)["fleet"], version);
+    assert_eq!(send(&network, "d1", "t1", time + 1, 2000.0)["accepted"], 1);
 
-    let expected = [("d1 temperature", 1), ("d1 door", 10), ("d2 door", 100), ("d1 freezer", 1000)];
+    let expected = [("d1 temperature", 1), ("d1 door", 10), ("d2 door", 100), ("d1 freezer", 3000)];
     let expected = BTreeMap::from(expected.map(|(group, total)| (group.to_owned(), total)));
     assert_eq!([totals(&network, "sums", time), totals(&network, "later", time)], [expected.clone(), expected]);
     let history = network.api("r1").get(&format!("/api/v1/history?sensor=t1&from={time}&to={}", time + 9)).unwrap();
-    assert_eq!(history["points"].as_array().unwrap().len(), 2, "{history}");
+    assert_eq!(history["points"].as_array().unwrap().len(), 3, "{history}");
 }
 
 #[test]

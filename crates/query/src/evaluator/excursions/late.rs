@@ -8,7 +8,7 @@
 
 use std::io;
 
-use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage, Track};
+use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, Run, RunEnd, Stage, Track};
 use crate::evaluator::series::{Changed, Numbered, Series};
 use crate::{LONGEST_FOR, Monitor, SensorNo, Time, is_gone};
 
@@ -38,20 +38,78 @@ impl Track {
     ) -> io::Result<()> {
         let now = series.logged_by;
         self.wait_until(monitor, now - 1, events);
+        if self.take_into_run(monitor, changed, now, events) {
+            return Ok(());
+        }
+        changed
+            .held_after
+            .into_iter()
+            .for_each(|after| self.end_at_first_failure(monitor, changed, (after, now), events));
         let since = self.run.map(|run| run.first.time);
         let is_long =
             self.run.is_some_and(|it| it.is_confirmed && it.last.time - it.first.time >= monitor.terms.held_for);
-        let is_mixed = since.is_some_and(|since| changed.0.range(since..).any(|(_, it)| !self.follows(it.0.sensor)));
-        if is_mixed || changed.may_move(since, is_long, &monitor.predicate) {
+        let is_mixed =
+            since.is_some_and(|since| changed.readings.range(since..).any(|(_, it)| !self.follows(it.0.sensor)));
+        if changed.held_after.is_some() || is_mixed || changed.may_move(since, is_long, &monitor.predicate) {
             self.find_again(monitor, series, events)?;
         }
-        Search { track: self, monitor, series }.report(changed, events)?;
+        if monitor.terms.since < Some(now) {
+            let earlier = events.len();
+            Search { track: self, monitor, series }.report(changed, events)?;
+            let is_open = events.list[earlier..]
+                .last()
+                .is_some_and(|it| matches!(it.stage, Stage::Found { end: RunEnd::Open, .. }));
+            self.run.iter_mut().for_each(|run| run.is_confirmed |= is_open);
+        }
         if self.run.is_some_and(|run| !run.is_confirmed && run.confirmed_at(monitor, self.sensor, now).is_some()) {
             self.confirm(monitor, now, events);
         }
         // A listed excursion may take in more than the true run that it ends with.
         self.is_in_doubt |= self.run.is_some();
         Ok(())
+    }
+
+    /// Takes readings that only fill in or carry on the run in progress, as those of a gateway that reorders a little do. That needs no
+    /// search, and seldom an event. Returns whether they all were such.
+    fn take_into_run(&mut self, monitor: &Monitor, changed: &Changed, now: Time, events: &mut Events) -> bool {
+        let is_known = |run: &Run| run.is_confirmed || run.last.time - run.first.time < monitor.terms.held_for;
+        let Some(mut run) = self.run.filter(is_known) else { return false };
+        let old = run.extremes;
+        for &(reading, previous) in changed.readings.values() {
+            if reading.sensor != self.number()
+                || reading.time <= run.first.time
+                || !monitor.predicate.holds(reading.value, previous)
+            {
+                return false;
+            }
+            run.extremes = run.extremes.merge(Extremes::of(reading.value));
+            run.last = if reading.time > run.last.time { *Numbered::new(reading, now) } else { run.last };
+        }
+        self.run = Some(run);
+        // A depot that starts again would not look as far back as a late reading may be.
+        if run.extremes != old && self.may_be_open(monitor, now) {
+            self.emit(monitor, now, Stage::Continuing, events);
+        }
+        self.wait_until(monitor, now - 1, events);
+        true
+    }
+
+    /// An open excursion goes on through the readings `after` a time, which are newer than any before, until one fails.
+    fn end_at_first_failure(
+        &mut self,
+        monitor: &Monitor,
+        changed: &Changed,
+        (after, now): (Time, Time),
+        events: &mut Events,
+    ) {
+        for &(reading, previous) in changed.readings.range(after + 1..).map(|it| it.1) {
+            if !self.follows(reading.sensor) {
+                return self.end(monitor, now, Stage::Cut(reading.time), events);
+            } else if !monitor.predicate.holds(reading.value, previous) {
+                return self.end(monitor, now, Stage::Ended(reading.time), events);
+            }
+            self.run.iter_mut().for_each(|run| run.extremes = run.extremes.merge(Extremes::of(reading.value)));
+        }
     }
 
     /// Finds the run that ends at the newest reading, and leaves it to be confirmed again.
@@ -92,7 +150,7 @@ impl Search<'_> {
     /// Reports each run that has changed, and is long enough.
     fn report(&self, changed: &Changed, events: &mut Events) -> io::Result<()> {
         let mut read_to = Time::MIN;
-        for &(reading, previous) in changed.0.values() {
+        for &(reading, previous) in changed.readings.values() {
             let passes = self.passes(reading.sensor, reading.value, previous);
             // With a period, the reading that ends a run can be what makes it long enough.
             if (passes || self.has_period())

@@ -9,6 +9,7 @@ use tiertrack_query::{DepotId, Extremes, RuleId, RunEnd, SensorNo, Shared, Time}
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
+use crate::state::overlaps::Repeat;
 
 type IdAtDepot = (SensorNo, RuleId, Time);
 
@@ -91,6 +92,13 @@ impl ExcursionRecord {
         }
     }
 
+    /// The excursions of a sensor whose starts have been moved to that of `id`, under whichever rules.
+    pub(in crate::state) fn widened_to(&self, id: ExcursionId) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
+        let places = (ExcursionId { rule: 0, ..id }, Time::MIN)..=(ExcursionId { rule: RuleId::MAX, ..id }, Time::MAX);
+        let ids = self.widened.range(places).map(|&(place, start)| ExcursionId { start, ..place });
+        ids.filter_map(|id| Some((id, self.get(id)?)))
+    }
+
     fn widen(&mut self, id: ExcursionId, start: Time, extremes: Extremes) {
         let (place, excursion) = (self.place_of(id), self.amend(id));
         excursion.extremes = excursion.extremes.merge(extremes);
@@ -103,6 +111,13 @@ impl ExcursionRecord {
 }
 
 impl State {
+    pub(in crate::state) fn list_repeat(&mut self, id: ExcursionId, run: Repeat) {
+        self.list_excursion(id, run.extremes);
+        if let Some(start) = run.widened_to.filter(|_| self.excursions.get(id).is_some()) {
+            self.excursions.widen(id, start, run.extremes);
+        }
+    }
+
     /// Widens one of the excursions that a run has `overlapped`, and returns whether it could.
     pub(super) fn merge_run(&mut self, run: Run, overlapped: &[ExcursionId]) -> bool {
         let record = &mut *self.excursions;

@@ -1,6 +1,6 @@
 //! `tiertrack export`: CSV that an auditor can rely on. It holds only settled figures, and says what it leaves out.
 
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -31,8 +31,9 @@ pub enum Command {
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Every reading of a sensor, from the logs of the depots that it has been at and by log time. With --url, give one
-    /// depot's URL and not a root's. `tiertrack record` reads the archive instead, by the readings' own times.
+    /// Every reading of a sensor, from the logs of the depots that it has been at, in order of their own times. The period is
+    /// by log time. With --url, give one
+    /// depot's URL and not a root's. `tiertrack record` reads the archive instead.
     Readings {
         sensor: String,
         #[command(flatten)]
@@ -187,18 +188,31 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
         };
         for line in BufReader::new(record).lines().skip(1) {
             let line = line.with_context(|| format!("the record from {name} is incomplete"))?;
-            elsewhere.push((logged_at(&line), line));
+            elsewhere.push((own_time(&line), line));
         }
         is_trimmed |= client.as_ref().is_some_and(has_gaps);
     }
-    elsewhere.sort_by_key(|it| it.0);
 
     let record =
         depot.stream(&path).with_context(|| format!("cannot read {sensor} from a depot at {}", depot.url()))?;
-    let (mut out, mut elsewhere) = (BufWriter::new(io::stdout().lock()), elsewhere.into_iter().peekable());
+    // Nearly all come in order, and those wait in a file. Only the others are sorted in memory.
+    let (mut in_order, mut newest) = (BufWriter::new(tempfile::tempfile()?), None);
     for line in BufReader::new(progress.wrap_read(record)).lines() {
         let line = line.context("the record is incomplete")?;
-        while let Some((_, earlier)) = elsewhere.next_if(|it| it.0 < logged_at(&line)) {
+        if own_time(&line) < newest {
+            elsewhere.push((own_time(&line), line));
+        } else {
+            newest = own_time(&line);
+            writeln!(in_order, "{line}")?;
+        }
+    }
+    let mut in_order = in_order.into_inner()?;
+    in_order.rewind()?;
+    elsewhere.sort_by_key(|it| it.0);
+    let (mut out, mut elsewhere) = (BufWriter::new(io::stdout().lock()), elsewhere.into_iter().peekable());
+    for line in BufReader::new(in_order).lines() {
+        let line = line?;
+        while let Some((_, earlier)) = elsewhere.next_if(|it| it.0 < own_time(&line)) {
             writeln!(out, "{earlier}")?;
         }
         writeln!(out, "{line}")?;
@@ -236,6 +250,6 @@ fn tell_of_gaps_in_logs(root: &Client, from: Time) -> anyhow::Result<()> {
 }
 
 /// The header has none, and so comes first.
-fn logged_at(line: &str) -> Option<Time> {
-    line.split(',').next()?.parse().ok()
+fn own_time(line: &str) -> Option<Time> {
+    line.rsplit(',').nth(1)?.parse().ok()
 }

@@ -2,6 +2,7 @@
 //!
 //! These tests were written from the documents alone, and their expected values were worked out by hand.
 
+mod any_order;
 mod damaged_disks;
 mod exactly_once;
 mod long_logs;

@@ -38,7 +38,7 @@ fn a_batch_is_judged_item_by_item_and_comes_back_as_csv() {
     assert_eq!((&again["logged_at"], &again["accepted"], &again["duplicate"]), (&Value::Null, &json!(0), &json!(4)));
     let empty = api.post(READINGS, &json!([])).unwrap();
     let (log, through) = (&receipt["log"], &empty["through"]);
-    let nothing = json!({ "logged_at": null, "log": log, "through": through, "fleet": 0, "accepted": 0, "duplicate": 0, "rejected": [] });
+    let nothing = json!({ "logged_at": null, "log": log, "through": through, "fleet": 0, "accepted": 0, "duplicate": 0, "pending": 0, "rejected": [] });
     assert_eq!(empty, nothing);
 
     network.await_source("d1", "has three readings covered", |source| source["readings"] == 3);

@@ -8,6 +8,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
+use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::{Cause, Trouble};
 
@@ -85,6 +86,7 @@ impl Signs {
             waiting: Vec::new(),
         };
         signs.of.extend(answers.sources.iter().map(|it| (Trouble::Pending(it.depot.as_str().into()), pending(it))));
+        signs.of.extend(answers.sources.iter().map(|it| (Trouble::OnlyLate(it.depot.as_str().into()), only_late(it))));
         let stranded = |it: &Source| Some((Trouble::ReadingsLost(it.depot.as_str().into()), stranding(it, time)?));
         signs.of.extend(answers.retired.iter().filter_map(stranded));
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
@@ -183,12 +185,24 @@ fn pending(source: &Source) -> Sign {
     Sign::Present { reason, patience: PENDING_FOR }
 }
 
-fn rejection(source: &Source) -> Sign {
-    if source.rejecting.is_empty() {
+fn only_late(source: &Source) -> Sign {
+    if !source.rejecting.contains(&Reason::OnlyLate) {
         return source.covered_to.filter(|_| !source.stale).map_or(Sign::Unknown, Sign::Absent);
     }
-    let reasons = Vec::from_iter(source.rejecting.iter().map(|reason| reason.describe())).join("; ");
-    let causes = source.rejecting.iter().map(|reason| (cause(reason), 0)).collect();
+    let reason = format!(
+        "its readings count, but `latest` does not follow them; `tiertrack rejections {}` names it",
+        source.depot
+    );
+    Sign::Present { reason, patience: 0 }
+}
+
+fn rejection(source: &Source) -> Sign {
+    let refused = Vec::from_iter(source.rejecting.iter().filter(|&&reason| reason != Reason::OnlyLate));
+    if refused.is_empty() {
+        return source.covered_to.filter(|_| !source.stale).map_or(Sign::Unknown, Sign::Absent);
+    }
+    let reasons = Vec::from_iter(refused.iter().map(|reason| reason.describe())).join("; ");
+    let causes = refused.into_iter().map(|reason| (cause(reason), 0)).collect();
     Sign::Several { reason: format!("it refused {reasons}"), causes }
 }
 
