@@ -64,7 +64,9 @@ fn an_operator_lists_accepts_and_discards_them_on_the_audit_log() {
 
     let made = network.api("r1").post("/api/v1/tokens", &json!({"name": "screen", "role": "view"})).unwrap();
     let viewer = Client::new(&network.node("r1").http, made["token"].as_str().unwrap());
-    assert_eq!(viewer.get("/api/v1/pending?depot=d1").unwrap()["groups"][0]["reason"], "moved_here");
+    // A depot answers nothing while it takes up a new token.
+    let list = crate::common::eventually("the depot answers", || viewer.get("/api/v1/pending?depot=d1").ok());
+    assert_eq!(list["groups"][0]["reason"], "moved_here");
     assert_eq!(refusal(viewer.post("/api/v1/pending/discard?depot=d1", &json!({}))), 403);
     for query in ["depot=d9", "depot=d1&sensor=t2", "depot=d1&from=2&to=1", "depot=d1&sensors=t1"] {
         assert_eq!(refusal(network.api("r1").post(&format!("/api/v1/pending/discard?{query}"), &json!({}))), 400);

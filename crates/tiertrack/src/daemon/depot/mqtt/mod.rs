@@ -173,6 +173,8 @@ async fn session(
     let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
     let (mut replies, mut queue_end, mut quiet_at) =
         (Vec::new(), QueueEnd::default(), Instant::now() + RETAINED_WITHIN);
+    // When to try again with dead letters that the disk had no room for.
+    let mut rewrite_at = Instant::now();
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
@@ -238,6 +240,10 @@ async fn session(
             held_bytes = 0;
         } else {
             quiet_at = Instant::now() + RETAINED_WITHIN;
+        }
+        if Instant::now() >= rewrite_at {
+            store.keep_unusable(Vec::new()).await;
+            rewrite_at = Instant::now() + RETRY;
         }
         if queue_end.taken != queue_taken {
             task.note_queue_taken(queue_end.taken).await;

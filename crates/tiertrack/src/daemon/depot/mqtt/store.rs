@@ -245,7 +245,7 @@ impl Store {
     }
 
     /// A failure is put right later. It must not hold back the acknowledgement of readings that have been logged.
-    async fn keep_unusable(&mut self, more: Vec<Unusable>) {
+    pub async fn keep_unusable(&mut self, more: Vec<Unusable>) {
         let (count, mut unusable) = (more.len(), std::mem::take(&mut self.unkept));
         unusable.extend(more);
         if !unusable.is_empty() {

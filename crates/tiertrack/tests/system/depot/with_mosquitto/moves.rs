@@ -62,11 +62,13 @@ fn counted(network: &Network) -> [u64; 2] {
     [0, 1].map(|depot| snapshot["sources"][depot]["readings"].as_u64().unwrap())
 }
 
+/// The message without a time is dated on arrival, and so after the move.
 #[test]
 fn a_queue_that_a_depot_gets_only_after_it_has_reported_the_move_is_passed_on() {
     let (network, _broker) = queue_while_the_fridge_leaves(Some("d2"));
-    assert!(after_messages(&network, "d1", 2).1.is_empty());
-    assert_eq!(counted(&network), [0, 2]);
+    let letters = after_messages(&network, "d1", 2).1;
+    assert!(letters.len() == 1 && letters[0]["reason"] == "this sensor has moved to depot d2", "{letters:?}");
+    assert_eq!(counted(&network), [0, 1]);
 }
 
 /// It is off during the move, and its queue is far more than the broker sends ahead of acknowledgements.
@@ -75,14 +77,17 @@ fn the_old_depot_takes_its_queue_before_it_reports_the_move() {
     let (mut network, mut broker) = share_a_broker();
     network.kill("d1");
     (0..3000).for_each(|n| broker.publish("zigbee2mqtt/fridge", json!({"temperature": n, "last_seen": T + n})));
-    after_messages(&network, "d2", 3000);
+    broker.publish("zigbee2mqtt/fridge", json!({"temperature": -1}));
+    after_messages(&network, "d2", 3001);
     place_the_fridge(&network, Some("d2"));
+    let time = now();
+    network.await_source("d2", "is past the move", |source| source["covered_to"].as_i64() > Some(time + 1500));
     network.restart("d1");
-    assert!(after_messages(&network, "d1", 3000).1.is_empty());
+    assert!(after_messages(&network, "d1", 3001).1.is_empty());
     // It has not waited out the time that a broker is given.
     let start = now();
     network.api("d2").post(READINGS, &json!([reading("fridge/temperature", T - 1, 0)])).unwrap();
-    assert!(counted(&network) == [3000, 1] && now() - start < 12_000);
+    assert!(counted(&network) == [3000, 2] && now() - start < 12_000);
 }
 
 #[test]
@@ -167,7 +172,7 @@ fn a_sensor_that_comes_back_to_a_depot_that_was_off_has_each_queued_reading_coun
     }
 }
 
-/// Moves a sensor, and returns whether its new depot counts a reading that is over ten seconds newer than its last at the old one.
+/// Moves a sensor, and returns whether a reading counts once that is over ten seconds newer than its last at the old depot.
 fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
     let sensors = |depot: &str| {
         let lines = String::from_iter((0..200).map(|no| format!("s{no},d1,door\n")));
@@ -193,7 +198,7 @@ fn counts_after_a_move_from_a_busy_depot(is_older_than_the_move: bool) -> bool {
         json!({"temperature": 1, "last_seen": if is_older_than_the_move { before } else { now() }}),
     );
     after_messages(&network, "d2", 1);
-    counted(&network)[1] == 1
+    counted(&network).iter().sum::<u64>() == 3 * 202 + 1
 }
 
 #[test]
