@@ -18,12 +18,17 @@ const MOST_OF_ONE_DEPOT: usize = 64;
 const MOST_LOOKUPS: usize = 8;
 /// While the budget has room, messages go up at this many times the hub's even share of it.
 const SHARES: u64 = 4;
+/// While it has none, small ones go up at one part in this many of that share. A busy network may have none for days.
+const TRICKLE: u64 = 8;
+/// A large parcel then goes back after this long, so that its depot sends a small one.
+const PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Relay {
     /// On their way up, each with when it came and whom it is from.
     waiting: VecDeque<(Mono, DepotId, Relayed)>,
-    next_at: Mono,
+    /// When the last went up, and what it cost.
+    sent: (Mono, u64),
     lookups: Vec<Lookup>,
 }
 
@@ -97,24 +102,35 @@ impl Hub {
     /// Returns when to call again.
     pub(super) fn relay_if_due(&mut self) -> Mono {
         self.finish_lookups();
-        let (clock, has_spare, relay) = (self.clock, self.has_spare_budget() && self.uplink.is_free(), &mut self.relay);
-        while relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
-        if has_spare && clock >= relay.next_at && !relay.waiting.is_empty() {
-            let (mut messages, mut size) = (Vec::new(), 0);
-            while messages.len() < Relayed::MOST_AT_ONCE
-                && let Some((_, from, it)) = relay.waiting.pop_front_if(|it| size + it.2.size() <= Parcel::MOST_BYTES)
-            {
-                size += it.size();
-                messages.push((from, it));
+        let (clock, has_spare) = (self.clock, self.has_spare_budget());
+        while self.relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
+        let (per_minute, most) = if has_spare {
+            (SHARES * self.share, Parcel::MOST_BYTES)
+        } else {
+            (self.share / TRICKLE, Parcel::SMALL_BYTES)
+        };
+        let next_at = |(at, cost): (Mono, u64)| {
+            at + Duration::from_millis((cost * 60_000 / per_minute.max(1)) as i64).max(WIRED_LOSS / 4)
+        };
+        let may_send = clock >= next_at(self.relay.sent) && self.uplink.is_free();
+        let (mut messages, mut size) = (Vec::new(), 0);
+        for (at, from, message) in std::mem::take(&mut self.relay.waiting) {
+            if may_send && messages.len() < Relayed::MOST_AT_ONCE && size + message.size() <= most {
+                size += message.size();
+                messages.push((from, message));
+            } else if message.size() <= most || message.is_reply() || clock - at < PATIENCE {
+                self.relay.waiting.push_back((at, from, message));
+            } else if let Some(conn) = self.reporting_link(from) {
+                self.send(conn, &HubToDepot::Relayed(message.reply(&[])));
             }
-            let cost = self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out);
-            relay.next_at = clock
-                + Duration::from_millis((cost * 60_000 / (SHARES * self.share).max(1)) as i64).max(WIRED_LOSS / 4);
         }
-        if relay.waiting.is_empty() && relay.lookups.is_empty() {
+        if !messages.is_empty() {
+            self.relay.sent = (clock, self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out));
+        }
+        if self.relay.waiting.is_empty() && self.relay.lookups.is_empty() {
             Mono::NEVER
         } else {
-            relay.next_at.max(clock + WIRED_LOSS / 4)
+            next_at(self.relay.sent).max(clock + WIRED_LOSS / 4)
         }
     }
 }

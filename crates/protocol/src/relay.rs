@@ -94,6 +94,8 @@ impl Parcel {
     pub const MOST_READINGS: usize = 4096;
     /// Two seconds of the slowest link, and a seventh of what the smallest hub may send in a minute.
     pub const MOST_BYTES: usize = 4096;
+    /// Up to this size, it travels even while the budget has nothing to spare.
+    pub const SMALL_BYTES: usize = 512;
 
     pub fn pack(readings: &[(&str, Point)]) -> Parcel {
         let (mut names, mut encoder) = (Vec::new(), Encoder::default());

@@ -119,14 +119,15 @@ impl<L: Log> Depot<L> {
 
     fn dispatch(&mut self, mono: Mono, route: Route, mut flight: InFlight) {
         let Some(peer) = route.stop(flight.stop) else { return };
+        let most = if flight.kept.len() > FIRST_PARCEL { Parcel::MOST_BYTES } else { Parcel::SMALL_BYTES };
         let parcel = loop {
             let readings =
                 flight.kept.iter().map(|it| (self.name_of(it.sensor), Point { time: it.time, value: it.value }));
             let parcel = Parcel::pack(&Vec::from_iter(readings));
-            if parcel.size() <= Parcel::MOST_BYTES {
+            if parcel.size() <= most || flight.kept.len() == 1 {
                 break parcel;
             }
-            flight.kept.truncate(flight.kept.len() * Parcel::MOST_BYTES / parcel.size() * 7 / 8);
+            flight.kept.truncate((flight.kept.len() * most / parcel.size() * 7 / 8).max(1));
         };
         let body = if let Route::Check(_) = route { Body::Check(flight.fleet, parcel) } else { Body::Pass(parcel) };
         flight.id = self.next_relay_id();

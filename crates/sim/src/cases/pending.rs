@@ -3,11 +3,13 @@
 use tiertrack_query::Time;
 
 use super::after;
+use super::budget::{costly, network_of};
 use super::fixtures::{COLD, hushed, now, play};
 use super::loans::{NEW, OLD, at_rest, dump, move_truck, plan, send, tallies};
 use crate::action::Action;
 use crate::clock::HOUR;
 use crate::plan::Plan;
+use crate::sensors::Temper;
 use crate::world::World;
 
 /// The new depot has kept a dump, and the old one is cut off.
@@ -69,4 +71,18 @@ fn a_month_from_a_moved_logger_is_settled_in_minutes() {
         world.run_for(1000).unwrap();
     }
     println!("settled after {} s", (world.now - start) / 1000);
+}
+
+/// The old depot takes a minute of readings before it hears. Queries use from three quarters of the limit to all of it.
+#[test]
+fn readings_are_passed_on_while_the_budget_has_nothing_to_spare() {
+    for limit_ppm in [5000, 10_000, 20_000, 40_000, 80_000] {
+        let mut world = network_of(2, 60, limit_ppm, Temper::Walk, costly());
+        after(&mut world, Action::cut(OLD, None), 1000);
+        move_truck(&mut world, (0, 1), 60_000);
+        after(&mut world, Action::Mend { node: OLD }, 0);
+        let pending = Vec::from_iter((0..90).map(|_| (world.run_for(1000).unwrap(), tallies(&world)[0].1).1));
+        let status = world.control.state.status();
+        println!("TRICKLE {limit_ppm} {} {:?} {pending:?}", status.share / status.limit, world.shown.0.throttled);
+    }
 }

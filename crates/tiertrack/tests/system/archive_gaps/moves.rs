@@ -152,8 +152,8 @@ fn a_depot_that_is_retired_again_after_a_restore_casts_no_doubt_on_later_periods
     let is_doubted = |network: &Network, from, to| report(network, "t1", from, to).contains("or is missing");
     await_past(&network, "d1", "archived_to", now() + 2000);
     restore(&mut network);
-    await_past(&network, "d1", "covered_to", now() + 2000);
-    await_fleet(&network, "d1", applied(&network, &without(DEPOTS, "d3"), &sensors));
+    let retire = || crate::fleet_changes::apply(&network, &without(DEPOTS, "d3"), &sensors, &["--yes"]);
+    eventually("the roots have heard every hub, and take a change", || retire().status.success().then_some(()));
     await_past(&network, "d1", "covered_to", now() + 2000);
     let first = network.log("d1", "t1", 4.0);
     await_past(&network, "d1", "covered_to", first + 1000);
