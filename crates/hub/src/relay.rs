@@ -20,15 +20,19 @@ const MOST_LOOKUPS: usize = 8;
 const SHARES: u64 = 4;
 /// While it has none, small ones go up at one part in this many of that share. A busy network may have none for days.
 const TRICKLE: u64 = 8;
-/// A large parcel then goes back after this long, so that its depot sends a small one.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// A parcel that has not gone up by now would be answered too late. Its depot is told, and sends a small one next.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Relay {
     /// On their way up, each with when it came and whom it is from.
     waiting: VecDeque<(Mono, DepotId, Relayed)>,
-    /// When the last went up, and what it cost.
-    sent: (Mono, u64),
+    /// When the next message may go up.
+    next_at: Mono,
+    /// And the next parcel, if the budget has nothing to spare. A reply does not wait for this, since its question has.
+    next_trickle_at: Mono,
+    /// Questions that have come down, each with when, whom it is for, and its id. Any other reply waits as a parcel does.
+    asked: VecDeque<(Mono, DepotId, u64)>,
     lookups: Vec<Lookup>,
 }
 
@@ -67,6 +71,12 @@ impl Hub {
     }
 
     pub(super) fn relay_down(&mut self, to: DepotId, message: Relayed, log: Option<Box<CoveredLog>>) {
+        if !message.is_reply() {
+            let (clock, asked) = (self.clock, &mut self.relay.asked);
+            while asked.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
+            asked.truncate(MOST_WAITING);
+            asked.push_back((clock, to, message.id));
+        }
         let is_heard = self.members.get(&to).is_some_and(|it| self.clock - it.heard_at() < self.tuning.depot_overdue());
         if let Some(conn) = self.reporting_link(to).filter(|_| is_heard) {
             self.send(conn, &HubToDepot::Relayed(message));
@@ -104,33 +114,38 @@ impl Hub {
         self.finish_lookups();
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         while self.relay.waiting.pop_front_if(|it| clock - it.0 > RELAY_TIMEOUT).is_some() {}
-        let (per_minute, most) = if has_spare {
-            (SHARES * self.share, Parcel::MOST_BYTES)
-        } else {
-            (self.share / TRICKLE, Parcel::SMALL_BYTES)
+        let may_send = clock >= self.relay.next_at && self.uplink.is_free();
+        let for_parcels = match has_spare {
+            true => Parcel::MOST_BYTES,
+            false if clock >= self.relay.next_trickle_at => Parcel::SMALL_BYTES,
+            false => 0,
         };
-        let next_at = |(at, cost): (Mono, u64)| {
-            at + Duration::from_millis((cost * 60_000 / per_minute.max(1)) as i64).max(WIRED_LOSS / 4)
-        };
-        let may_send = clock >= next_at(self.relay.sent) && self.uplink.is_free();
         let (mut messages, mut size) = (Vec::new(), 0);
         for (at, from, message) in std::mem::take(&mut self.relay.waiting) {
-            if may_send && messages.len() < Relayed::MOST_AT_ONCE && size + message.size() <= most {
+            let is_owed = message.is_reply() && self.relay.asked.iter().any(|it| (it.1, it.2) == (from, message.id));
+            let room = if is_owed { Parcel::MOST_BYTES } else { for_parcels };
+            if may_send && messages.len() < Relayed::MOST_AT_ONCE && size + message.size().max(1) <= room {
                 size += message.size();
+                self.relay.asked.retain(|it| !is_owed || (it.1, it.2) != (from, message.id));
                 messages.push((from, message));
-            } else if message.size() <= most || message.is_reply() || clock - at < PATIENCE {
+            } else if message.is_reply() || clock - at < PATIENCE {
                 self.relay.waiting.push_back((at, from, message));
             } else if let Some(conn) = self.reporting_link(from) {
                 self.send(conn, &HubToDepot::Relayed(message.reply(&[])));
             }
         }
         if !messages.is_empty() {
-            self.relay.sent = (clock, self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out));
+            let cost = self.uplink.send(&HubToRoot::Relayed(messages), &mut self.out);
+            let paid_at = |per_minute: u64| clock + Duration::from_millis((cost * 60_000 / per_minute.max(1)) as i64);
+            self.relay.next_at = paid_at(SHARES * self.share).max(clock + WIRED_LOSS / 4);
+            if for_parcels == Parcel::SMALL_BYTES {
+                self.relay.next_trickle_at = paid_at(self.share / TRICKLE);
+            }
         }
         if self.relay.waiting.is_empty() && self.relay.lookups.is_empty() {
             Mono::NEVER
         } else {
-            next_at(self.relay.sent).max(clock + WIRED_LOSS / 4)
+            self.relay.next_at.max(clock + WIRED_LOSS / 4)
         }
     }
 }

@@ -71,9 +71,9 @@ impl Catalog {
         let last_move = |mut places: Vec<(_, Start)>| {
             places.sort_unstable();
             let mut stays = Vec::from_iter(places.into_iter().map(|it| it.1));
-            stays.dedup_by_key(|stay| stay.0);
             let to = stays.pop()?;
-            Some(Move { from: *stays.last()?, to, ended: stays })
+            stays.dedup_by_key(|stay| stay.0);
+            Some(Move { from: *stays.last().filter(|from| from.0 != to.0)?, to, ended: stays })
         };
         places.into_values().filter_map(last_move).collect()
     }

@@ -77,10 +77,10 @@ impl<L: Log> Depot<L> {
         let readings = points
             .iter()
             .filter_map(|&(name, Point { time, value })| Some(Reading { sensor: numbers[name]?, time, value }));
-        let mut are_judged = self.take_acknowledged(now, &Vec::from_iter(readings), Origin::Passed)?.into_iter();
-        let is_taken = points.iter().map(|it| numbers[it.0].is_some() && are_judged.next() == Some(true));
-        let reply =
-            message.reply(&Vec::from_iter(is_taken.map(|it| if it { Outcome::Taken } else { Outcome::Unknown })));
+        // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.
+        self.take_acknowledged(now, &Vec::from_iter(readings), Origin::Passed)?;
+        let outcomes = points.iter().map(|it| if numbers[it.0].is_some() { Outcome::Taken } else { Outcome::Unknown });
+        let reply = message.reply(&Vec::from_iter(outcomes));
         let through = self.log.tip().last_logged_at().unwrap_or(-1);
         self.answering.unconfirmed.push(Unconfirmed { reply, came_at: now.mono, boot: self.boot, through });
         Ok(())

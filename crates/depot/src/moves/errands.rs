@@ -58,7 +58,8 @@ struct Errand {
 struct InFlight {
     id: u64,
     stop: usize,
-    /// What is absent at every stop may count only under the fleet that the route was made from.
+    /// A reply holds only under the fleet that the route was made from. Under a later one there may be more depots to ask, or two
+    /// depots may have passed a reading to each other.
     fleet: Version,
     kept: Vec<Kept>,
     has_settled_any: bool,
@@ -147,6 +148,7 @@ impl<L: Log> Depot<L> {
             Some((route.clone(), flight))
         });
         let Some((route, flight)) = awaited else { return Ok(()) };
+        let runs = if flight.fleet == self.numbering.layout.fleet { runs } else { &[] };
         let outcomes = runs.iter().flat_map(|&(outcome, count)| repeat_n(outcome, count.into()));
         let with = |wanted: Outcome| {
             Vec::from_iter(flight.kept.iter().zip(outcomes.clone()).filter(|it| it.1 == wanted).map(|it| *it.0))
@@ -156,7 +158,7 @@ impl<L: Log> Depot<L> {
         let mut settled =
             self.resolve(now, &with(Outcome::Taken))? + self.reject_pending(now, conflict, &with(Outcome::Conflict))?;
         let absent = with(Outcome::Absent);
-        if matches!(route, Route::Check(_)) && flight.fleet == self.numbering.layout.fleet && !absent.is_empty() {
+        if matches!(route, Route::Check(_)) && !absent.is_empty() {
             if route.stop(flight.stop + 1).is_some() {
                 let has_settled_any = flight.has_settled_any || settled > 0;
                 self.dispatch(

@@ -76,13 +76,37 @@ fn a_month_from_a_moved_logger_is_settled_in_minutes() {
 /// The old depot takes a minute of readings before it hears. Queries use from three quarters of the limit to all of it.
 #[test]
 fn readings_are_passed_on_while_the_budget_has_nothing_to_spare() {
-    for limit_ppm in [5000, 10_000, 20_000, 40_000, 80_000] {
+    for limit_ppm in [5000, 8000, 10_000] {
         let mut world = network_of(2, 60, limit_ppm, Temper::Walk, costly());
         after(&mut world, Action::cut(OLD, None), 1000);
         move_truck(&mut world, (0, 1), 60_000);
         after(&mut world, Action::Mend { node: OLD }, 0);
         let pending = Vec::from_iter((0..90).map(|_| (world.run_for(1000).unwrap(), tallies(&world)[0].1).1));
+        println!("gone after {:?} s", pending.iter().rposition(|&it| it > 0));
+        assert!(pending.iter().any(|&it| it > 50) && pending.ends_with(&[0]), "{limit_ppm}: {pending:?}");
         let status = world.control.state.status();
-        println!("TRICKLE {limit_ppm} {} {:?} {pending:?}", status.share / status.limit, world.shown.0.throttled);
+        assert!(status.share > 0.7 * status.limit);
+    }
+}
+
+#[test]
+fn they_follow_their_sensor_to_a_third_depot_and_end_though_they_have_counted_at_the_first() {
+    let (mut world, _) = waiting();
+    move_truck(&mut world, (1, 2), 30_000);
+    assert_eq!(tallies(&world)[1..], [(0, 0), (0, 10)]);
+    after(&mut world, Action::Mend { node: OLD }, 30_000);
+    assert_eq!(at_rest(&mut world), [(4, 0), (0, 0), (6, 0)]);
+}
+
+/// Each of two depots hears that the other has taken them, one of them late.
+#[test]
+fn none_is_lost_if_their_sensor_comes_back_while_they_are_passed_on() {
+    for (away, delay) in [(1500, 500), (3000, 1500), (4000, 1500), (6000, 2500), (8000, 2500)] {
+        let (mut world, _) = waiting();
+        after(&mut world, Action::Cut { node: NEW, other: None, delay: Some(delay), deaf: true, mute: false }, 0);
+        move_truck(&mut world, (1, 2), away);
+        move_truck(&mut world, (2, 1), 30_000);
+        after(&mut world, Action::Heal, 30_000);
+        assert_eq!(at_rest(&mut world), [(4, 0), (6, 0), (0, 0)], "{away} {delay}");
     }
 }
