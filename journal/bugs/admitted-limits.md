@@ -15,7 +15,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | So did a restore of the roots from before a trim | [Fixed](../replaced/one-floor-for-a-depot.md) |
 | Damage at the log's end was cut off and not listed | [Fixed](damage-at-the-end-unlisted.md). So is [a log that is shortened with its mirror](damage-shortened-log.md) |
 | A failed sync, a failed undo and a full disk left a batch that was not durable | [Fixed](full-disk-leftovers.md) |
-| Restored roots forgot added, relabelled and moved sensors | [Fixed](restore-relabels.md). So is [a note without labels](note-without-labels.md) |
+| Restored roots forgot added, relabelled and moved sensors | [Fixed](../replaced/restore-relabels.md). So is [a note without labels](../replaced/note-without-labels.md) |
 | Counted readings on a disk were never archived after a copy, a return, a retirement or damage | Fixed, [for resets](../replaced/displaced-depot.md) and [for retirements](retirement-strands-unarchived.md). So is [a retirement with a restore](retirement-and-restore.md) |
 | A root's data and its `witness` are put back together | [Fixed](root-lost-writes.md) for a copy. A rollback in place is listed |
 | A lone root loses power, and its last write is damaged | [Fixed](root-lost-writes.md) |
@@ -31,9 +31,9 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A window said `no_readings` after a lost disk | [Fixed](rows-misstated-their-sources.md) |
 | After damage, an excursion had a later start, or was missing | The same mirrors fix it for one damaged file. The rest is listed |
 | Restored roots forgot `reset_at` | [Fixed](../replaced/restore-forgets-reset.md). So is [a restore before an old copy has connected](../replaced/restore-hides-a-lost-disk.md), unless its hub loses its disk too |
-| Restoring an older backup and then a newer one merged excursions | [Fixed](restore-relabels.md) |
+| Restoring an older backup and then a newer one merged excursions | [Fixed](../replaced/restore-relabels.md) |
 | A query's `since` was an hour late after a root's clock stepped | [Fixed](../replaced/one-roots-wrong-clock.md) |
-| A query added after a relabel misses what an old copy logs | [Fixed](old-copy-logs-under-old-labels.md) |
+| A query added after a relabel misses what an old copy logs | [Fixed](../replaced/old-copy-logs-under-old-labels.md) |
 | A new rule's excursions were late at a depot whose log was ahead | [Fixed](../replaced/rule-begins-in-covered-time.md) |
 | A rule ends while a depot is out of the fleet, or 1,000 end while it is away | [Fixed](ended-rule-forgotten.md) |
 | A root goes wrong in memory | Listed. [No fix is safe](root-lost-writes.md#what-no-fix-can-do) |

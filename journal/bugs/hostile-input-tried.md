@@ -9,7 +9,7 @@ The first fuzzer only rewrites what an honest node says, so it never sent the ki
 exists. It sends them under a hub's or a depot's key, while disks are lost or copied, roots restored and depots retired. 4,000 attacks found no panic, no
 growth and no lasting harm. Where the thief's hub lied only to the root, the other hub's depots had every reading counted.
 
-It has four depots, so it cannot show what is merely slow in a large fleet. Reading found [the holes in offers](offers-from-a-stolen-key.md) and
+It has four depots, so it cannot show what is merely slow in a large fleet. Reading found [the holes in offers](../replaced/offers-from-a-stolen-key.md) and
 [the made-up homes](made-up-homes.md).
 
 ## MQTT

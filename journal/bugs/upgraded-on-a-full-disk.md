@@ -10,4 +10,4 @@ seals, which is what a later upgrade would have found.
 
 **Tests.** `a_depot_that_is_upgraded_on_a_full_disk_becomes_current`, `only_the_first_labels_of_the_same_sensors_fill_in_a_note_of_the_last_release`.
 
-**Cost.** Until there is room, such a depot is current though its labels are not on its disk. If it restarts and then first meets restored roots, it is as if it had been [upgraded amid the restore](upgraded-amid-a-restore.md).
+**Cost.** Until there is room, such a depot is current though its labels are not on its disk. If it restarts and then first meets restored roots, it is as if it had been [upgraded amid the restore](../replaced/upgraded-amid-a-restore.md).

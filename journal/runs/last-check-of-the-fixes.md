@@ -15,7 +15,7 @@ The last change to the product was 60dfddf. The one before it was 0abb658.
 | 303000 to 303003 | 60dfddf, after the last fix | | P72 |
 
 **P72 is broken in most runs.** In the nine on 0abb658, each late `since` was traced to [a log that was ahead](../replaced/rule-begins-in-covered-time.md), at a depot that was away or throttled.
-In 301001 a restore [undid a quiet sensor's relabel](../bugs/restore-undoes-a-quiet-sensors-relabel.md), so it left `latest` and had no `previous` for 4 s. Both are known issues. No run lost a reading or counted one twice.
+In 301001 a restore [undid a quiet sensor's relabel](../replaced/restore-undoes-a-quiet-sensors-relabel.md), so it left `latest` and had no `previous` for 4 s. Both are known issues. No run lost a reading or counted one twice.
 
 Of the 78 scripts that show the bugs of 0.2.0, 75 pass at 0abb658. The other three are as before: one shows a known issue, and two pass only when adapted.
 
@@ -40,7 +40,7 @@ These fixes were kept though each has left a case worse than it was at 74d9529, 
 - A backup brings back more readings. The reset that this takes can cut a run, or be for nothing.
 - [The roots settle a tie between clocks at boot](../replaced/hub-whose-clock-stood-still.md). They can choose the wrong one.
 - A rule ends no earlier than it should in a log that leapt ahead, and so can end late.
-- [A label that cannot be known is not made up](../bugs/column-dropped-before-a-depots-upgrade.md). Some readings that would have counted rightly are listed as `lost`.
+- [A label that cannot be known is not made up](../replaced/column-dropped-before-a-depots-upgrade.md). Some readings that would have counted rightly are listed as `lost`.
 
 ## The harsh benchmark
 

@@ -189,7 +189,7 @@ A seed has several worlds, and counts once here. "Other" is any violation but a 
 | About b88c546 | 8,000 from 5510000 | 5 | 3 |
 
 The system's bugs among them are in [one file on copies](../bugs/hub-speaks-for-the-wrong-process.md), [one on hubs](../bugs/hub-not-heard-by-its-root.md) and
-[one on restores](../bugs/restore-mistakes-a-retired-sensor.md). Nine were mistakes of the simulation itself:
+[one on restores](../replaced/restore-mistakes-a-retired-sensor.md). Nine were mistakes of the simulation itself:
 
 | Seeds | The mistake |
 |---|---|

@@ -32,7 +32,7 @@ Of the 78 scripts that show the bugs of 0.2.0, 75 pass at bdb117f. The other thr
 | Seven who read each batch of fixes, and attacked it | 37 | 12 |
 
 Each is in [the journal of bugs](../bugs/README.md), and those that are open are among the README's known issues. Two fixes were undone, since they did more harm than their bugs:
-[one to a quiet sensor's relabel](../bugs/restore-undoes-a-quiet-sensors-relabel.md), and one that held MQTT messages back to put them in order. Four flagged runs of one tester look like their checker's mistakes or a known issue, and were not traced.
+[one to a quiet sensor's relabel](../replaced/restore-undoes-a-quiet-sensors-relabel.md), and one that held MQTT messages back to put them in order. Four flagged runs of one tester look like their checker's mistakes or a known issue, and were not traced.
 No tester has attacked the commits after bdb117f, nor aimed at its last three fixes. The fixes for small corrections of the time, for tallies that are cut short and for the minute before a restore were only read.
 
 ## The harsh benchmark

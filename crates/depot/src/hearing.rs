@@ -37,7 +37,11 @@ impl<L: Log> Depot<L> {
         let (mut records, facts, layout) = (self.owed_of_the_past(), self.facts(), &self.numbering.layout);
         let periods = changed_periods(&facts, layout);
         records.extend((!periods.is_empty()).then_some(Record::Periods(periods)));
-        if !records.is_empty() || !facts.last_heard().is_some_and(|last| is_known(layout, last)) {
+        if !records.is_empty()
+            || !facts
+                .last_heard()
+                .is_some_and(|last| is_known(layout, last) && last.lineage == self.numbering.fingerprint)
+        {
             let sensors = layout.sensors.len() as u32;
             records.push(Record::Heard(Heard {
                 version: layout.version.max(layout.fleet),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tiertrack_protocol::message::{DepotToHub, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, DepotConfig};
-use tiertrack_query::Log;
+use tiertrack_query::{Log, SensorNo};
 
 use super::Depot;
 
@@ -19,7 +19,9 @@ impl<L: Log> Depot<L> {
     pub(super) fn holds(&mut self, mono: Mono, conn: Conn, welcome: &Welcome, config: &DepotConfig) -> bool {
         // A note can be lost, or be older than the log beside it.
         let logged = self.log.tip().facts.last_heard().map_or(0, |heard| heard.lineage);
-        if [self.numbering.fingerprint, logged].into_iter().all(|own| config.layout.accounts_for(own)) {
+        if [self.numbering.fingerprint, logged].into_iter().all(|own| config.layout.accounts_for(own))
+            || self.was_lied_to(welcome, config)
+        {
             return false;
         }
         if self.fault.replace(WHY.to_owned()).as_deref() != Some(WHY) {
@@ -27,6 +29,17 @@ impl<L: Log> Depot<L> {
         }
         self.parents.send(mono, conn, DepotToHub::Held { session: welcome.session }, &mut self.out);
         true
+    }
+
+    /// The same roots never go back, so sensors that they lack were made up by a hub. Those are given up if nothing was logged for them.
+    fn was_lied_to(&self, welcome: &Welcome, config: &DepotConfig) -> bool {
+        let lasts = (0..=SensorNo::MAX).zip(self.log.tip().last.iter());
+        let read = lasts.filter(|(_, last)| last.is_some()).filter_map(|(no, _)| self.numbering.at_root(no));
+        let in_use = read.max().map_or(0, |last| usize::from(last) + 1);
+        let own = self
+            .config()
+            .filter(|_| self.restore_id() == welcome.restore_id && self.log.tip().facts.pending == Default::default());
+        own.is_some_and(|own| config.layout.begins_like(&own.layout, in_use))
     }
 
     /// A hub or a root that is behind may know of fewer branches than this depot. Its versions mean the same for all that.

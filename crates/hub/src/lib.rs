@@ -470,7 +470,7 @@ impl Hub {
         }
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
-        let mut gone = Vec::new();
+        let (mut gone, mut brought_back) = (Vec::new(), Vec::new());
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
         let mut has_news = answered;
         for (&depot, member) in &mut self.members {
@@ -479,12 +479,14 @@ impl Hub {
                     self.announcer.forget(Some(member.name()));
                 }
                 has_news |= member.sync(membership, is_first);
+                brought_back.extend(member.until.take_if(|_| !sync.retired.contains(&depot)).map(|_| depot));
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
                 gone.push(depot);
             }
         }
         sync.holders.into_iter().for_each(|(depot, process)| self.follow_holder(depot, process));
         has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
+        brought_back.into_iter().for_each(|depot| self.invite(depot));
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
         let in_flight = self.members.values().any(Member::is_adoption_sent);

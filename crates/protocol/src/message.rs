@@ -620,6 +620,8 @@ pub struct Sync {
     pub archive: Option<u64>,
     /// The process that has each member's place. A place may have been lost with a link.
     pub holders: BTreeMap<DepotId, ProcessId>,
+    /// The members that have left the fleet. For any other, [`Place::until`] no longer holds.
+    pub retired: Vec<DepotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -260,8 +260,9 @@ pub const SUSPECT_LEAP_WAIT: Duration = secs(10);
 pub const SUSPECT_LAYOUT_WAIT: Duration = secs(120);
 /// A held depot is welcomed again this often, and whenever the catalog changes. Each try costs the roots about 100 bytes.
 pub const HELD_RETRY: Duration = Duration::from_millis(20_000);
-/// Restored roots wait this long for a depot that was retired after their backup. It is twice what any depot with a path may take.
-pub const ARREARS_WAIT: Duration = Duration::from_millis(60_000);
+/// Restored roots wait this long for a depot that was retired after their backup. Windows must settle within 30 s of their hubs being
+/// back, and letting the depot go may take the other half.
+pub const ARREARS_WAIT: Duration = Duration::from_millis(15_000);
 /// A hub that has been asked for part of the catalog's history has this long, and another is then asked. It may be waiting for credit.
 pub const HISTORY_RETRY: Duration = Duration::from_millis(10_000);
 /// A hub that was hung up on is dialled again within 20 s. After a longer gap than this, those waits start afresh.

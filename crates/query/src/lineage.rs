@@ -41,6 +41,15 @@ impl Layout {
         fingerprint == 0 || self.fingerprints().any(|it| it.contains(&fingerprint))
     }
 
+    /// Whether the first so many sensors of the two are the same, but perhaps for their retirements.
+    pub fn begins_like(&self, other: &Layout, count: usize) -> bool {
+        let [own, theirs] = [self, other].map(|layout| {
+            let labels = layout.lineage.changes.iter().find(|it| it.0 >= count).filter(|_| count > 0);
+            (labels, Vec::from_iter(layout.sensors.iter().take(count).map(|it| (&it.name, it.added))))
+        });
+        own == theirs
+    }
+
     /// After each version that changed its sensors: the fingerprint, and what that would be with no lineage.
     fn fingerprints(&self) -> impl Iterator<Item = [u64; 2]> {
         let mut changes = BTreeMap::<Version, (usize, u64)>::new();

@@ -2,11 +2,11 @@
 //!
 //! The roots here keep no copy beside their keys, so restored ones have only the hubs to go by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::history::{Hash, Head, History, Notary, Signature, head_of};
-use tiertrack_query::{Catalog, Version};
+use tiertrack_query::{Catalog, DepotId, Version};
 use tiertrack_root::State;
 
 use super::world::World;
@@ -35,6 +35,8 @@ pub struct Histories {
     judged: Head,
     /// For each version that any hub has kept, the history that ends with it.
     kept: BTreeMap<Version, Head>,
+    /// The retired depots that were reporting again, at the last command.
+    in_arrears: BTreeSet<DepotId>,
     /// Every copy of some change may be gone, or has been given up on.
     pub may_be_lost: bool,
 }
@@ -108,6 +110,14 @@ impl World {
         let layouts = self.sites.iter().filter_map(|site| Some(&site.process.as_ref()?.config()?.layout));
         let heard = layouts.map(|layout| layout.version.max(layout.fleet)).max().unwrap_or(0);
         ensure!(heard <= kept, "a depot has a version that no hub has kept: {heard}");
+        // A retired depot that turns up to report again disturbs the rows as one that is brought back does.
+        let state = &self.control.state;
+        let in_arrears =
+            BTreeSet::from_iter((0..state.catalog().depots.len() as DepotId).filter(|&it| state.is_in_arrears(it)));
+        if !in_arrears.is_subset(&self.histories.in_arrears) {
+            self.progress.disturb(self.now);
+        }
+        self.histories.in_arrears = in_arrears;
         self.histories.judge(&self.control.state)
     }
 }

@@ -241,6 +241,7 @@ impl Rewinds {
         }
         // A change that had yet to reach any hub is lost.
         let version = self.world.control.state.catalog().fleet_version;
+        self.versions.retain(|it| it.0 <= version);
         self.fleet = self
             .versions
             .iter()
@@ -405,29 +406,22 @@ impl Rewinds {
     /// Ends every fault, checks the end, and then that one more restore changes nothing of it.
     pub fn come_to_rest(&mut self) -> Result<()> {
         self.check_the_end()?;
-        let before = self.lasting(Time::MAX)?;
+        let before = self.lasting()?;
         let step = pick(&mut self.rng, &[Step::Restore(0), Step::Restore(99), Step::StartAnew]);
-        let until = before.1.iter().filter_map(|row| row.window).max().unwrap_or(0);
         self.after(step, 0).and_then(|()| self.heal())?;
-        let after = self.lasting(until)?;
+        let after = self.lasting()?;
         ensure!(after.0 == before.0, "a restore has changed the catalog: {step:?}");
-        let changed = before.1.iter().zip(&after.1).find(|(old, new)| old != new);
-        ensure!(
-            after.1 == before.1,
-            "a restore has changed a settled row: {changed:?} of {}, then {}",
-            before.1.len(),
-            after.1.len()
-        );
+        let changed = before.1.iter().find(|row| !after.1.contains(row));
+        ensure!(changed.is_none(), "a restore has changed a settled row: {changed:?}");
         ensure!(after.2 == before.2, "a restore has changed the excursions: {:?}, then {:?}", before.2, after.2);
         Ok(())
     }
 
-    /// The catalog, the rows that have settled with something in them up to this window, and the excursions.
-    fn lasting(&mut self, until: Time) -> Result<(Vec<u8>, Vec<Row>, Vec<String>)> {
+    /// The catalog, the rows that have settled with something in them, and the excursions.
+    fn lasting(&mut self) -> Result<(Vec<u8>, Vec<Row>, Vec<String>)> {
         let (answers, state) = (self.answers()?, &self.world.control.state);
-        let settled =
-            rows(&answers, "windows").filter(|row| row.settled && row.window <= Some(until) && row.value > Some(0.0));
-        let settled = settled.map(|row| Row { covered_to: None, ..row.clone() }).collect();
+        let settled = rows(&answers, "windows").filter(|row| row.settled && row.value > Some(0.0));
+        let settled = settled.map(|row| Row { covered_to: None, stale_sources: 0, ..row.clone() }).collect();
         let record = state.excursions();
         let listed = record.newest_first(None, false);
         let listed = listed

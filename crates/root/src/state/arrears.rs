@@ -41,9 +41,13 @@ impl State {
         (to > depot.reported.cursor.time).then_some(to)
     }
 
+    /// Whether a retired depot is a source again, or still.
+    pub fn is_in_arrears(&self, id: DepotId) -> bool {
+        self.arrears_of(id).is_some() && !self.depots[id as usize].released
+    }
+
     pub(super) fn may_report(&self, id: DepotId) -> bool {
-        let is_in_arrears = || self.arrears_of(id).is_some() && !self.depots[id as usize].released;
-        self.catalog.depots[id as usize].retired_at.is_none() || is_in_arrears()
+        self.catalog.depots[id as usize].retired_at.is_none() || self.is_in_arrears(id)
     }
 
     /// Whether a retired depot is to be kept for now. While the history is coming back, it may turn out to be in arrears.

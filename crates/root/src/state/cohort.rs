@@ -161,6 +161,12 @@ impl State {
             tuning: self.tuning,
             restore_id: self.restore_id,
             history: self.history_head(),
+            retired: cohort
+                .members
+                .iter()
+                .copied()
+                .filter(|&id| self.catalog.depots[id as usize].retired_at.is_some())
+                .collect(),
             horizon: self.horizon,
             members: cohort.members.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),

@@ -208,9 +208,9 @@ impl State {
     pub(super) fn readmit(&mut self, id: DepotId) {
         let depot = &mut self.depots[id as usize];
         if !std::mem::take(&mut depot.released) {
-            // A hub that has it in arrears would stop it short, so it is placed afresh.
-            (depot.evicted, depot.values_asked) = (depot.arrears.take().is_some(), None);
-            depot.cohort.filter(|_| depot.evicted).into_iter().for_each(|cohort| self.fence(cohort));
+            (depot.evicted, depot.values_asked) = (false, None);
+            // A hub that has it in arrears would stop it short.
+            depot.arrears.take().and(depot.cohort).into_iter().for_each(|cohort| self.fence(cohort));
         } else if let Some(values) = depot.last_values.take() {
             self.put_back(id, LastValues::clone(&values));
         } else if depot.reported.cursor.covered_to().is_some() {

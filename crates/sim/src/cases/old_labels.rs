@@ -4,7 +4,7 @@ use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 use tiertrack_root::{Change, Command};
 
 use super::calm;
-use super::fixtures::{WARM, change, have_excursion, hushed, plan, read};
+use super::fixtures::{self, WARM, change, have_excursion, hushed, plan, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};
@@ -41,19 +41,19 @@ fn with_an_image(period: Option<Millis>, has_read: bool) -> World {
     world
 }
 
-/// The image has a whole excursion before it reaches a hub, and begins another. Both must be listed.
+/// The image has a whole excursion before it reaches a hub, and begins another. Its readings are logged again under the labels that
+/// are in force, so both must be listed by a rule that reads none, and the second goes on.
 fn run_the_image(world: &mut World) {
     play(world, &[(CUT, 0), (RESTORE, 0), (START, 5000)]);
     let first = EPOCH + world.now + 10_000;
     have_excursion(world);
     let second = EPOCH + world.now;
     (0..2).for_each(|_| read(world, 0, WARM, 10_000));
-    let mended = EPOCH + world.now;
     play(world, &[(MEND, 60_000)]);
     let listed = listed(world);
     assert_eq!(listed.len(), 2, "an excursion is never listed: {listed:?}");
     assert_eq!(listed[1], (first, Some(first + 20_000), false));
-    assert!(listed[0].0 == second && listed[0].1 >= Some(mended) && listed[0].2, "{listed:?}");
+    assert_eq!(listed[0], (second, None, false));
 }
 
 fn restore_roots(world: &mut World) {
@@ -76,7 +76,7 @@ fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
     for (period, has_read) in variants() {
         let mut world = with_an_image(period, has_read);
         play(&mut world, &[(RELABEL, 20_000)]);
-        put_rule(&mut world, 6000);
+        fixtures::put_rule(&mut world, 6000);
         world.run_for(10_000).unwrap();
         run_the_image(&mut world);
         come_to_rest(&mut world).unwrap();
@@ -87,6 +87,7 @@ fn a_rule_that_came_after_a_relabel_lists_an_old_copys_excursions() {
 fn an_old_copys_excursions_are_listed_at_a_sensor_that_was_relabelled_before_a_restore() {
     for ((period, has_read), is_applied_again) in variants().flat_map(|it| [(it, true), (it, false)]) {
         let mut world = with_an_image(period, has_read);
+        fixtures::put_rule(&mut world, 5000);
         play(&mut world, &[(Action::BackupRoots, 0), (RELABEL, 20_000)]);
         restore_roots(&mut world);
         if is_applied_again {
@@ -327,8 +328,13 @@ fn a_run_that_began_before_an_outage_is_listed_if_its_depot_is_retired_and_broug
 fn a_period_confirms_a_run_at_a_quiet_old_copy_that_has_yet_to_hear_of_a_relabel() {
     for has_read in [false, true] {
         let mut world = with_an_image(Some(60_000), has_read);
+        fixtures::put_rule(&mut world, 5000);
         play(&mut world, &[(RELABEL, 20_000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
-        demand_an_open_door(&mut world, &[]);
+        let opened = EPOCH + world.now;
+        read(&mut world, 0, WARM, 15_000);
+        play(&mut world, &[(MEND, 60_000)]);
+        assert_eq!(listed(&world), [(opened, None, false)]);
+        come_to_rest(&mut world).unwrap();
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tiertrack_protocol::history::{Act, Block, Entry};
 use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
@@ -218,7 +219,8 @@ fn a_false_config_under_the_true_digest_is_refused() {
 fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     let honest = config_of_first_depot();
     let lie = move |welcome: &mut Welcome| {
-        let made_up = (3..u16::MAX).map(|no| Sensor { name: no.to_string(), retired: Some(0), ..Sensor::default() });
+        let made_up =
+            (3..u16::MAX).map(|no| Sensor { name: no.to_string(), added: 1, retired: Some(1), ..Sensor::default() });
         rewrite_layout(welcome, &honest, |layout| layout.sensors.extend(made_up));
     };
     let mut world = under_attack(THIEF_HUB, Welcomes(lie));
@@ -226,6 +228,41 @@ fn made_up_sensors_do_not_keep_a_depot_from_honest_hubs() {
     world.act(Action::AddSensor { depot: 0 }).unwrap();
     recover(&mut world).unwrap();
     assert!(world.sites[0].process.as_ref().unwrap().layout().unwrap().sensors.iter().any(|it| it.name == "s0-3"));
+}
+
+/// It cannot tell that from a restore that has lost the end of the catalog's history.
+#[test]
+#[should_panic(expected = "it is held")]
+fn known_issue_a_stolen_hub_key_that_makes_up_sensors_and_a_restore_has_a_depot_held() {
+    let honest = config_of_first_depot();
+    let lie = move |welcome: &mut Welcome| {
+        let made_up = Sensor { name: "false".into(), added: 1, ..Sensor::default() };
+        rewrite_layout(welcome, &honest, |layout| layout.sensors.push(made_up));
+        welcome.restore_id = 7;
+    };
+    let mut world = under_attack(THIEF_HUB, Welcomes(lie));
+    recover(&mut world).ok();
+    assert!(!world.control.state.is_held(0), "it is held");
+}
+
+#[test]
+fn a_hub_cannot_add_to_the_catalogs_history_nor_hold_up_changes() {
+    let (mut world, node) = (network(THIEF_HUB, 1, false).unwrap(), Node::Hub(0));
+    world.run_for(20_000).and_then(|()| world.act(Action::Kill { node })).unwrap();
+    let forged = world.histories.at_hubs.get_mut(&0).unwrap();
+    let (honest, signature) = (forged.head(), forged.blocks()[0].signature.clone());
+    let act = Act::CreateToken { name: "thief".into(), token: Token { hash: [6; 32], role: Role::Admin } };
+    forged.append(&Entry { version: 0, time: EPOCH, who: "admin".into(), branch: 0, act });
+    let block = Block { signature, ..forged.blocks()[honest.blocks].clone() };
+    forged.truncate(honest.blocks);
+    assert!(forged.push(block));
+
+    world.act(Action::Start { node }).unwrap();
+    for _ in 0..2000 {
+        world.run_for(10).unwrap();
+        assert!(world.control.takes_changes());
+    }
+    assert_eq!([world.control.state.history(), &world.histories.at_hubs[&0]].map(|it| it.head()), [honest; 2]);
 }
 
 fn leaves_no_log_ahead(lies: impl Lies + 'static) {

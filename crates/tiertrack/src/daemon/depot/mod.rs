@@ -18,6 +18,7 @@ mod metrics;
 mod mqtt;
 pub mod offline;
 pub mod parse;
+mod sending;
 mod task;
 mod unreported;
 pub mod vocabulary;

@@ -21,6 +21,13 @@ pub enum Command {
         #[command(flatten)]
         selection: Selection,
     },
+    /// Send a depot the readings that `dump` printed. Those that it has already are duplicates.
+    Send {
+        /// A file with the output of `dump`.
+        file: PathBuf,
+        #[command(flatten)]
+        client: crate::cli::operator::ClientArgs,
+    },
     /// Read every segment, and name the file and offset of any damage.
     Verify {
         /// The depot's --data folder.
@@ -56,6 +63,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 outcome => Ok(outcome?),
             }
+        }
+        Command::Send { file, client } => {
+            anyhow::ensure!(
+                client.url.is_some() && client.network.is_none(),
+                "give the depot's own address with --url"
+            );
+            super::sending::send(&file, &client.connect()?)
         }
         Command::Verify { dir } => {
             // This comes first, so that a running depot cannot give it more than the segments have.

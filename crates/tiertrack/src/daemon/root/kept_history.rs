@@ -79,11 +79,13 @@ impl Root {
             kept.found = None;
             self.history.is_offered.send_replace(true);
         }
-        // A file that has parted from the state may be the one that an operator will choose.
+        // A file that has parted from the state may be the one that an operator will choose. And a new one would tell the next
+        // restore that this root knows of every revocation.
         let head = kept.head;
         let news = self.glance(move |state| {
             let (history, is_settled) = (state.history(), state.awaited_hubs().next().is_none());
-            (head_of(history.whole()) != head && (is_settled || history.has(head))).then(|| history.whole().to_vec())
+            (head_of(history.whole()) != head && (is_settled || head.blocks > 0 && history.has(head)))
+                .then(|| history.whole().to_vec())
         });
         let Some(blocks) = news.await else { return };
         blocking(move || {

@@ -222,7 +222,7 @@ impl Leadership {
                 queue.push_back((command, Some(question.reply)));
             }
             Ok(LeaderRequest::Commit(
-                command @ (Command::Alarms(_) | Command::Registry(_) | Command::Delivered(_)),
+                command @ (Command::Alarms(_) | Command::Registry(_) | Command::Delivered(_) | Command::History(_)),
             )) => queue.push_back((command, Some(question.reply))),
             _ => {}
         }

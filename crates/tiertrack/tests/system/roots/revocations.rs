@@ -112,12 +112,16 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
         network.restart("r1");
         network.await_ready("r1");
         assert_eq!(status_for(&network, &leaver), status);
+        until("it has heard the hubs", || network.node("r1").tls.join("history").exists());
     }
     assert_eq!(status_for(&network, fs::read_to_string(network.path("new.token")).unwrap().trim()), 200);
 
-    // The record now has every token of the backup.
+    // The history now revokes every token of the backup, and has the new one.
     network.wipe("r1");
-    assert_refused(restore(&network, &[]), "give --new-admin-token");
+    succeeded(restore(&network, &[]));
+    network.restart("r1");
+    let new = fs::read_to_string(network.path("new.token")).unwrap();
+    assert_eq!([&leaver, &network.token, new.trim()].map(|token| status_for(&network, token)), [401, 401, 200]);
 }
 
 #[test]

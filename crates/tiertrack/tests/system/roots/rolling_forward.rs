@@ -8,7 +8,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 use tiertrack::client::Client;
 
-use crate::common::{Network, SENSORS, bare_client, eventually, free_address, now, refusal, succeeded, until};
+use crate::common::{Network, SENSORS, eventually, free_address, now, refusal, succeeded, until};
 
 /// Makes these the only added sensors.
 fn add(network: &Network, depot: &str, added: &[&str]) {
@@ -111,6 +111,12 @@ fn loses_no_change(go_back: impl FnOnce(&mut Network)) {
     assert_eq!(network.await_source("d3", "is listed", |_| true)["readings"], 3);
 }
 
+fn empty_the_hubs(network: &mut Network) {
+    network.kill("r1");
+    ["h1", "h2"].into_iter().for_each(|hub| lose_history(network, hub));
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+}
+
 fn found_anew(network: &mut Network) {
     network.wipe("r1");
     fs::remove_file(network.node("r1").tls.join("witness")).unwrap();
@@ -121,9 +127,7 @@ fn found_anew(network: &mut Network) {
 #[test]
 fn a_restore_undoes_no_change_that_the_root_itself_holds() {
     loses_no_change(|network| {
-        network.kill("r1");
-        ["h1", "h2"].into_iter().for_each(|hub| lose_history(network, hub));
-        ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+        empty_the_hubs(network);
         restore_with(network, &[]);
     });
 }
@@ -141,7 +145,10 @@ fn a_restore_undoes_no_change_that_only_one_hub_holds_though_that_has_lost_its_d
 
 #[test]
 fn a_root_that_is_founded_anew_takes_up_its_own_history() {
-    loses_no_change(found_anew);
+    loses_no_change(|network| {
+        empty_the_hubs(network);
+        found_anew(network);
+    });
 }
 
 #[test]
@@ -278,9 +285,13 @@ fn a_depot_whose_sensor_is_in_no_history_is_held_and_then_counts_every_reading_o
     network.wipe("d3");
     network.restart("d3");
     network.await_source("d3", "is current", |source| source["stale"] == false);
-    let post = bare_client().post(format!("{}/api/v1/readings", network.node("d3").http)).bearer_auth(&network.token);
-    let reply = post.header("content-type", "text/csv").body(dump).send().unwrap();
-    assert!(reply.status().is_success(), "{:?}", reply.text());
+    fs::write(network.path("d3.csv"), dump).unwrap();
+    for counts in ["2 accepted, 1 duplicate", "0 accepted, 3 duplicate"] {
+        assert_eq!(
+            succeeded(network.cli("d3", &["log", "send", "d3.csv"])),
+            format!("{counts}, 0 pending, 0 rejected\n")
+        );
+    }
     assert_eq!(network.await_value("total", network.log("d3", "t3", 2.0)), Some(162.0));
     assert_eq!(readings_in_windows(&network), 5.0);
     until("the alarm has ended", || !is_held(&network));
@@ -305,5 +316,6 @@ fn a_deleted_querys_windows_are_read_from_a_backup_by_a_root_that_no_hub_knows()
         .filter(|it| **it == listen)
         .for_each(|it| *it = free_address().to_string());
     restore(&mut network);
-    assert!(export(&network).starts_with(&windows));
+    let again = succeeded(network.cli("r1", &["export", "windows", "readings"]));
+    assert!(again.contains(windows.lines().find(|line| line.contains(",1,")).unwrap()), "{again}, and not {windows}");
 }

@@ -1,5 +1,7 @@
 # After a restore, a retired sensor was not known again, or its excursion was not listed
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 The simulator found both, in fresh seeds.
 
 **A row was wrong for a moment** (seed 88216269). A column that is added is filled in for retired sensors too, from their name's present row. Two sets of restored roots filled it

@@ -1,5 +1,7 @@
 # A note without labels took a restored root's sensor for its own
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A depot's note has no labels if it is from release 0.2.0, or if they are too many. When such a depot met roots that had started anew, or had been
 restored and given another fleet, its readings counted under whatever labels those roots had for the name.
 

@@ -1,5 +1,7 @@
 # A source's fleet was too old after a restore
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** The simulator found it, with seed 99306768. The roots' backup had a change of the fleet, but no report of one depot under it. After the restore, that depot was covered past readings whose receipts
 named the new version, while its `fleet` was still the old one.
 

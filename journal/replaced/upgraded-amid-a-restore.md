@@ -1,5 +1,7 @@
 # A depot that is upgraded amid a restore lists readings as lost
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A tester moved a sensor to a depot of release 0.2.0 after a backup, cut that depot off, restored the roots, applied the fleet again, and upgraded the depot. All that it had logged from that sensor's
 first reading to its last was listed as `lost`, with another sensor's readings among them. Left on 0.2.0, it counts them all.
 

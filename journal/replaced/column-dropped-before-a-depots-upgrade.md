@@ -1,5 +1,7 @@
 # A sensor counted under an empty label, if a column was dropped before its depot's upgrade
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A tester made a backup whose queries and rules read `kind`, added a vaccine sensor, and dropped that column while the depot was on release 0.2.0. The depot was upgraded and
 became current, and the backup was restored. The sensor's readings counted under `kind = ''`, its excursion was gone, and nothing was listed in `lost`.
 

@@ -1,5 +1,7 @@
 # Sensors that a restored root has forgotten
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **Problem.** A depot's log holds sensors' numbers, which the root gives out and never reuses. But a root that is
 restored from a backup has forgotten the numbers that it gave since, and gives them out again.
 
@@ -21,7 +23,7 @@ The file that a depot keeps beside its log now lists the log's names when they d
 became 5, and 4 is still read. Nothing changes on the wire, and until a restore the depot uses the root's layout as it
 is. The system test `forgotten_sensors` checks values, silent sensors, drill-down and the log's export.
 
-That left [one more wrong answer](runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added
+That left [one more wrong answer](../runs/review.md#a-fifth-review-31f7bd0-to-3d2ab76), when a forgotten sensor was added
 again and its depot then moved.
 
-**One gap remained.** While the roots did not know a sensor, its readings were covered without being in any window. [That is closed](bugs/restore-relabels.md).
+**One gap remained.** While the roots did not know a sensor, its readings were covered without being in any window. [That is closed](restore-relabels.md).

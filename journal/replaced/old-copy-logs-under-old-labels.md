@@ -1,5 +1,7 @@
 # A later query missed what an old copy logged under old labels
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A sensor was relabelled, and a query was added. The depot then went back to an image from before the relabel, which took readings
 before it reached a hub. `readings` counted them, and the query had them in no row.
 

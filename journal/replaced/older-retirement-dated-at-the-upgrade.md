@@ -1,5 +1,7 @@
 # After a restore, a run that was cut under 0.2.0 lasted until its depot's upgrade
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A tester made a backup, relabelled two warm sensors at a depot of release 0.2.0, upgraded it and restored. One excursion then ended at the upgrade. The other sensor had a period, and got an excursion that never was.
 
 **Cause.** A note of that release does not say when each sensor ended. The depot took the time of its first welcome after the upgrade, and told restored roots so.

@@ -1,5 +1,7 @@
 # A stolen key could do harm through offers of forgotten sensors
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 After a restore, a depot [offers the roots](restore-relabels.md) the sensors that they have forgotten. Reading that code with a thief in mind, and then
 playing one in the simulation, showed four holes.
 

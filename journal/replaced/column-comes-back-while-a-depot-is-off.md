@@ -1,5 +1,7 @@
 # A window loses readings if a column comes back while their depot is off
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** The simulator found it, with seed 5513750. While a depot was off, one of its sensors was relabelled, a column was dropped and added again, and the roots were backed up and restored.
 When the depot returned, the window that had been open showed 0 for readings that it covered.
 

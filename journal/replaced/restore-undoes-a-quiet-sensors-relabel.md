@@ -1,5 +1,7 @@
 # A quiet sensor left `latest` when a restore undid its relabel
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** The check found it, with seed 293007. A sensor that was not reading was relabelled, and the roots were restored from before that. To those roots nothing had happened to it, and `silent` gave
 its last time. But its rows lacked it until it next read.
 

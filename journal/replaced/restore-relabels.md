@@ -1,5 +1,7 @@
 # After a restore, sensors were matched by position
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A sensor was relabelled, moved or added after a backup, and the roots were restored. What it had logged since was
 covered but in no window, with nothing listed as `lost`. With two relabels and the fleet applied again, or with roots that started anew,
 readings counted under another label, and made a false excursion. Restoring an older backup and then a newer one listed three excursions as one.
@@ -29,4 +31,4 @@ brought back does, so the system test of that expects 404 where it expected 454,
 - A depot with something to offer needs a second welcome, and the root revises its layouts once for each hub's batch of offers.
 - For five minutes after a restore or founding, a depot's key can add groups to queries.
 
-**What was left.** [A column that comes back](column-came-back-with-other-texts.md), and [a quiet sensor](restore-undoes-a-quiet-sensors-relabel.md).
+**What was left.** [A column that comes back](../bugs/column-came-back-with-other-texts.md), and [a quiet sensor](restore-undoes-a-quiet-sensors-relabel.md).

@@ -1,5 +1,7 @@
 # An old copy's excursion under old labels was never listed
 
+> **Replaced.** Last present at 78d9b6e1. [The catalog never goes back](../catalog-history.md) now.
+
 **How it showed.** A tester put back an image from before a relabel, which logged a hot run before it reached a hub. The readings counted, and no excursion was listed. That happened in two ways.
 
 **Cause.** [Reviving a sensor](old-copy-logs-under-old-labels.md) brought it back only into queries, so a rule that was put after the relabel still left it out. And if a restore had dated the end of

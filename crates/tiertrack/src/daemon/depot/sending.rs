@@ -1,0 +1,60 @@
+//! `tiertrack log send`: gives a depot the readings in a dump. It knows those that it has already, so this can be run again.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::client::{self, Client};
+
+/// At most half a megabyte, with the longest of names.
+const AT_ONCE: usize = 2000;
+/// A depot answers 503 while it fetches the log that it needs to judge a reading by.
+const PATIENCE: Duration = Duration::from_secs(600);
+const MOST_SHOWN: u64 = 20;
+
+#[derive(Deserialize, Serialize)]
+struct Row {
+    sensor: String,
+    time: i64,
+    value: f64,
+}
+
+pub fn send(dump: &Path, depot: &Client) -> anyhow::Result<()> {
+    let unreadable = || format!("cannot read {} as what `tiertrack log dump` prints", dump.display());
+    let open = || csv::Reader::from_path(dump).map(csv::Reader::into_deserialize::<Row>).with_context(unreadable);
+    open()?.try_for_each(|row| row.map(drop)).with_context(unreadable)?;
+    let (mut rows, mut counts, mut rejected) = (open()?.peekable(), [0; 3], 0);
+    while rows.peek().is_some() {
+        let batch = rows.by_ref().take(AT_ONCE).collect::<Result<Vec<_>, _>>().with_context(unreadable)?;
+        let receipt = post(depot, &json!(batch))?;
+        for (count, field) in counts.iter_mut().zip(["accepted", "duplicate", "pending"]) {
+            *count += receipt[field].as_u64().context("the reply is no receipt; give a depot's URL")?;
+        }
+        for rejection in receipt["rejected"].as_array().into_iter().flatten() {
+            rejected += 1;
+            let row = rejection["index"].as_u64().and_then(|index| batch.get(index as usize));
+            if let Some(Row { sensor, time, .. }) = row.filter(|_| rejected <= MOST_SHOWN) {
+                eprintln!("{sensor} at {time}: {}", rejection["reason"].as_str().unwrap_or_default());
+            }
+        }
+    }
+    let [accepted, duplicate, pending] = counts;
+    println!("{accepted} accepted, {duplicate} duplicate, {pending} pending, {rejected} rejected");
+    ensure!(rejected == 0, "some readings were rejected, so keep the dump");
+    Ok(())
+}
+
+fn post(depot: &Client, batch: &Value) -> Result<Value, client::Error> {
+    let began = Instant::now();
+    loop {
+        match depot.post("/api/v1/readings", batch) {
+            Err(client::Error::Refused { status: 429 | 503, .. }) if began.elapsed() < PATIENCE => {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            outcome => return outcome,
+        }
+    }
+}
