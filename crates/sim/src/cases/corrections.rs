@@ -228,10 +228,9 @@ fn restored_roots_are_told_when_a_fleet_that_they_know_came_into_force() {
     }
 }
 
-/// The old copy has the first of two changes, and other roots made the second. It cannot tell that those had the first.
+/// The old copy has the first of two changes, and other roots made the second. Both are of one history.
 #[test]
-#[should_panic(expected = "a source's fleet is wrong")]
-fn known_issue_a_sources_fleet_lags_after_a_second_restore_if_its_depot_had_another_than_the_backup() {
+fn a_sources_fleet_is_right_after_a_second_restore_if_its_depot_had_another_than_the_backup() {
     let (mut world, node) = (network(1, 2), Node::Depot(1));
     let unheard = Action::Cut { node: HOME, other: Some(Node::Root(0)), delay: Some(6000), deaf: false, mute: true };
     after(&mut world, unheard, 0);
