@@ -143,8 +143,8 @@ impl<L: Log> Depot<L> {
     /// The switch to a line that has this cursor's mark, and then a break.
     pub(super) fn switch_to_break(&self, now: Now, cursor: Cursor) -> io::Result<Switch> {
         let Cursor { time, newest, .. } = cursor;
-        let shared = self.log.shared_with(&[cursor.mark()])?.min(time);
         let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
+        let shared = base.as_ref().map_or(Ok(-1), |base| self.shared_with(&base.tip))?.min(time);
         let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
         records.push(Record::Inherited(self.facts_at_break(cursor).into()));

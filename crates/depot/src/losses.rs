@@ -7,7 +7,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_protocol::{LostRange, Now};
+use tiertrack_protocol::{Cursor, LostRange, Now};
 use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip};
 
 use super::rebase::Switch;
@@ -61,13 +61,27 @@ impl<L: Log> Depot<L> {
         is_news.then(|| Record::Inherited(Facts::clone(&facts).into())).into_iter().chain(release).collect()
     }
 
+    /// What this line says is lost, and neither the root nor the part that is `kept` knows. Damage may have taken the records themselves.
+    pub(super) fn unreported_losses(&self, cursor: Cursor, kept: &Facts) -> Vec<Record> {
+        let facts = &self.log.tip().facts;
+        let lost =
+            facts.lost.iter().filter(|range| range.1 > cursor.time && kept.lost.iter().all(|it| it.1 != range.1));
+        let reset =
+            facts.reset_at.filter(|&at| Some(at) > kept.reset_at.max(cursor.reset_at)).map(|at| Record::Reset { at });
+        lost.map(|&(from, to)| Record::Lost { from: from.max(cursor.time + 1), to }).chain(reset).collect()
+    }
+
     /// What an open cut took may have been logged at any time before the next reading. If a slow clock has dated that, then at any
     /// time until now.
     fn end_of(&self, now: Now, cut: Cut) -> io::Result<Time> {
         let mut end = if cut.is_open { self.clock.at(now).max(self.sealed) } else { cut.to };
         if cut.is_open && !self.was_slow_at_cut {
-            self.log.replay(cut.to, end, &mut |logged_at, _| {
-                end = logged_at - 1;
+            self.log.batches(cut.to, end, &mut |_, batch| {
+                let is_reading = |record: &Record| matches!(record, Record::Late { .. } | Record::Pending { .. });
+                if batch.readings.is_empty() && !batch.others.iter().any(is_reading) {
+                    return ControlFlow::Continue(());
+                }
+                end = batch.logged_at - 1;
                 ControlFlow::Break(())
             })?;
         }

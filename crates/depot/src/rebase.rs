@@ -92,12 +92,16 @@ impl<L: Log> Depot<L> {
     }
 
     /// The log time up to which this line is the start of the one that has this tip.
-    fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
+    pub(super) fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
         let marks = [&tip.facts.boot_ends[..], &[tip.mark]].concat();
         let own = self.log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))?;
-        // A boot begins at a new log time, so a line that has all of one has all of its last log time too.
-        let whole = marks.iter().position(|end| own.is_some_and(|own| own.boot == end.boot && own.count >= end.count));
-        self.log.shared_with(&marks[..whole.map_or(marks.len(), |place| place + 1)])
+        let Some((own, end)) = own.and_then(|own| Some((own, *marks.iter().find(|end| end.boot == own.boot)?))) else {
+            return Ok(-1);
+        };
+        // A boot begins at a new log time, so a line that has all of one has all of its last log time too. Otherwise that is fetched
+        // again, in case it had more. But before a hole nobody could supply it.
+        let keeps_last = own.count >= end.count || tip.facts.broke.is_some_and(|_| end == marks[0]);
+        if keeps_last { self.log.shared_with(&[own.min(end)]) } else { self.log.shared_with(&marks) }
     }
 
     fn has_batch_at(&self, time: Time) -> io::Result<bool> {
@@ -111,11 +115,15 @@ impl<L: Log> Depot<L> {
 
     pub(super) fn rebase(&mut self, switch: Switch, cursor: Cursor) -> io::Result<()> {
         let Switch { shared, base, fetched: mut batches, sealed, mut records } = switch;
-        if let Some(gap) = self.log.gaps().into_iter().find(|gap| gap.after <= sealed && sealed <= gap.to) {
-            let kept = Rebased::plan(&self.log, shared, base.as_ref(), &batches)?.end.tip.facts;
-            let has_break = records.iter().any(|record| matches!(record, Record::Break { .. }));
-            records.extend(self.heard_within(gap, &kept).into_iter().filter(|_| !has_break));
-        }
+        let has_break = records.iter().any(|record| matches!(record, Record::Break { .. }));
+        let kept = if has_break {
+            None
+        } else {
+            Some(Rebased::plan(&self.log, shared, base.as_ref(), &batches)?.end.tip.facts)
+        };
+        let gap = self.log.gaps().into_iter().find(|gap| gap.after <= sealed && sealed <= gap.to);
+        records.extend(gap.zip(kept.as_ref()).into_iter().flat_map(|(gap, kept)| self.heard_within(gap, kept)));
+        records.extend(self.unreported_losses(cursor, &kept.unwrap_or_default()));
         let promised = self.sealed.max(self.log.last_time().unwrap_or(-1));
         // Its records may be of sensors that only the note in memory has.
         self.save_unsaved_note()?;

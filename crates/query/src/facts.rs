@@ -87,7 +87,7 @@ impl Facts {
             Record::Late { reading, .. } => drop(self.late.insert(reading.sensor, logged_at)),
             &Record::Lost { from, to } => self.lost.push((from, to)),
             &Record::Break { newest } => self.broke = Some(Break { logged_at, newest }),
-            &Record::Reset { at } => self.reset_at = Some(at),
+            &Record::Reset { at } => self.reset_at = self.reset_at.max(Some(at)),
             _ => {}
         }
         self.lost.drain(..self.lost.len().saturating_sub(MOST_LOST));

@@ -114,7 +114,7 @@ fn a_logger_that_uploads_in_batches_is_neither_silent_nor_an_excursion_between_t
 }
 
 #[test]
-fn a_change_of_rule_a_retirement_and_a_lost_disk_each_cut_a_run() {
+fn a_change_of_rule_and_a_retirement_each_cut_a_run_and_a_lost_disk_does_not() {
     let mut network = Network::start_with(fleet_with_rule, &["--no-sensors"]);
     let (root, start) = (network.api("r1"), now() - 20_000);
     ["t1", "t2", "t3"].into_iter().for_each(|sensor| _ = log_series(&network, sensor, start, &[12.0; 8]));
@@ -122,9 +122,11 @@ fn a_change_of_rule_a_retirement_and_a_lost_disk_each_cut_a_run() {
 
     network.wipe("d2");
     network.restart("d2");
-    let reset_at = network.await_source("d2", "is reset", |source| !source["reset_at"].is_null())["reset_at"].take();
-    let lost = list(&root, "sensor=t2").unwrap().remove(0);
-    assert_eq!((&lost["end"], &lost["cut"]), (&reset_at, &json!(true)));
+    network.await_source("d2", "is reset", |source| !source["reset_at"].is_null());
+    let (kept, end) = (list(&root, "sensor=t2&open=true").unwrap().remove(0), now());
+    log_series(&network, "t2", end, &[4.0]);
+    let ended = await_list(&root, "sensor=t2&open=false", 1).remove(0);
+    assert_eq!((&ended["id"], &ended["end"], &ended["cut"]), (&kept["id"], &json!(end), &json!(false)));
 
     fs::write(network.path("fleet/sensors.csv"), SENSORS.replace("t3,d3,temperature\n", "")).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
