@@ -76,11 +76,20 @@ impl DrillDown {
                 return Ok(None);
             }
         };
-        let lacks_some =
-            matches!(question, Question::History { from, .. } if log.gaps().iter().any(|gap| from <= gap.newest));
+        let lacks_some = matches!(question, Question::History { from, to, .. } if may_lack(log, from, to));
         let truncated = question.select(&mut samples, |sample| *sample) || lacks_some;
         Ok(Some(DepotToHub::Tell { id: task.id, samples, truncated }))
     }
+}
+
+/// A lost disk may have gone on logging until this one's first reading after the reset, and so may have had any between that and
+/// the newest that was covered.
+fn may_lack(log: &dyn Log, from: Time, to: Time) -> bool {
+    let has_read_since =
+        |at| log.tip_at(from).is_ok_and(|tip| tip.last.iter().flatten().any(|last| last.logged_at > at));
+    let was_newer = |at| log.tip_at(at).is_ok_and(|tip| tip.newest() >= Some(to));
+    log.gaps().iter().any(|gap| from <= gap.newest)
+        || log.tip().facts.reset_at.is_some_and(|at| !was_newer(at) && !has_read_since(at))
 }
 
 impl Task {
