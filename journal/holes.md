@@ -43,3 +43,12 @@ Records after a hole that follow no checkpoint cannot be replayed, since nobody 
 ## What went wrong
 
 A depot with five damaged stretches ahead of its cursor waited for each. The fetcher asks one thing at a time, so the waits added up to over 30 s (seed 124). It now waits only for the first. Copies are made in order, so a later stretch is rarely held if that one is not, and then it comes back as a stray.
+
+The waits still added up where one fetch led to another, as when a loss is listed and the values at the cursor then need an older gap (seeds 769 and 848). A fetch that starts just after a hole has been waited out now asks each hub once, and does not wait again.
+
+A hole's end has no checkpoint, so the test of whether a break had been logged could never pass, and the depot logged one every 8 ms. No seed had a hole yet. The first story of one found it.
+
+An image's last log time is normally fetched again, since the true log may have had a second batch in that millisecond. Before a hole nobody can supply it, so its readings turned pending though they had counted (seeds 398 and 519). There the image now keeps it.
+If there was a second batch, the hole can never be closed entirely, and what it may hold waits for an operator.
+
+An image from before a hole can have a year of readings in doubt, and pending readings are held in memory. Once 500,000 are pending, further branches that hold nothing newer than the hole stay on the disk unoffered, until there is room.

@@ -5,7 +5,7 @@ A backup that had it was put back, and it still did not count.
 
 **Cause.** Nothing had been logged since the backup, so it had the mark that the damaged disk had reported. The depot carried on with no reset, and only a reset revives readings.
 
-**Fix.** A depot asks for a reset if it has readings in a range that the cursor lists as lost ([`reset.rs`](../../crates/depot/src/reset.rs)).
+**Fix.** A depot asks for a reset if it has readings in a range that the cursor lists as lost (`reset.rs`).
 Ranges that it has listed for its own reasons are passed over. After the reset they are all under the floor, so it asks only once.
 
 Our first version also demanded fewer damaged files than the cursor says. A tester showed that this fails once those have been removed, as the guide says to, or if the backup is copied over the folder.

@@ -7,7 +7,7 @@ its readings, 117 never counted, though about half of those were still on the di
 shared its time with sound readings, and the whole of a time is listed as lost.
 
 **Fix.** A settlement cannot be changed, since a report that rests on it may be on its way. So a depot that finds sound readings at such a time, beyond its cursor, asks for another reset
-([`settled.rs`](../../crates/depot/src/settled.rs)). The next settlement knows of the gap.
+(`settled.rs`). The next settlement knows of the gap.
 
 The root used to ignore that request from a depot that no hub had adopted since its reset, as there was nothing to lose. Our first version therefore left such a depot stale for good. The root now grants it,
 but only once in 12 s. Without that, a stolen key made other depots stale, as `a_depot_that_loses_its_disk_at_every_welcome_makes_no_other_stale` showed.

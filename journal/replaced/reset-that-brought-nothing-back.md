@@ -6,7 +6,7 @@ left `latest` and its excursion was cut, but none of the readings came back. Tha
 **Cause.** A depot asks for a reset for any listed range in which it has readings. But it revives only those ranges that the root has noted as damage, and the root went by whether the depot had damaged files
 when it first saw the range. Upgraded roots first see an old range long after it was listed.
 
-**Fix.** Release 0.2.0 listed a range only for damage, so the root notes each of its ranges as such ([`past.rs`](../../crates/protocol/src/past.rs)), just as if the files were still there.
+**Fix.** Release 0.2.0 listed a range only for damage, so the root notes each of its ranges as such (`past.rs`), just as if the files were still there.
 
 **Test.** `a_backup_revives_a_reading_that_the_last_release_listed_as_lost`.
 

@@ -16,7 +16,7 @@ pub use tiertrack_protocol::fetch::{Fetched, Hole, Want};
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{DepotToHub, Fetch};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, REDIAL_EVERY};
+use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, HOLE_AFTER, REDIAL_EVERY};
 use tiertrack_protocol::validate::{Fault, check_answer};
 use tiertrack_query::{Log, Stretch, Time};
 use tiertrack_records::fetch::Answer;
@@ -47,6 +47,8 @@ pub struct Fetcher {
     source: Option<Conn>,
     pace: Pace,
     has_news: bool,
+    /// When a fetch last waited out a hole, if that was just now. One welcome can need several, and their waits must not add up.
+    waited_at: Option<Mono>,
 }
 
 impl Fetcher {
@@ -56,7 +58,7 @@ impl Fetcher {
 
     fn run(&mut self, walk: Walk) -> FetchId {
         let id = FetchId(self.next_id());
-        self.running.insert(id, (walk, Tries::default()));
+        self.running.insert(id, (walk, Tries::new(self.waited_at.is_some())));
         id
     }
 
@@ -140,6 +142,7 @@ impl Fetcher {
     ) -> Mono {
         let mut links = parents.open();
         links.sort_by_key(|&conn| (Some(conn) != self.source, Some(conn) != parents.active()));
+        self.waited_at.take_if(|at| links.is_empty() || mono - *at >= HOLE_AFTER / 2);
         for (walk, tries) in self.running.values_mut() {
             parents.keep_further_links(mono);
             walk.begin(log);
@@ -149,6 +152,7 @@ impl Fetcher {
             tries.follow_ask(walk.ask());
             if tries.are_exhausted(mono) {
                 if tries.give_up() {
+                    self.waited_at = tries.has_waited_out().then_some(mono).or(self.waited_at);
                     walk.do_without();
                     tries.follow_ask(walk.ask());
                 } else {

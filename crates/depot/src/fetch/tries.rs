@@ -36,6 +36,15 @@ impl Try {
 }
 
 impl Tries {
+    pub fn new(has_waited: bool) -> Tries {
+        Tries { has_waited, ..Tries::default() }
+    }
+
+    /// Whether this fetch has itself been stalled for long enough to make a hole.
+    pub fn has_waited_out(&self) -> bool {
+        self.stalled >= HOLE_AFTER
+    }
+
     /// Returns whether any of them is new.
     pub fn follow_links(&mut self, mono: Mono, links: &[Conn]) -> bool {
         // A process that was paused has not been listening.
@@ -46,6 +55,7 @@ impl Tries {
         if self.links.is_empty() {
             self.stalled = Duration::ZERO;
         }
+        self.has_waited &= !links.is_empty();
         let known = self.links.len();
         links.iter().for_each(|&conn| _ = self.links.entry(conn).or_default());
         self.links.len() > known

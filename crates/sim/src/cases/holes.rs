@@ -6,6 +6,7 @@ use tiertrack_query::{Log, Reading, Time};
 use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, WIPE, hushed, now, plan, play, read, source};
 use super::{HOME, after, calm};
 use crate::action::Action;
+use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
 use crate::trial::come_to_rest;
@@ -92,4 +93,18 @@ fn an_empty_depot_takes_no_reading_until_it_knows_what_has_counted() {
     after(&mut world, HOME_RETURNS, 20_000);
     assert_eq!(send(&mut world, first).map(|it| it.duplicate), Some(1));
     assert_eq!(world.sites[1].log().gaps(), []);
+}
+
+/// The first gap was never covered, and the second is needed for the values at the cursor.
+#[test]
+fn a_depot_with_two_holes_waits_for_only_one() {
+    let mut world = hushed(plan());
+    after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Full }, 0);
+    (0..3).for_each(|_| read(&mut world, 0, 1, 1500));
+    after(&mut world, CUT, 0);
+    (0..3).for_each(|_| read(&mut world, 0, 1, 1000));
+    play(&mut world, &[0, 80].map(|percent| (Action::Damage { depot: 1, percent, batches: 1 }, 15_000)));
+    after(&mut world, MEND, 21_000);
+    let source = source(&mut world);
+    assert!(!source.stale && source.broke_at.is_some() && source.lost.len() == 1, "{source:?}");
 }

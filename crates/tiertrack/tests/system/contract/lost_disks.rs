@@ -86,6 +86,27 @@ fn an_old_copy_counts_nothing_twice_even_if_it_logs_before_it_connects() {
 }
 
 #[test]
+fn a_rebuilt_depot_exports_what_had_counted_and_gives_receipts_that_its_source_bears_out() {
+    let (mut network, time) = (Network::start(), now() - 5000);
+    let first = post(&network, "d1", &[("t1", time, 1.0), ("t1", time + 1, 2.0)]);
+    covering(&network, now());
+    let export =
+        |network: &Network| std::io::read_to_string(network.api("d1").stream("/api/v1/readings").unwrap()).unwrap();
+    let before = export(&network);
+    network.wipe("d1");
+    network.restart("d1");
+    network.await_ready("d1");
+    assert_eq!((export(&network), before.lines().count()), (before.clone(), 3));
+
+    let again = post(&network, "d1", &[("t1", time, 1.0), ("t1", time + 1, 9.0)]);
+    assert_eq!((&again["duplicate"], list(&again["rejected"]).len()), (&json!(1), 1), "{again}");
+    let snapshot = covering(&network, now());
+    let d1 = source(&snapshot, "d1");
+    assert!(again["log"] != first["log"] && again["log"] == d1["log"], "{again}, {d1}");
+    assert!(again["through"].as_i64() <= d1["covered_to"].as_i64());
+}
+
+#[test]
 fn a_depot_and_its_hub_may_lose_their_disks_together() {
     let mut network = start(DEPOTS, SENSORS, &format!("{QUERIES}{FIRSTS}"));
     network.log("d1", "t1", 1.0);
