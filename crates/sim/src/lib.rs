@@ -269,14 +269,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a copy was welcomed")]
-    fn known_issue_a_seed_welcomes_a_copy() {
+    fn the_seed_that_welcomed_a_copy_passes() {
         assert_passes(101_006_714);
     }
 
     #[test]
-    #[should_panic(expected = "a reset without a lost disk")]
-    fn known_issue_a_seed_resets_a_depot_that_lost_no_disk() {
+    fn the_seed_that_reset_a_depot_with_no_lost_disk_passes() {
         assert_passes(101_023_134);
     }
 }

@@ -155,7 +155,10 @@ impl World {
         self.control.restore(&snapshot, Some(self.rng.u64(1..)))?;
         let is_in_vain =
             self.control.state.version() >= version && self.oracle.truths.iter().all(|it| it.covered_to < 0);
-        ensure!(!is_in_vain, "a fault had no effect: the roots had nothing to forget");
+        ensure!(
+            !is_in_vain || self.oracle.truths[0].events.roots_were_restored,
+            "a fault had no effect: the roots had nothing to forget"
+        );
         self.oracle.go_back_to(oracle);
         self.store.roots_restored(&checked);
         self.hub_copies.roots_restored();

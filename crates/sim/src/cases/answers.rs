@@ -6,6 +6,7 @@ use fastrand::Rng;
 use tiertrack_query::Reading;
 use tiertrack_root::{Change, Command, Outcome};
 
+use super::fixtures::wipe;
 use super::{HOME, after, calm, network, with_default_tuning};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH};
@@ -157,10 +158,14 @@ fn no_windowed_query_starts_in_a_past_that_depots_have_trimmed() {
     assert!(matches!(world.control.state.apply(command).outcome, Outcome::Refused(_)));
 }
 
-/// The first disk had a reading from the future, so one group's first window can never be known. The group that the
+/// The first disk had a reading from the future, so after a hole one group's first window can never be known. The group that the
 /// relabel starts has no reading that the query did not hear of.
 #[test]
 fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
+    [false, true].into_iter().for_each(lose_two_disks);
+}
+
+fn lose_two_disks(makes_holes: bool) {
     let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
     let (over, held_for, ranking, condition) = Default::default();
     let question =
@@ -170,8 +175,8 @@ fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
     world.send(0, &batch).unwrap();
     world.run_for(4000).unwrap();
     let lose_disk = |world: &mut World| {
-        after(world, Action::Wipe { depot: 0 }, 0);
-        after(world, Action::Start { node }, 10_000);
+        wipe(world, 0, makes_holes);
+        after(world, Action::Start { node }, if makes_holes { 22_000 } else { 10_000 });
     };
     lose_disk(&mut world);
     let (time, change) = (world.control.time(world.now), Change::PutQuery { name: "q1".into(), text: question.text() });
@@ -180,9 +185,10 @@ fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
     world.run_for(10_000).unwrap();
     after(&mut world, Action::RelabelDepot { depot: 0 }, 60_000);
     lose_disk(&mut world);
-    let rows = &world.shown.0.answers[1].rows;
+    let rows = world.control.answers(world.now, Some(0)).unwrap().answers.remove(1).rows;
     assert!(
-        rows.iter().any(|row| row.held) && rows.iter().all(|row| !row.held || row.group["region"] == "north"),
+        rows.iter().any(|row| row.held) == makes_holes
+            && rows.iter().all(|row| !row.held || row.group["region"] == "north"),
         "{rows:?}"
     );
 }

@@ -1,8 +1,10 @@
 //! Plans in which a clock is wrong by hours or years.
 
+use tiertrack_protocol::answers::Answer;
 use tiertrack_query::Millis;
 
 use super::answers::put_windowed_query;
+use super::fixtures::wipe;
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, HOUR, YEAR};
@@ -137,20 +139,32 @@ fn a_network_that_was_switched_off_for_a_month_takes_up_the_new_date() {
 }
 
 /// The query starts four hours back, as it does when the root's clock is behind. That is 1,440 windows.
-#[test]
-fn every_window_that_a_lost_disk_makes_unknowable_stays_held() {
+fn rows_from_before_a_lost_disk(makes_a_hole: bool) -> (Answer, i64) {
     let mut world = network(1);
     after(&mut world, Action::Outage { millis: 4 * HOUR }, 60_000);
-    after(&mut world, Action::Wipe { depot: 0 }, 0);
+    wipe(&mut world, 0, makes_a_hole);
     after(&mut world, Action::Start { node: DEPOT }, 30_000);
     let lost_at = world.shown.0.sources[0].reset_at.expect("the loss is known");
     put_windowed_query(&mut world, EPOCH);
     world.run_for(60_000).unwrap();
-    world.control.recover(world.now).unwrap();
-    let answers = world.control.answers(world.now, Some(0)).unwrap();
-    let rows = &answers.answers[1].rows;
+    world.control.recover(world.now).and_then(|()| world.look(true)).unwrap();
+    (world.control.answers(world.now, Some(0)).unwrap().answers.remove(1), lost_at)
+}
+
+/// The oracle checks their values.
+#[test]
+fn a_lost_disk_makes_no_window_unknowable_while_a_hub_has_its_log() {
+    let (Answer { rows, .. }, lost_at) = rows_from_before_a_lost_disk(false);
+    let earlier = Vec::from_iter(rows.iter().filter(|row| row.window < Some(lost_at)));
+    assert!(earlier.len() > 1400 && earlier.iter().all(|row| row.settled && !row.held));
+}
+
+#[test]
+fn every_window_that_a_hole_makes_unknowable_stays_held() {
+    let (answer, lost_at) = rows_from_before_a_lost_disk(true);
+    let rows = &answer.rows;
     let with_lost_depot = |window| rows.iter().filter(move |row| row.window == Some(window) && row.held).count();
-    let windows = (answers.answers[1].since.unwrap()..lost_at - 2000).step_by(10_000);
+    let windows = (answer.since.unwrap()..lost_at - 2000).step_by(10_000);
     assert!(windows.clone().count() > 1400 && windows.clone().all(|window| with_lost_depot(window) > 0));
     assert!(rows.iter().all(|row| !(row.held && row.settled)));
     assert!(rows.iter().filter(|row| row.window > Some(lost_at)).all(|row| !row.held));

@@ -1,6 +1,6 @@
 //! What a depot whose clock is wrong does with readings.
 
-use tiertrack_depot::{Incoming, IntakeError};
+use tiertrack_depot::Incoming;
 use tiertrack_query::{Millis, Reading, Time};
 use tiertrack_root::{Change, Command};
 
@@ -24,16 +24,13 @@ fn network() -> World {
     world
 }
 
-/// Whether a reading that is this far ahead of true time is rejected, or else is to be sent again. It must not be logged.
+/// Whether a reading that is this far ahead of true time is rejected, or else is kept as pending. It must not be accepted.
 #[track_caller]
 fn is_rejected(world: &mut World, ahead: Millis) -> bool {
-    let (site, sensor) = (&mut world.sites[0], &world.oracle.roster.depots[0].sensors[0].name);
-    let reading = Incoming { sensor, time: EPOCH + world.now + ahead, value: 0 };
-    match site.process.as_mut().unwrap().ingest(site.clock.now(world.now), [Ok(reading)]) {
-        Ok(receipt) if receipt.accepted == 0 => true,
-        Err(IntakeError::ClockInDoubt) => false,
-        other => panic!("{other:?}"),
-    }
+    let reading = Reading { sensor: 0, time: EPOCH + world.now + ahead, value: 0 };
+    let receipt = world.send_to(DEPOT, &[reading]).unwrap().expect("the depot takes readings");
+    assert_eq!(receipt.rejected.len() + receipt.pending, 1, "{receipt:?}");
+    receipt.pending == 0
 }
 
 fn error_of_date(world: &World) -> Time {

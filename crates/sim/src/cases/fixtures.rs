@@ -9,6 +9,7 @@ use super::{after, calm};
 use crate::action::Action;
 use crate::clock::EPOCH;
 use crate::excursions::Rule;
+use crate::hub_disks::DiskFault;
 use crate::oracle::Edit;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Bound, Condition, Question};
@@ -54,6 +55,15 @@ pub(super) fn hushed(plan: Plan) -> World {
 
 pub(super) fn play(world: &mut World, actions: &[(Action, Millis)]) {
     actions.iter().for_each(|&(action, millis)| after(world, action, millis));
+}
+
+/// Gives a depot an empty disk. To make a hole, every hub gets one too.
+pub(super) fn wipe(world: &mut World, depot: usize, makes_a_hole: bool) {
+    after(world, Action::Wipe { depot }, 0);
+    for hub in (0..world.relays.len()).filter(|_| makes_a_hole) {
+        let (node, lose) = (Node::Hub(hub), Action::HubDisk { hub, fault: DiskFault::Lost });
+        play(world, &[(Action::Kill { node }, 0), (lose, 0), (Action::Start { node }, 0)]);
+    }
 }
 
 pub(super) fn now(world: &World) -> Time {

@@ -162,18 +162,15 @@ fn take_back_a_request(timings: impl Iterator<Item = i64>) {
     }
 }
 
-/// The timing at which the slow hub passes on a request and its withdrawal together.
-const BOTH_AT_ONCE: i64 = 6500;
-
 #[test]
 fn a_depot_that_has_taken_back_its_request_is_not_moved_to_a_slow_hub() {
-    take_back_a_request((3000..7000).step_by(250).filter(|&cut_for| cut_for != BOTH_AT_ONCE));
+    take_back_a_request((3000..7000).step_by(250));
 }
 
 #[test]
 #[should_panic(expected = "it has left its home again")]
 fn known_issue_a_depot_is_moved_to_a_slow_hub_that_passes_on_its_request_and_the_withdrawal_together() {
-    take_back_a_request([BOTH_AT_ONCE].into_iter());
+    take_back_a_request((3000..7000).rev().step_by(10));
 }
 
 /// Its restarts have used up the budget, so it has no second link.
@@ -378,10 +375,9 @@ fn a_hubs_only_depot_is_not_held_up_by_another_that_takes_its_place() {
     assert!(oldest.iter().filter(|&&age| age > 6600).count() <= 3, "{oldest:?}");
 }
 
-/// The wait for a reset begins late, and the reset then takes four more exchanges over that link.
+/// The oracle sees to it that the depot is current within 30 s of having a path.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has_failed() {
+fn a_slow_link_to_its_home_does_not_delay_the_rebuild_of_a_depot_whose_hub_has_failed() {
     for delay in (3000..=6000).step_by(500) {
         at_each_phase(&Plan { commit_delay: 300, ..calm(3, 1) }, |world| {
             let node = Node::Depot(0);

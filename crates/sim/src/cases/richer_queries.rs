@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use tiertrack_protocol::answers::Row;
 use tiertrack_root::{Change, Command};
 
+use super::fixtures::wipe;
 use super::{HOME, after, network};
 use crate::action::Action;
 use crate::oracle::Edit;
@@ -53,23 +54,23 @@ fn a_ranking_is_held_as_a_whole_and_freed_as_a_whole() {
 }
 
 /// One depot is covered into the query's first window without having heard of it, and then loses its disk. By then the other
-/// has filled several more windows.
+/// has filled several more windows. That window is unknowable only if no hub has the log.
 #[test]
 fn a_sliding_row_with_an_unknowable_window_is_held_until_that_has_slid_out() {
     let percentile =
         Question { aggregate: Aggregate::Percentile(0.5), condition: Some(Condition::Between(-2, 6)), ..COUNT };
-    for question in [COUNT, percentile] {
+    for (question, makes_a_hole) in [(COUNT, false), (COUNT, true), (percentile.clone(), false), (percentile, true)] {
         let question = Question { every: Some(10_000), over: Some(120_000), ..question };
         let mut world = network(1, 2);
         world.run_for(7000).unwrap();
         let time = world.control.time(world.now) - 10_000;
-        after(&mut world, Action::Wipe { depot: 0 }, 0);
+        wipe(&mut world, 0, makes_a_hole);
         let change = Change::PutQuery { name: "q1".into(), text: question.text() };
         let command = Command::Admin { who: "operator".into(), time, change };
         world.control.administer(world.now, command, Some(Edit::Put("q1".into(), question)));
         world.run_for(40_000).unwrap();
         after(&mut world, Action::Start { node: Node::Depot(0) }, 30_000);
-        assert!(rows(&world)[0].held && rows(&world)[0].value.is_some(), "{:?}", rows(&world));
+        assert!(rows(&world)[0].held == makes_a_hole && rows(&world)[0].value.is_some(), "{:?}", rows(&world));
         world.run_for(110_000).unwrap();
         assert!(!rows(&world)[0].held && rows(&world)[0].stale_sources == 0, "{:?}", rows(&world));
     }

@@ -63,7 +63,7 @@ impl Oracle {
             }
             Edit::Fleet(mut roster) => {
                 roster.commit(version);
-                let has_moves = roster.note_moves(version, moved_at);
+                let has_moves = roster.fleet() != self.roster.fleet() && roster.note_moves(version, moved_at);
                 ensure!(!has_moves || moved_at >= Some(time), "moved_at is wrong: {moved_at:?}, and asked at {time}");
                 self.truths.resize_with(roster.depots.len(), DepotTruth::uncovered);
                 self.roster = roster.clone();
