@@ -234,9 +234,10 @@ fn known_issue_a_depot_is_stale_while_its_link_carries_a_large_batch() {
     assert!(!world.shown.0.sources[0].stale, "it is stale with budget to spare");
 }
 
-/// The hub welcomes it at the cursor that is held, which no disk has any more. The oracle sees to it that none of that counts.
+/// The hub welcomes it at the cursor that is held, which no disk has any more. The hub still has the readings, so they count once, though
+/// they are sent again too.
 #[test]
-fn a_backlog_is_dropped_with_its_disk_and_resets_nothing_if_the_roots_cursor_is_on_the_new_one() {
+fn a_backlog_outlives_its_disk_though_the_roots_cursor_is_on_the_new_one() {
     let mut world = network(plan(2, 8, by_sensor(600_000)), 1);
     after(&mut world, Action::Pause { node: UPLOADER }, 1000);
     after(&mut world, Action::Backup { depot: 0 }, 0);
@@ -245,10 +246,12 @@ fn a_backlog_is_dropped_with_its_disk_and_resets_nothing_if_the_roots_cursor_is_
     world.run_for(10_000).unwrap();
     after(&mut world, Action::Restore { depot: 0 }, 0);
     after(&mut world, Action::Start { node: UPLOADER }, 30_000);
-    let source = &world.shown.0.sources[0];
-    assert_eq!((source.stale, source.readings, source.reset_at), (false, 0, None));
+    assert!(world.sites[0].read_to.count > 8 * 1999, "the depot has not fetched them");
     upload(&mut world, 0, 1..2000, 600_000);
     deliver(&mut world, 1, 8 * 1999, |_, _| {});
+    world.run_for(30_000).unwrap();
+    let source = &world.shown.0.sources[0];
+    assert_eq!((source.stale, source.readings, source.reset_at.is_some()), (false, 8 * 1999, true));
 }
 
 /// A depot sends a history that is half a day ahead of its log times, over a slow link that stays up for so many seconds at a time.

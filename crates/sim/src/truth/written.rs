@@ -12,7 +12,7 @@ use crate::clock::{EPOCH, Instant};
 pub struct Line {
     pub record: Result<Reading, Record>,
     pub logged_at: Time,
-    /// When anything was first written with that log time.
+    /// When it was first written with that log time.
     pub at: Instant,
     /// The last version of the fleet that its log had heard of.
     pub fleet: Version,
@@ -48,7 +48,8 @@ struct Boot {
 #[derive(Clone, Default)]
 pub struct Written {
     boots: HashMap<u64, Boot>,
-    first_at: HashMap<Time, Instant>,
+    /// By a reading's log time and own time.
+    first_at: HashMap<(Time, Time), Instant>,
 }
 
 /// A log's batches after a log time, each with the mark before it.
@@ -115,7 +116,6 @@ impl Written {
         for (parent, batch) in all {
             ensure!(self.knows(parent), "a batch follows no record: {parent:?}, {batch:?}");
             let (logged_at, mut fleet) = (batch.logged_at, self.get(parent).map_or(0, |line| line.fleet));
-            let at = *self.first_at.entry(logged_at).or_insert(now);
             let (marks, mut before) = (marks(parent, &batch), parent);
             for (mark, record) in marks.zip(batch.readings.into_iter().map(Ok).chain(batch.others.into_iter().map(Err)))
             {
@@ -127,7 +127,9 @@ impl Written {
                     ensure!(is_same, "a mark has two meanings: {mark:?} is {line:?}, and {record:?} at {logged_at}");
                 } else {
                     let boot = self.boots.entry(mark.boot).or_insert(Boot { parent, lines: Vec::new() });
-                    boot.lines.push(Line { record, logged_at, at, fleet, was_taken_away: false });
+                    let line = Line { record, logged_at, at: now, fleet, was_taken_away: false };
+                    let at = line.reading().map_or(now, |it| *self.first_at.entry((logged_at, it.time)).or_insert(now));
+                    boot.lines.push(Line { at, ..line });
                     new.push(mark);
                 }
                 ensure!(self.parent(mark) == Some(before), "a mark has two meanings: {mark:?} also follows {before:?}");
