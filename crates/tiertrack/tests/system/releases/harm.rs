@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -41,6 +41,12 @@ struct Expected {
     sent: BTreeMap<String, Vec<Value>>,
 }
 
+pub fn found() -> Vec<PathBuf> {
+    let found = Vec::from_iter(samples().into_iter().map(|it| it.join("harm")).filter(|it| it.exists()));
+    assert!(!found.is_empty());
+    found
+}
+
 fn write_fleet(fleet: &Path, depots: &[&str]) {
     let lines = |line: &dyn Fn(&str) -> String| String::from_iter(depots.iter().map(|depot| line(depot)));
     let home = |depot: &str| HUBS[usize::from(["remnant", "absent"].contains(&depot))];
@@ -72,9 +78,7 @@ fn current_answers(network: &Network, depots: &[&str], clock_error: i64) -> Valu
 
 #[test]
 fn depots_that_an_earlier_release_had_reset_or_mended_carry_on_and_count_nothing_twice() {
-    let found = Vec::from_iter(samples().into_iter().map(|it| it.join("harm")).filter(|it| it.exists()));
-    assert!(!found.is_empty());
-    for sample in found {
+    for sample in found() {
         let Expected { time, token, answers: old, sent } =
             serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
         let mut network = Network::start_with(|fleet| write_fleet(fleet, &DEPOTS), &["--no-sensors"]);

@@ -1,11 +1,15 @@
 //! A migration that is killed at each of its writes, and run again.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use tiertrack_log::DiskLog;
+use tiertrack_query::Log;
+
 use super::network::{Upgrade, network_samples};
-use super::{DEPOTS, HUBS, ROOTS, copy};
+use super::{DEPOTS, HUBS, ROOTS, copy, harm};
 use crate::common::{PROGRAM, succeeded, tiertrack};
 
 /// Every call that changes a file or a folder, or makes a change last.
@@ -74,6 +78,27 @@ fn a_depot_that_is_killed_at_any_write_ends_with_the_same_files_with_strace() {
         let kills = at_every_write(&original, |folder, case| assert!(contents(folder) == whole, "{case}"));
         assert!(kills > 20, "it was killed only {kills} times");
     }
+}
+
+/// Every file must be the same but for the random parts of segments, so those are compared by what they hold.
+#[test]
+fn a_log_that_is_killed_at_any_write_of_its_rewriting_ends_the_same_with_strace() {
+    let contents = |folder: &Path| {
+        let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        let names = BTreeSet::from_iter(names.filter(|name| !name.ends_with(".whole")));
+        let dump = succeeded(tiertrack(["log".as_ref(), "dump".as_ref(), folder.as_os_str()]));
+        let log = DiskLog::open(folder).unwrap();
+        (names, dump, log.tip().clone(), log.gaps(), log.note().map(Vec::from), log.totals())
+    };
+    std::thread::scope(|threads| {
+        for original in harm::found().into_iter().flat_map(|sample| harm::DEPOTS.map(|depot| sample.join(depot))) {
+            threads.spawn(move || {
+                let whole = contents(migrated(&original).path());
+                let kills = at_every_write(&original, |folder, case| assert_eq!(contents(folder), whole, "{case}"));
+                assert!(kills > 20, "it was killed only {kills} times");
+            });
+        }
+    });
 }
 
 #[test]
