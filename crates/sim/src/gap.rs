@@ -28,6 +28,9 @@ pub enum Gap {
     /// A depot that must break is stale, because nobody can part its values from those of neighbours that are away:
     /// `known_issue_a_break_waits_for_an_absent_neighbour_whose_log_no_hub_has`
     BreakAwaitsNeighbour,
+    /// A depot is stale while the one of its clones that has just been given a turn fetches what the other logged:
+    /// `known_issue_a_depot_is_stale_while_a_copy_takes_its_turn_over_a_slow_link`
+    StaleAtChangeOfHands,
     /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
     /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`
     StaleInDoubleFault,

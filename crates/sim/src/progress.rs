@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tiertrack_protocol::answers::{Answers, Source};
-use tiertrack_query::Millis;
+use tiertrack_protocol::message::ProcessId;
+use tiertrack_query::{DepotId, Millis};
 
 use super::clock::Instant;
 use super::gap::Gap;
@@ -35,6 +36,10 @@ pub struct Progress {
     stuck_until: BTreeMap<usize, Instant>,
     /// By depot, until when its break last waited for a neighbour that had no path.
     waited_until: BTreeMap<usize, Instant>,
+    /// By depot, the process that has its place.
+    holders: BTreeMap<usize, ProcessId>,
+    /// By depot, when that last changed while a clone was running.
+    changed_hands_at: BTreeMap<usize, Instant>,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -115,6 +120,13 @@ impl World {
                 self.progress.waited_until.insert(depot, self.now);
             }
         }
+        for depot in 0..self.sites.len() {
+            let Some(holder) = self.control.state.holder_of(depot as DepotId) else { continue };
+            let has_clone = self.copies.get(&depot).is_some_and(|copy| copy.site.process.is_some());
+            if self.progress.holders.insert(depot, holder).is_some_and(|before| before != holder) && has_clone {
+                self.progress.changed_hands_at.insert(depot, self.now);
+            }
+        }
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
         };
@@ -139,7 +151,9 @@ impl World {
         self.oracle.gaps.extend((fresh & stale & was_stuck != 0).then_some(Gap::StaleWithFullDisk));
         let has_waited = lately(&self.progress.waited_until);
         self.oracle.gaps.extend((fresh & stale & has_waited != 0).then_some(Gap::BreakAwaitsNeighbour));
-        fresh &= !was_stuck & !has_waited;
+        let has_changed_hands = lately(&self.progress.changed_hands_at);
+        self.oracle.gaps.extend((fresh & stale & has_changed_hands != 0).then_some(Gap::StaleAtChangeOfHands));
+        fresh &= !was_stuck & !has_waited & !has_changed_hands;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
         let excused = bits(&|depot| source(depot).is_some_and(|it| waits_with_backlog(depot, it)));
         if may_throttle && connected & stale & bits(&is_throttled) & !excused != 0 && !self.ingress.is_in_use(self.now)

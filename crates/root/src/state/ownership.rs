@@ -76,6 +76,14 @@ struct Rival {
     is_running: bool,
 }
 
+#[derive(Clone, Copy)]
+struct WordOfHolder {
+    hub: Option<HubId>,
+    has_hung_up: bool,
+    /// The tick up to which the root has had all word of it.
+    heard_to: u64,
+}
+
 /// What a hub has said of the processes that it hears.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Witness {
@@ -166,11 +174,11 @@ impl Ownership {
         self.rivals.iter_mut().for_each(|rival| _ = rival.refused_at.remove(&hub));
     }
 
-    /// Judges a request that has come through `hub`. The root has had all word of the holder up to `heard_to`.
-    fn judge(&mut self, hub: HubId, request: Request, has_holder_hung_up: bool, heard_to: u64, now: u64) -> Verdict {
+    /// Judges a request that has come through `hub`.
+    fn judge(&mut self, hub: HubId, request: Request, holder: WordOfHolder, now: u64) -> Verdict {
         let Applicant { process, has_waiting, .. } = request.applicant;
         let is_copy = self.rivals.iter().any(|rival| rival.process == process && rival.is_running);
-        let is_vacant = (has_holder_hung_up && !is_copy) || heard_to >= self.alive_at + ticks(OWNER_HOLD);
+        let is_vacant = (holder.has_hung_up && !is_copy) || holder.heard_to >= self.alive_at + ticks(OWNER_HOLD);
         if is_vacant || self.holder.is_none_or(|holder| holder == process) {
             return Verdict::Admitted;
         }
@@ -188,14 +196,17 @@ impl Ownership {
         if rival.is_running {
             self.copied_at = Some(now);
         }
-        if self.turn.is_over && self.next_in_turn(now) == Some(process) { Verdict::Admitted } else { Verdict::Copy }
+        // Only the holder's own hub is sure to have the end of its log, so the rival is given time to ask there.
+        let least_wait = if holder.hub == Some(hub) { OWNER_HOLD } else { OWNER_TURN };
+        let is_next = self.turn.is_over && self.next_in_turn(least_wait, now) == Some(process);
+        if is_next { Verdict::Admitted } else { Verdict::Copy }
     }
 
     /// The running rival whose readings have waited longest, if that is long enough.
-    fn next_in_turn(&self, now: u64) -> Option<ProcessId> {
+    fn next_in_turn(&self, least_wait: Duration, now: u64) -> Option<ProcessId> {
         let running = self.rivals.iter().filter(|it| it.is_running && now - it.last_asked < ticks(COPY_GONE));
         let (since, process) = running.filter_map(|it| Some((it.waiting_since?, it.process))).min()?;
-        (now - since >= ticks(OWNER_HOLD)).then_some(process)
+        (now - since >= ticks(least_wait)).then_some(process)
     }
 
     /// Notes that a process other than the holder has been heard of.
@@ -219,6 +230,11 @@ impl Ownership {
 }
 
 impl State {
+    /// The process that has a depot's place.
+    pub fn holder_of(&self, depot: DepotId) -> Option<ProcessId> {
+        self.depots.get(depot as usize)?.ownership.holder
+    }
+
     /// Decides whether a hub may welcome a process. With no request, it is the holder that is being moved.
     pub(super) fn admit(
         &mut self,
@@ -254,7 +270,8 @@ impl State {
         let is_new = ownership.rivals.iter().all(|rival| rival.process != request.applicant.process);
         let is_contested = ownership.holder.is_some_and(|holder| holder != request.applicant.process);
         let heard_to = if is_contested { self.all_heard_to(own) } else { self.ticks };
-        let verdict = self.depots[depot as usize].ownership.judge(hub, request, has_hung_up, heard_to, self.ticks);
+        let holder = WordOfHolder { hub: own, has_hung_up, heard_to };
+        let verdict = self.depots[depot as usize].ownership.judge(hub, request, holder, self.ticks);
         // The holder's hub is asked only once. Its check would make it give up on a holder that is merely cut off.
         if let Some(own) = own.filter(|&own| verdict == Verdict::Wait && is_new && own != hub) {
             self.tell(own, RootToHub::CheckLinks(vec![depot], None));

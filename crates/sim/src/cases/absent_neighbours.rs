@@ -125,7 +125,7 @@ fn a_damaged_depot_does_not_wait_for_an_absent_neighbour_though_their_hub_has_re
     assert!(!world.shown.0.sources[0].stale);
 }
 
-const AWAY: Node = Node::Depot(0);
+const AWAY: Node = Node::Depot(2);
 const RETIRED: Node = Node::Depot(1);
 
 /// Both depots go down, their hub restarts before it has parked them, and the second is retired.
@@ -159,7 +159,7 @@ fn a_retired_depot_does_not_wait_for_an_absent_neighbour() {
 #[test]
 fn a_retired_depot_whose_log_no_hub_has_names_the_neighbour_that_it_waits_for() {
     let mut world = retire_beside_an_absent_neighbour(true, false);
-    assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d1", vec!["d0"])]);
+    assert_eq!(Vec::from_iter(world.control.state.awaited_depots()), [("d1", vec!["d2"])]);
     after(&mut world, Action::Start { node: AWAY }, 15_000);
     assert_eq!((world.shown.0.retired.len(), world.control.state.awaited_depots().count()), (1, 0));
 }

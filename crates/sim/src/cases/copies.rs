@@ -3,6 +3,7 @@
 use super::budget::{costly, network_of};
 use super::{HOME, after, calm, network};
 use crate::action::Action;
+use crate::gap::Gap;
 use crate::net::Host;
 use crate::plan::Plan;
 use crate::roster::Node;
@@ -56,6 +57,28 @@ fn a_copy_costs_a_depot_nothing_though_its_disk_is_full() {
     assert!(copy_raises_alarm(&mut world, 60_000));
     after(&mut world, Action::Heal, 0);
     come_to_rest(&mut world).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_is_stale_while_a_copy_takes_its_turn_over_a_slow_link() {
+    take_turns_with_latency(900);
+}
+
+#[test]
+fn a_depot_stays_fresh_while_it_and_a_copy_take_turns_over_ordinary_links() {
+    [5, 50].into_iter().for_each(take_turns_with_latency);
+}
+
+fn take_turns_with_latency(latency: i64) {
+    let mut plan = calm(2, 2);
+    plan.weather.latency = latency;
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(60_000).unwrap();
+    world.switch_on_copy(0, Some(world.now)).unwrap();
+    after(&mut world, Action::FeedCopy { depot: 0 }, 300_000);
+    assert!(world.shown.0.sources[0].reset_at.is_some());
+    assert!(!world.oracle.gaps.contains(&Gap::StaleAtChangeOfHands), "a depot with a path is stale");
 }
 
 /// The hub speaks far less often than the copy runs.

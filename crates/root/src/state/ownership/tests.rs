@@ -8,7 +8,7 @@ fn held_by(process: ProcessId) -> Ownership {
 
 fn ask(ownership: &mut Ownership, hub: HubId, process: ProcessId, has_waiting: bool, now: u64) -> Verdict {
     let request = Request { applicant: Applicant { process, is_alone: false, has_waiting }, ..Request::default() };
-    let verdict = ownership.judge(hub, request, false, now, now);
+    let verdict = ownership.judge(hub, request, WordOfHolder { hub: Some(0), has_hung_up: false, heard_to: now }, now);
     if verdict == Verdict::Admitted && !ownership.is_held_by(process) {
         ownership.hand_to(process, now);
     }
@@ -102,9 +102,9 @@ fn a_rival_is_owed_no_turn_once_it_says_that_nothing_waits() {
     let mut ownership = held_by(1);
     ownership.both_run([1, 2], 100);
     ask(&mut ownership, 0, 2, true, 100);
-    assert_eq!(ownership.next_in_turn(130), Some(2));
+    assert_eq!(ownership.next_in_turn(OWNER_HOLD, 130), Some(2));
     ask(&mut ownership, 1, 2, false, 110);
-    assert_eq!(ownership.next_in_turn(130), None);
+    assert_eq!(ownership.next_in_turn(OWNER_HOLD, 130), None);
 }
 
 #[test]

@@ -98,11 +98,7 @@ fn depots_that_an_earlier_release_had_reset_or_mended_carry_on_and_count_nothing
             let (before, after) = (source(&old, depot), source(&new, depot));
             let harm = |source| only([source], &["reset_at", "lost"]);
             assert!(includes(&harm(after), &harm(before)), "{before} has become {after}");
-            let unheard = match depot {
-                "away" | "absent" => 0,
-                "untold" => 2,
-                _ => 1,
-            };
+            let unheard = u64::from(!["away", "absent"].contains(&depot));
             assert_eq!(after["readings"], before["readings"].as_u64().unwrap() + unheard, "{after}");
             let last = if depot == "away" { 0.0 } else { sent[depot].last().unwrap()["value"].as_f64().unwrap() };
             assert_eq!(sum_for(&new, "last", depot), last, "{depot}");
@@ -246,7 +242,7 @@ fn record_depots_that_came_to_harm() {
     HUBS.into_iter().for_each(|hub| it.network.kill(hub));
     succeeded(it.network.cli("r1", &["backup", "roots.backup"]));
     let answers = it.network.api("r1").get(ALL).unwrap();
-    // Two are damaged, and the good batch before them is given up too.
+    // That release gives up all four.
     it.damage("untold", |it| _ = it.log("untold", 4));
     running.into_iter().for_each(|depot| _ = it.log(depot, 1));
 

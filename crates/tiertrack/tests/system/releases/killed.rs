@@ -80,12 +80,12 @@ fn a_depot_that_is_killed_at_any_write_ends_with_the_same_files_with_strace() {
     }
 }
 
-/// Every file must be the same but for the random parts of segments, so those are compared by what they hold.
+/// Segments have random parts, so they are compared by what they hold. The reserve is only room, which a depot takes when it runs.
 #[test]
 fn a_log_that_is_killed_at_any_write_of_its_rewriting_ends_the_same_with_strace() {
     let contents = |folder: &Path| {
         let names = fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
-        let names = BTreeSet::from_iter(names.filter(|name| !name.ends_with(".whole")));
+        let names = BTreeSet::from_iter(names.filter(|name| !name.ends_with(".whole") && name != "reserve"));
         let dump = succeeded(tiertrack(["log".as_ref(), "dump".as_ref(), folder.as_os_str()]));
         let log = DiskLog::open(folder).unwrap();
         (names, dump, log.tip().clone(), log.gaps(), log.note().map(Vec::from), log.totals())
