@@ -111,7 +111,11 @@ fn a_stored_label_keeps_its_meaning_though_its_name_has_been_given_another() {
         upgrade.expected.assert_kept(&upgrade.network, "r1");
         let sensors = upgrade.network.path("fleet/sensors.csv");
         fs::write(&sensors, fs::read_to_string(&sensors).unwrap() + "t5,d2,temperature,full moon\n").unwrap();
-        succeeded(upgrade.network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
+        // Migrated roots take no change until every hub has linked, as after a restore.
+        succeeded(eventually("the hubs have linked", || {
+            let output = upgrade.network.cli("r1", &["fleet", "apply", "fleet", "--yes"]);
+            (!String::from_utf8_lossy(&output.stderr).contains("these hubs may hold")).then_some(output)
+        }));
         let batch = json!([{ "sensor": "t5", "time": now() + upgrade.error, "value": 7 }]);
         let logged_at = eventually("d2 has the sensor", || {
             upgrade.network.api("d2").post("/api/v1/readings", &batch).unwrap()["logged_at"].as_i64()
