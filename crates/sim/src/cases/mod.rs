@@ -19,6 +19,7 @@ mod cuts;
 mod damage;
 mod depot_clocks;
 mod displacements;
+mod fetching;
 mod fixtures;
 mod freshness;
 mod full_disks;
