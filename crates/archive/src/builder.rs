@@ -78,7 +78,7 @@ impl Builder {
         order.part = Part::of(&outlines);
         self.bytes.extend(outlines);
         let (blocks, keys) = blocks.closed.into_iter().unzip();
-        let order = Some(Arc::new(Order { keys, ..order }));
+        let order = Some(Arc::new(Order { keys, destroyed: coverage.destroyed.clone(), ..order }));
         self.sections.push(Section { depot: depot.into(), coverage, blocks, order, is_forged: false });
     }
 

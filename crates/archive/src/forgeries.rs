@@ -55,7 +55,13 @@ async fn a_piece_with_too_many_stretches_or_readings_at_one_time_is_refused() {
 async fn a_forged_part_is_set_aside_and_reported_and_the_rest_of_its_object_is_kept() {
     for (lost, points) in [(stretches(100_000), Vec::new()), (stretches(0), at_one_time(2 * LONGEST_RUN))] {
         let (archive, mut builder) = (Archive::in_store(Arc::new(InMemory::new())), Builder::default());
-        add(&mut builder, "stolen", Coverage { kept: Ranges::of(-1, END).without(&lost), lost }, "x", &points);
+        add(
+            &mut builder,
+            "stolen",
+            Coverage { kept: Ranges::of(-1, END).without(&lost), lost, ..Coverage::default() },
+            "x",
+            &points,
+        );
         add(&mut builder, "d1", Coverage { kept: Ranges::of(-1, END), ..Coverage::default() }, "a", &HONEST);
         let (path, bytes) = builder.finish(folder(INCOMING, "h1"));
         archive.put(&path, bytes).await.unwrap();

@@ -80,7 +80,8 @@ fn parse_index(version: u8, plain: &[u8]) -> Option<Vec<Section>> {
     let with_order = |(section, order): (Section, Option<Arc<Order>>)| {
         let sizes = section.blocks.iter().map(|block| block.sensors.len());
         let fits = order.as_ref().is_none_or(|order| order.keys.iter().map(|keys| keys.numbers.len()).eq(sizes));
-        fits.then_some(Section { order, ..section })
+        let destroyed = order.as_ref().map(|order| order.destroyed.within(&section.coverage.lost)).unwrap_or_default();
+        fits.then_some(Section { order, coverage: Coverage { destroyed, ..section.coverage }, ..section })
     };
     whole::<Vec<_>>(plain)?.into_iter().map(with_order).collect()
 }

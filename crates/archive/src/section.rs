@@ -19,12 +19,17 @@ pub struct Coverage {
     pub kept: Ranges,
     /// Neither the hub nor the depot had these any more.
     pub lost: Ranges,
+    /// Of those, when a disk was lost or damaged with readings that never counted. No other log can vouch for that time. An index has
+    /// these in the section's order.
+    #[serde(skip)]
+    pub destroyed: Ranges,
 }
 
 impl Coverage {
     /// What one hub was told is lost may have been stored by another already.
     pub(crate) fn add(&mut self, other: &Coverage) {
-        self.kept = self.kept.union(&other.kept);
+        self.destroyed = self.destroyed.union(&other.destroyed);
+        self.kept = self.kept.union(&other.kept).without(&self.destroyed);
         self.lost = self.lost.union(&other.lost).without(&self.kept);
     }
 
@@ -39,7 +44,7 @@ impl Coverage {
 
     /// Whether it has few enough stretches for one section.
     pub(crate) fn is_bounded(&self) -> bool {
-        self.lost.len() <= MOST_STRETCHES && self.kept.len() <= MOST_STRETCHES + 1
+        self.lost.len().max(self.destroyed.len()) <= MOST_STRETCHES && self.kept.len() <= MOST_STRETCHES + 1
     }
 }
 
@@ -161,6 +166,7 @@ pub(crate) struct Order {
     /// The mark before its first record, and then the last of each boot. Empty if its records are not simply a run of the log.
     pub marks: Vec<Mark>,
     pub fleets: Fleets,
+    pub destroyed: Ranges,
     /// One for each block.
     pub keys: Vec<Keys>,
     pub rejected: Vec<Rejected>,

@@ -162,7 +162,8 @@ fn add(builder: &mut Builder, releases: &mut Vec<Path>, Upload { depot, sensors,
     }));
     let mut blocks = Blocks::default();
     series.into_iter().for_each(|(name, number, points)| blocks.push(name, number, points));
-    let coverage = Coverage { kept: whole.without(&piece.lost), lost: piece.lost.clone() };
+    let (destroyed, lost) = (piece.destroyed.within(&whole), piece.lost.union(&piece.destroyed).within(&whole));
+    let coverage = Some(Coverage { kept: whole.without(&lost), lost, destroyed }).filter(Coverage::is_bounded)?;
     builder.add(depot, coverage, blocks, (order, outlines.finish()));
     Some(())
 }

@@ -8,7 +8,7 @@ use tiertrack_protocol::message::{DepotToHub, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Archival, Conn, Cursor};
 use tiertrack_query::{Log, Millis, SensorNo, Time};
-use tiertrack_series::Fleets;
+use tiertrack_series::{Fleets, Ranges};
 
 use super::Depot;
 
@@ -64,8 +64,12 @@ impl<L: Log> Depot<L> {
             return;
         };
         let Archived { to, missed } = cursor.archival.archived();
-        let fleets = self.fleets().between(missed.map_or(to, |missed| missed.0.min(to)), Time::MAX);
-        let legend = Legend { fleets, keys: self.sensor_keys() };
+        let (after, facts) = (missed.map_or(to, |missed| missed.0.min(to)), self.facts());
+        let destroyed =
+            Ranges::from_iter(facts.lost.iter().map(|lost| (lost.0 - 1, lost.1)).chain(facts.resets.clone()));
+        let (fleets, destroyed) =
+            (self.fleets().between(after, Time::MAX), destroyed.within(&Ranges::of(after, Time::MAX)));
+        let legend = Legend { fleets, destroyed, keys: self.sensor_keys() };
         self.parents.send(mono, conn, DepotToHub::Legend(legend), &mut self.out);
     }
 

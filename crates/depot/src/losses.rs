@@ -66,8 +66,12 @@ impl<L: Log> Depot<L> {
         let facts = &self.log.tip().facts;
         let lost =
             facts.lost.iter().filter(|range| range.1 > cursor.time && kept.lost.iter().all(|it| it.1 != range.1));
-        let reset =
-            facts.reset_at.filter(|&at| Some(at) > kept.reset_at.max(cursor.reset_at)).map(|at| Record::Reset { at });
+        let reset = facts
+            .resets
+            .iter()
+            .max()
+            .filter(|reset| Some(reset.0) > kept.reset_at.max(cursor.reset_at))
+            .map(|&(at, noticed_at)| Record::Reset { at, noticed_at });
         lost.map(|&(from, to)| Record::Lost { from: from.max(cursor.time + 1), to }).chain(reset).collect()
     }
 

@@ -201,7 +201,7 @@ impl Parents {
             | DepotToHub::Held { .. } => true,
             DepotToHub::Relayed(_) | DepotToHub::Pending { .. } => false,
             DepotToHub::LoggedTo(_) | DepotToHub::Legend(_) | DepotToHub::Records(_) => false,
-            DepotToHub::Fetch(_) | DepotToHub::Totals(_) => false,
+            DepotToHub::Fetch(_) | DepotToHub::Totals(_) | DepotToHub::MoreRecords => false,
             DepotToHub::Tell { .. }
             | DepotToHub::Rejections { .. }
             | DepotToHub::ForArchive(_)

@@ -86,7 +86,7 @@ impl<L: Log> Depot<L> {
             _ => is_damaged(time),
         };
         let mut records = self.losses_after(now, time)?;
-        records.extend((!is_same_disk).then_some(Record::Reset { at: time }));
+        records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
         Ok(Rebuilding::Done)
     }

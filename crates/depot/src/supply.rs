@@ -16,6 +16,7 @@ use tiertrack_protocol::{Conn, Cursor};
 use tiertrack_query::{Base, Batch, Extract, Log, Mark, Stretch, Time};
 use tiertrack_records::Packer;
 use tiertrack_records::fetch::{Totals, TotalsId, TotalsPart};
+use tiertrack_series::Ranges;
 
 use super::Depot;
 use super::pace::Pace;
@@ -47,6 +48,8 @@ pub(super) struct Supplier {
     piece: Option<(Mono, Time)>,
     /// The cursor after which a backlog last held up a report. If that report never arrives, the next goes alone.
     delayed_at: Option<Time>,
+    /// The log's gaps when it last gave any records.
+    passed_over: Ranges,
     /// The link that wants totals, and the offset that it has got to in those which are being sent.
     wants_totals: Option<(Conn, u32)>,
     /// With when their last part left.
@@ -101,6 +104,7 @@ impl Supplier {
 impl<L: Log> Depot<L> {
     /// Answers a hub that has asked for records. Returns when to call again.
     pub(super) fn supply_if_due(&mut self, mono: Mono) -> Mono {
+        self.tell_of_filled_gaps(mono);
         let archived_on = self.archive_link();
         let Depot { supplier, parents, session, .. } = self;
         supplier.asked.retain(|asker, _| parents.has(asker.0));
@@ -119,6 +123,7 @@ impl<L: Log> Depot<L> {
         match answer(&self.log, purpose, wanted, supplier.pace.bytes) {
             Ok(supplied) => {
                 supplier.asked.remove(&(conn, purpose));
+                supplier.passed_over = gaps_of(&self.log);
                 supplier.piece = (supplied.records.to < wanted.to).then_some((mono, supplied.records.to));
                 supplier.next_at = mono + CHUNK_EVERY;
                 let message = match purpose {
@@ -133,6 +138,16 @@ impl<L: Log> Depot<L> {
             }
         }
         self.supplier.next_at
+    }
+
+    fn tell_of_filled_gaps(&mut self, mono: Mono) {
+        let passed_over = &mut self.supplier.passed_over;
+        if let Some(session) = self.session.as_ref().filter(|_| !passed_over.is_empty())
+            && !passed_over.without(&gaps_of(&self.log)).is_empty()
+        {
+            *passed_over = Ranges::default();
+            self.parents.send(mono, session.conn, DepotToHub::MoreRecords, &mut self.out);
+        }
     }
 
     /// They can wait for everything else.
@@ -165,6 +180,10 @@ impl<L: Log> Depot<L> {
             bytes: base.to_bytes(),
         })
     }
+}
+
+fn gaps_of(log: &dyn Log) -> Ranges {
+    log.gaps().iter().map(|gap| (gap.after, gap.to)).collect()
 }
 
 /// The archive must know just where the log has gaps, so an answer for that ends at the start or the end of one.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Extract, SensorNo, Time};
-use tiertrack_series::Fleets;
+use tiertrack_series::{Fleets, Ranges};
 
 use crate::answers::Unarchived;
 
@@ -16,7 +16,10 @@ pub type SensorKeys = Option<Vec<Option<SensorNo>>>;
 /// What a hub needs to know to archive a depot's log from its own copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Legend {
+    /// Since the log's last break.
     pub fleets: Fleets,
+    /// The log times at which readings may have been destroyed before they counted.
+    pub destroyed: Ranges,
     pub keys: SensorKeys,
 }
 

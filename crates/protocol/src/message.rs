@@ -105,6 +105,8 @@ pub enum DepotToHub {
     Fetch(Fetch),
     /// Answers [`HubToDepot::WantTotals`].
     Totals(TotalsPart),
+    /// A gap in its log has been filled, so it may have what it could not give before.
+    MoreRecords,
 }
 
 /// Asks for part of what is held under the depot's own name.

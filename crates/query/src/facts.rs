@@ -49,6 +49,9 @@ pub struct Facts {
     /// As in the last [`Record::Reset`].
     #[serde(default)]
     pub reset_at: Option<Time>,
+    /// Both times of each of the last few.
+    #[serde(default)]
+    pub resets: Vec<(Time, Time)>,
     /// The last mark of each earlier boot, oldest first. So a checkpoint shows an old image how much of this log it has.
     #[serde(default)]
     pub boot_ends: Vec<Mark>,
@@ -87,10 +90,14 @@ impl Facts {
             Record::Late { reading, .. } => drop(self.late.insert(reading.sensor, logged_at)),
             &Record::Lost { from, to } => self.lost.push((from, to)),
             &Record::Break { newest } => self.broke = Some(Break { logged_at, newest }),
-            &Record::Reset { at } => self.reset_at = self.reset_at.max(Some(at)),
+            &Record::Reset { at, noticed_at } => {
+                self.reset_at = self.reset_at.max(Some(at));
+                self.resets.push((at, noticed_at));
+            }
             _ => {}
         }
         self.lost.drain(..self.lost.len().saturating_sub(MOST_LOST));
+        self.resets.drain(..self.resets.len().saturating_sub(MOST_LOST));
         self.heard.drain(..self.heard.len().saturating_sub(MOST_HEARD));
         self.period_changes.drain(..self.period_changes.len().saturating_sub(MOST_PERIOD_CHANGES));
         (self.count, self.last_at) = (self.count.saturating_add(1), Some(logged_at));

@@ -78,7 +78,8 @@ pub enum Record {
     /// The versions from here on are those of this [`crate::Branch`]. Of the earlier ones, only those up to `shared` mean the same in it.
     NewRoots { id: u64, shared: Version },
     /// Another disk had the log up to this log time. Whatever else it had, and no other holds, is gone.
-    Reset { at: Time },
+    /// That was found at `noticed_at`.
+    Reset { at: Time, noticed_at: Time },
     /// In a migrated log, it keeps the place of a reading that did not count.
     Void,
 }

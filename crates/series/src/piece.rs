@@ -19,6 +19,8 @@ pub struct Piece {
     pub to: Time,
     /// The parts of that stretch that nobody in reach has.
     pub lost: Ranges,
+    /// And those in which, as the log itself says, readings may have been destroyed before they counted.
+    pub destroyed: Ranges,
     /// The marks before and after its records. `None` if it has none, and they are not known.
     pub marks: Option<(Mark, Mark)>,
     pub fleets: Fleets,

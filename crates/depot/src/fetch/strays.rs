@@ -12,7 +12,7 @@ use tiertrack_protocol::fetch::overlap::{Marks, drop_shared, marks_in, marks_in_
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{FETCH_ELSEWHERE, LONGEST_SEARCH};
 use tiertrack_query::{Log, Stretch, Time};
-use tiertrack_records::fetch::{Answer, Ask, End};
+use tiertrack_records::fetch::{Answer, Ask, End, split_after};
 
 use super::{FetchId, Fetched, Fetcher, Want};
 
@@ -144,7 +144,8 @@ impl Fetcher {
         let gap = log.gaps().into_iter().rfind(|gap| gap.after < to && start.time <= gap.to);
         if let Some(gap) = gap.filter(|_| fetched_marks.is_none()) {
             let end = log.tip_at(gap.to).map_or(log.tip().mark, |tip| tip.mark);
-            let fetch = self.start(Want::Records { end, after: (start.time - 1).max(-1), to, own_times: None });
+            let fetch =
+                self.start(Want::Records { end, after: (start.time - 1).max(-1), to: to.min(gap.to), own_times: None });
             return Some(Stray { fetch, unchecked: Some(piece), ..stray });
         }
         let mut marks = fetched_marks.unwrap_or_default();
@@ -152,7 +153,10 @@ impl Fetcher {
         let has_met = drop_shared(&mut piece, start, &marks).is_some() || self.strays.is_settled(start, log);
         // Behind a hole the log cannot be traced, and all of its own past would pass for a stray.
         let is_behind_hole = !has_met && !fetched.holes.is_empty();
-        stray.off_log.extend(piece.into_iter().rev().filter(|_| fetched.holes.is_empty()));
+        let hidden =
+            fetched.holes.last().and_then(|hole| marks_in(&piece).range(..=hole.to).next_back().map(|it| it.1.count));
+        let off_log = piece.into_iter().map(|stretch| split_after(stretch, hidden.unwrap_or(0)).1);
+        stray.off_log.extend(off_log.rev().filter(|stretch| !stretch.is_empty()));
         if has_met || is_behind_hole || stray.off_log.iter().map(Stretch::len).sum::<usize>() >= MOST_AT_ONCE {
             self.strays.found.extend(stray.off_log.drain(..).rev());
         }

@@ -216,7 +216,7 @@ impl<L: Log> Depot<L> {
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.
         let was_never_here = added > 0 && !facts.lost.iter().any(|it| (it.0..=it.1).contains(&batch.logged_at));
         if let Some(at) = queue.parted_at.take_if(|_| was_never_here).filter(|&at| facts.reset_at < Some(at)) {
-            let others = vec![Record::Reset { at: at.min(logged_at - 1) }];
+            let others = vec![Record::Reset { at: at.min(logged_at - 1), noticed_at: self.clock.at(now) }];
             self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
         }
         if added > 0 && logged_at != own_time {
@@ -249,7 +249,7 @@ impl<L: Log> Depot<L> {
                 Some(Record::Periods(runs_of(owed.intersection(&sensors_in(runs)).copied())))
             }
             Record::Rejected { .. } => (batch.logged_at >= free).then(|| record.clone()),
-            &Record::Reset { at } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
+            &Record::Reset { at, .. } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
             &Record::Lost { from, to } if self.standing.is_offering() => (to >= free
                 && facts.lost.iter().all(|it| it.1 != to))
             .then_some(Record::Lost { from: from.max(free), to }),

@@ -3,6 +3,7 @@
 //! The roots say which archive is the network's. The driver stores in no other, so a hub that has the wrong one, or was
 //! given none by mistake, is to its depots one whose archive is down.
 
+mod legends;
 mod pieces;
 mod progress;
 mod sources;

@@ -17,6 +17,7 @@ use tiertrack_series::{MOST_STRETCHES, PIECE_RECORDS, Piece, Upload};
 use tiertrack_store::RequestId;
 
 use super::ArchiveRequest;
+use super::legends::{destroyed_in, fleets_of};
 use super::progress::{Outcome, Progress, Source, Step};
 use super::sources::COPY_PATIENCE;
 use crate::Hub;
@@ -61,7 +62,7 @@ impl Hub {
 
     pub(crate) fn hear_legend(&mut self, conn: Conn, legend: Legend) -> Result<(), Fault> {
         let fleets = &legend.fleets.0;
-        if fleets.len() > MOST_STRETCHES || !fleets.is_sorted_by_key(|it| it.0) {
+        if fleets.len().max(legend.destroyed.len()) > MOST_STRETCHES / 2 || !fleets.is_sorted_by_key(|it| it.0) {
             return Err("its legend is malformed");
         }
         let link = self.links.get_mut(&conn).expect("the caller found it");
@@ -177,9 +178,10 @@ impl Hub {
         let Some(pieces) = self.pieces() else { return };
         let Some(progress) = pieces.depots.get_mut(name) else { return };
         progress.step = Step::Idle;
-        let Some(Source { legend: Some(legend), layout, cursor, .. }) = &progress.source else { return };
+        let Some(source @ Source { legend: Some(legend), layout, cursor, .. }) = &progress.source else { return };
+        let fleets = fleets_of(&piece, legend, source.legend_after, progress.fleet_at(piece.after));
+        let piece = Piece { fleets, destroyed: destroyed_in(&piece, legend), ..piece };
         let (outcome, reported) = (Outcome::of(&piece, is_supplied), cursor.time);
-        let piece = Piece { fleets: legend.fleets.between(piece.after, piece.to), ..piece };
         let upload = Upload { depot: name.into(), sensors: names_in_log(layout, &legend.keys), piece };
         pieces.last_number += 1;
         progress.step = Step::Storing(pieces.last_number);

@@ -9,7 +9,7 @@ use tiertrack_protocol::archival::{Archived, Legend, Times};
 use tiertrack_protocol::message::{ProcessId, Wanted};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Conn, Cursor};
-use tiertrack_query::{DepotId, Layout, Mark, Millis, Stretch, Time};
+use tiertrack_query::{DepotId, Layout, Mark, Millis, Stretch, Time, Version};
 use tiertrack_series::{Piece, Ranges};
 use tiertrack_store::RequestId;
 
@@ -19,8 +19,9 @@ const ONE_LOSS: Millis = 600_000;
 pub(super) struct Progress {
     /// The archive accounts for every log time up to this.
     stored: Time,
-    /// The mark there, if it is known.
+    /// The mark and the version of the fleet there, if they are known.
     end: Option<Mark>,
+    fleet: Option<Version>,
     /// What it last had to do without, and how much of that is to be looked for again.
     missed: Ranges,
     to_mend: Ranges,
@@ -29,6 +30,8 @@ pub(super) struct Progress {
     pub lacks_since: Option<Mono>,
     /// What the copy gave of these times could not be stored.
     refused: Ranges,
+    /// A log time at the end of what the copy could not trace, and the log's mark there if other holders could.
+    pub anchor: Option<(Time, Option<Mark>)>,
     process: Option<ProcessId>,
     /// The links to ask it on. A retired depot may have several, of which only the right disk sends a legend.
     pub conns: Vec<Conn>,
@@ -44,6 +47,8 @@ pub(super) struct Source {
     confirmed_at: Mono,
     /// Without it, the copy is of no use.
     pub legend: Option<Legend>,
+    /// It speaks only for later log times than this.
+    pub legend_after: Time,
     pub layout: Arc<Layout>,
     pub is_retired: bool,
 }
@@ -58,6 +63,8 @@ pub(super) enum Step {
     /// Only the depot could supply the next piece, and it has yet to open a session.
     Away,
     Asking(Asking),
+    /// For the log's mark at this time.
+    Tracing(Time),
     /// For the piece with this number to be stored.
     Storing(u64),
 }
@@ -83,6 +90,7 @@ pub(super) enum Next {
 pub(super) struct Outcome {
     times: Times,
     end: Option<Mark>,
+    fleet: Option<Version>,
     is_lost: bool,
     pub is_supplied: bool,
 }
@@ -90,13 +98,28 @@ pub(super) struct Outcome {
 impl Outcome {
     pub fn of(piece: &Piece, is_supplied: bool) -> Outcome {
         let (end, is_lost) = (piece.marks.map(|marks| marks.1), !piece.lost.is_empty());
-        Outcome { times: (piece.after, piece.to), end, is_lost, is_supplied }
+        Outcome {
+            times: (piece.after, piece.to),
+            end,
+            fleet: piece.fleets.at(piece.to).filter(|_| !is_lost),
+            is_lost,
+            is_supplied,
+        }
     }
 }
 
 impl Source {
     pub fn new(depot: DepotId, cursor: Cursor, confirmed: Time, layout: Arc<Layout>, clock: Mono) -> Source {
-        Source { depot, cursor, confirmed, confirmed_at: clock, legend: None, layout, is_retired: false }
+        Source {
+            depot,
+            cursor,
+            confirmed,
+            confirmed_at: clock,
+            legend: None,
+            legend_after: cursor.broke_at.unwrap_or(-1),
+            layout,
+            is_retired: false,
+        }
     }
 }
 
@@ -104,7 +127,20 @@ impl Progress {
     pub fn new() -> Progress {
         let (missed, to_mend, refused, conns) = Default::default();
         let (end, lacks_since, process, source) = (None, None, None, None);
-        Progress { stored: -1, end, missed, to_mend, step: Step::Idle, lacks_since, refused, process, conns, source }
+        Progress {
+            stored: -1,
+            anchor: None,
+            fleet: None,
+            end,
+            missed,
+            to_mend,
+            step: Step::Idle,
+            lacks_since,
+            refused,
+            process,
+            conns,
+            source,
+        }
     }
 
     pub fn archived(&self) -> Archived {
@@ -120,6 +156,9 @@ impl Progress {
             self.look_again();
         }
         let (cursor, earlier) = (source.cursor, self.source.take());
+        // The new legend may know nothing from before a break.
+        let reaches = earlier.as_ref().filter(|it| (it.legend_after..=it.confirmed).contains(&self.stored));
+        self.fleet = self.fleet.or(reaches.and_then(|it| it.legend.as_ref()?.fleets.at(self.stored)));
         source.legend = source.legend.or(earlier.filter(|it| it.cursor.time >= cursor.time).and_then(|it| it.legend));
         (self.source, self.conns) = (Some(source), conns);
         self.catch_up(cursor);
@@ -139,7 +178,7 @@ impl Progress {
 
     /// Call when what the archive did without may have turned up.
     pub fn look_again(&mut self) {
-        self.to_mend = self.missed.clone();
+        (self.to_mend, self.anchor) = (self.missed.clone(), None);
     }
 
     /// Another hub may have got further.
@@ -147,7 +186,7 @@ impl Progress {
         let Archived { to, missed } = cursor.archival.archived();
         if to > self.stored {
             (self.stored, self.end, self.step, self.lacks_since) = (to, None, Step::Idle, None);
-            self.missed = Ranges::from_iter(missed);
+            (self.fleet, self.missed) = (None, Ranges::from_iter(missed));
             self.look_again();
         }
     }
@@ -173,6 +212,9 @@ impl Progress {
 
     pub fn next(&self, every: Duration, clock: Mono) -> Option<(Times, Next)> {
         let ((after, to), end) = (self.due(every, clock)?, self.source.as_ref()?.cursor.mark());
+        if let Some((time, Some(mark))) = self.anchor.filter(|anchor| anchor.0 > after && self.refused.is_empty()) {
+            return Some(((after, to.min(time)), Next::Copy(mark)));
+        }
         Some(match self.refused.iter().find(|refused| (refused.0..refused.1).contains(&after)) {
             Some(refused) => ((after, to.min(refused.1)), Next::Depot),
             None if self.mark_at(after) == Some(end) => ((after, to), Next::Nowhere),
@@ -182,6 +224,10 @@ impl Progress {
 
     pub fn mark_at(&self, time: Time) -> Option<Mark> {
         self.end.filter(|_| time == self.stored)
+    }
+
+    pub fn fleet_at(&self, time: Time) -> Option<Version> {
+        self.fleet.filter(|_| time == self.stored)
     }
 
     /// Nobody has these times. Returns whether the archive says so already.
@@ -194,10 +240,10 @@ impl Progress {
         (self.refused, self.step) = (Ranges::from_iter([outcome.times]), Step::Idle);
     }
 
-    pub fn note_stored(&mut self, Outcome { times: (after, to), end, is_lost, .. }: Outcome) {
+    pub fn note_stored(&mut self, Outcome { times: (after, to), end, fleet, is_lost, .. }: Outcome) {
         let times = Ranges::of(after, to);
         if to > self.stored {
-            (self.stored, self.end) = (to, end);
+            (self.stored, self.end, self.fleet) = (to, end, fleet);
         }
         self.missed = match self.missed.span() {
             _ if !is_lost => self.missed.without(&times),

@@ -8,7 +8,7 @@ use tiertrack_protocol::archival::{Supplied, Times};
 use tiertrack_protocol::message::{HubToDepot, Wanted};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::validate::{Fault, check_extract};
-use tiertrack_query::{MAX_BATCH, Mark, Stretch};
+use tiertrack_query::{MAX_BATCH, Mark, Stretch, Time};
 use tiertrack_series::{PIECE_RECORDS, Piece, Ranges};
 use tiertrack_store::{Query, RequestId, Trace};
 
@@ -93,7 +93,12 @@ impl Hub {
         }
         if is_gone && *after == rest.after {
             let (after, to) = (*after, records.to);
-            if !progress.is_known_lost((after, to)) {
+            if progress.anchor.is_none_or(|anchor| anchor.0 != to) {
+                // The copy may have these times, and lack only the way back to them.
+                progress.step = Step::Tracing(to);
+                let end = progress.source.as_ref().map(|source| source.cursor.mark()).unwrap_or_default();
+                self.find_mark(name, end, to);
+            } else if !progress.is_known_lost((after, to)) {
                 self.gather(&name, Piece { after, to, lost: Ranges::of(after, to), ..Piece::default() }, true);
             }
             return Ok(());
@@ -114,6 +119,12 @@ impl Hub {
             self.ask_depot(&name);
         }
         Ok(())
+    }
+
+    pub(crate) fn hear_mark(&mut self, name: &str, time: Time, mark: Option<Mark>) {
+        if let Some(progress) = self.progress(name).filter(|progress| progress.step == Step::Tracing(time)) {
+            (progress.anchor, progress.step) = (Some((time, mark)), Step::Idle);
+        }
     }
 
     /// They are an unbroken run of the log, which may go on past these times.

@@ -72,6 +72,12 @@ impl Hub {
                 }
                 Ok(())
             }
+            DepotToHub::MoreRecords => {
+                self.session(conn).into_iter().for_each(Session::survey_again);
+                let depot = self.links[&conn].name().to_owned();
+                self.mend_archive(&depot);
+                self.hear_depot(conn, DepotToHub::MoreRecords)
+            }
             message => self.hear_depot(conn, message),
         }
     }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tiertrack_protocol::Conn;
-use tiertrack_protocol::fetch::{Fetched, Walk, Want};
+use tiertrack_protocol::fetch::{Walk, Want};
 use tiertrack_protocol::message::WantValues;
-use tiertrack_query::{Batch, Mark, Record, SensorNo};
+use tiertrack_query::{Batch, Mark, Record, SensorNo, Time};
 use tiertrack_records::fetch::{Answer, Filter};
 use tiertrack_store::Lack;
 
@@ -39,6 +39,8 @@ pub(super) enum Purpose {
     /// For these sensors, of which it has found so much, newest first.
     Lookup(Vec<SensorNo>, Vec<Batch>),
     Values(Box<WantValues>),
+    /// For the archive, the log's mark at this time.
+    Mark(Time),
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -62,6 +64,11 @@ impl Hub {
     pub fn look_up(&mut self, depot: &str, end: Mark, filter: Filter, sensors: Vec<SensorNo>) -> WalkId {
         let Filter { after, to, own_times } = filter;
         self.walk(depot.to_owned(), Want::Records { end, after, to, own_times }, Purpose::Lookup(sensors, Vec::new()))
+    }
+
+    /// It then calls [`Hub::hear_mark`].
+    pub(crate) fn find_mark(&mut self, depot: String, end: Mark, time: Time) {
+        self.walk(depot, Want::Records { end, after: time - 1, to: time, own_times: None }, Purpose::Mark(time));
     }
 
     pub fn take_looked_up(&mut self, id: WalkId) -> Option<LookedUp> {
@@ -100,8 +107,8 @@ impl Hub {
         if let Some((ask, depot)) = walk.ask().filter(|_| is_wanted).map(|ask| (ask, depot.clone())) {
             return self.search(depot, ask, Client::Walk(id), tiers);
         }
-        let Errand { walk, purpose, .. } = self.fetching.walks.running.remove(&id).expect("it was there a moment ago");
-        self.end_walk(id, purpose, walk.into_fetched());
+        let errand = self.fetching.walks.running.remove(&id).expect("it was there a moment ago");
+        self.end_walk(id, errand);
     }
 
     pub(super) fn hear_step(&mut self, id: WalkId, answer: Answer) {
@@ -121,17 +128,22 @@ impl Hub {
                 let batches = walk.take_stretches().into_iter().flat_map(|stretch| stretch.batches);
                 found.extend(batches.rev().map(|batch| only(sensors, batch)).filter(|batch| !batch.is_empty()));
             }
-            Purpose::Values(_) => {}
+            Purpose::Values(_) | Purpose::Mark(_) => {}
         }
         self.walk_on(id, true);
     }
 
-    fn end_walk(&mut self, id: WalkId, purpose: Purpose, fetched: Fetched) {
+    fn end_walk(&mut self, id: WalkId, Errand { depot, walk, purpose }: Errand) {
+        let (reached, fetched) = (walk.reached(), walk.into_fetched());
         match purpose {
             Purpose::Refill(conn, session, _) => self.hear_refilled(conn, session),
             Purpose::Lookup(_, mut batches) => {
                 batches.reverse();
                 self.fetching.walks.looked_up.insert(id, LookedUp { batches, is_whole: fetched.holes.is_empty() });
+            }
+            Purpose::Mark(time) => {
+                let mark = fetched.stretches.last().map_or(reached.mark, |last| last.end());
+                self.hear_mark(&depot, time, fetched.holes.is_empty().then_some(mark));
             }
             Purpose::Values(want) => self.fetching.values.note_fetched(Rebuild { want, fetched }),
         }

@@ -121,6 +121,11 @@ impl Walk {
         })
     }
 
+    /// The end of what it has yet to fetch, or did not need to.
+    pub fn reached(&self) -> End {
+        self.at
+    }
+
     /// Call when another hub can be asked.
     pub fn seek_totals_again(&mut self) {
         if let Goal::Base(base) = &mut self.goal {

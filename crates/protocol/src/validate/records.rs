@@ -41,8 +41,8 @@ fn has_sane_readings(batch: &Batch) -> bool {
         && batch.others.iter().all(|record| match record {
             Record::Late { reading, before, after } => [reading, after].into_iter().chain(before).all(is_sane),
             Record::Pending { reading, .. } => is_sane(reading),
-            &Record::Lost { from, to } => is_time(from) && is_time(to),
-            &Record::Break { newest: time } | &Record::Reset { at: time } => is_time(time),
+            &Record::Lost { from, to } | &Record::Reset { at: from, noticed_at: to } => is_time(from) && is_time(to),
+            &Record::Break { newest } => is_time(newest),
             _ => true,
         })
 }

@@ -1,0 +1,35 @@
+//! What a piece says beside its records. The depot's legend has it, back to its last break. Before that, the records themselves must tell.
+
+use tiertrack_protocol::archival::Legend;
+use tiertrack_query::{Record, Time, Version};
+use tiertrack_series::{Fleets, MOST_STRETCHES, Piece, Ranges, readings_in};
+
+/// The legend speaks for the log times after `legend_after`. `before` was in force as the piece begins, if that is known. A piece whose
+/// first readings' fleet cannot be known has none.
+pub(super) fn fleets_of(piece: &Piece, legend: &Legend, legend_after: Time, before: Option<Version>) -> Fleets {
+    let heard = others(piece).filter_map(|(time, record)| match record {
+        Record::Heard(heard) if time <= legend_after => Some((time, heard.fleet)),
+        _ => None,
+    });
+    let start = before.filter(|_| piece.after < legend_after).map(|fleet| (piece.after, fleet));
+    let mut fleets = Fleets(start.into_iter().chain(heard).take(MOST_STRETCHES / 2).collect());
+    let Some(&(known_from, _)) = fleets.0.first() else { return legend.fleets.between(piece.after, piece.to) };
+    if piece.batches.iter().any(|batch| batch.logged_at < known_from && readings_in(batch).next().is_some()) {
+        return Fleets::default();
+    }
+    fleets.extend(legend_after, &legend.fleets.between(legend_after, Time::MAX));
+    fleets.between(piece.after, piece.to)
+}
+
+pub(super) fn destroyed_in(piece: &Piece, legend: &Legend) -> Ranges {
+    let recorded = others(piece).filter_map(|(_, record)| match *record {
+        Record::Lost { from, to } => Some((from - 1, to)),
+        Record::Reset { at, noticed_at } => Some((at, noticed_at)),
+        _ => None,
+    });
+    legend.destroyed.union(&recorded.take(MOST_STRETCHES / 4).collect()).within(&Ranges::of(piece.after, piece.to))
+}
+
+fn others(piece: &Piece) -> impl Iterator<Item = (Time, &Record)> {
+    piece.batches.iter().flat_map(|batch| batch.others.iter().map(|record| (batch.logged_at, record)))
+}
