@@ -53,5 +53,7 @@ With `bench calm --cellular --hubs 1 --seconds 180`, a depot's steady uplink was
 
 ## Left for rebases
 
+[Fetching](fetching.md#the-archive) tells what became of this.
+
 A hub knows which of a lost disk's records had counted only from its memory. If it restarts first, or that minute is only at a watcher, the archive lists it
 as lost although a copy has it. Nothing gives a piece its `totals` yet, and only tests call `Archive::tail`.

@@ -94,7 +94,10 @@ fn a_fetch_carries_on_from_another_hub_when_its_own_dies() {
     after(&mut world, Action::Unplug { node: HOME }, 0);
     rebuild(&mut world);
     let mut records = Vec::new();
-    let mut note = |_, batch: &tiertrack_query::Batch| std::ops::ControlFlow::Continue(records.push(batch.clone()));
+    let mut note = |_, batch: &tiertrack_query::Batch| {
+        records.push(batch.clone());
+        std::ops::ControlFlow::Continue(())
+    };
     world.sites[0].disk().batches(-1, i64::MAX, &mut note).unwrap();
     let (whole, from_other) =
         (tiertrack_records::pack(&records).len() as u64, world.relays[1].process.as_ref().unwrap().traffic().other);
