@@ -36,6 +36,8 @@ pub(super) struct Judge<'a, L> {
     added: HashMap<&'a str, Added>,
     /// By the first number of each stay, the last late reading that it has added, and the one after that.
     late: HashMap<SensorNo, (Reading, Reading)>,
+    /// Once it is needed: the longest `for` of any rule, if the log has a gap.
+    rules_reach: Option<Option<Millis>>,
     pub draft: Draft,
 }
 
@@ -78,7 +80,16 @@ fn rejected(reason: Reason, why: impl Into<String>) -> Verdict {
 impl<'a, L: Log> Judge<'a, L> {
     pub fn new(depot: &'a Depot<L>, now: Now, origin: Origin) -> Self {
         let spread = Spread::new(&depot.numbering.layout);
-        Judge { depot, now, origin, spread, added: HashMap::new(), late: HashMap::new(), draft: Draft::default() }
+        Judge {
+            depot,
+            now,
+            origin,
+            spread,
+            added: HashMap::new(),
+            late: HashMap::new(),
+            rules_reach: None,
+            draft: Draft::default(),
+        }
     }
 
     /// Without a `number`, it goes under its sensor's present one.
@@ -188,6 +199,7 @@ impl<'a, L: Log> Judge<'a, L> {
         {
             return Ok(Position::Between(Some(before), after));
         }
+        self.fetch_for_rules(reading)?;
         let before = log.reading_before(stay, reading.time, Time::MAX);
         match before.and_then(|before| Ok((before, log.reading_after(stay, reading.time, Time::MAX)?))) {
             Ok((before, after)) => {
@@ -202,6 +214,18 @@ impl<'a, L: Log> Judge<'a, L> {
                 Ok(Position::Unknown(Doubt::Hole))
             }
         }
+    }
+
+    /// A run is followed only as far as a gap. So one within a rule's `for` of a late reading is fetched first, if that can be done.
+    fn fetch_for_rules(&mut self, Reading { sensor, time, .. }: Reading) -> io::Result<()> {
+        let (log, numbering) = (&self.depot.log, &self.depot.numbering);
+        let longest = || numbering.layout.monitors.iter().map(|it| it.terms.held_for).max();
+        if let Some(held_for) = *self.rules_reach.get_or_insert_with(|| longest().filter(|_| !log.gaps().is_empty()))
+            && let Err(error) = log.reading_before(numbering.relabels.stay(&sensor), time - held_for, Time::MAX)
+        {
+            self.draft.lacks = self.draft.lacks.max(Some(gap_in(&error, log).ok_or(error)?));
+        }
+        Ok(())
     }
 
     fn add(&mut self, name: &'a str, added @ Added { reading, position }: Added) -> Result<Verdict, IntakeError> {

@@ -1,7 +1,8 @@
 //! Paces the [`LookBack`] for new rules and `for` queries, between readings and reports.
 //!
 //! Most take milliseconds, so a report waits for the first few slices, and then covers the new rule at once. After that reports go
-//! on without it, and their cursors say so. Nothing of it is saved: whoever welcomes the depot names what is still owed.
+//! on with a [preview](tiertrack_query::Preview) of its excursions, and their cursors say so.
+//! Nothing of it is saved: whoever welcomes the depot names what is still owed.
 
 use std::io;
 use std::sync::Arc;
@@ -17,13 +18,16 @@ use super::session::Session;
 /// A new rule looks back a day, for runs that may have begun a day before that.
 const RULES_READ: Millis = 2 * 86_400_000;
 
+/// How long a report waits for a look back to tell which runs are excursions. With a beat, that leaves a depot fresh for 2.8 s more.
+const DECISION_WAIT: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// About how many readings are read in one step. It is at most twice as many, and those of one log time.
     pub slice: u64,
     /// The most passes over the log in one step. However little one returns, it may decode much of a segment to get there.
     pub passes: u32,
-    /// How many slices a report waits for.
+    /// How many slices a report waits for. Unless that is none, it also waits up to [`DECISION_WAIT`].
     pub before_report: u32,
     /// What is left to intake and the links between slices.
     pub rest: Duration,
@@ -48,6 +52,9 @@ pub(super) struct LookingBack {
 struct Job {
     look_back: LookBack,
     slices: u32,
+    began_at: Mono,
+    /// It cannot yet tell which runs are excursions, and its next slice will come soon enough to wait for.
+    is_awaited: bool,
     /// Of the session that it last worked for.
     numbering: Arc<Numbering>,
     cursor: Cursor,
@@ -64,9 +71,14 @@ impl LookingBack {
         self.job = None;
     }
 
+    pub fn so_far(&self) -> Option<&LookBack> {
+        self.job.as_ref().map(|job| &job.look_back)
+    }
+
     pub fn holds_report(&self, session: &Session) -> bool {
         let is_young = self.job.as_ref().map_or(0, |job| job.slices) < self.pace.before_report;
-        self.due_at(session).is_some() && is_young && !self.awaits_fetch
+        let is_awaited = self.pace.before_report > 0 && self.job.as_ref().is_some_and(|job| job.is_awaited);
+        self.due_at(session).is_some() && (is_young || is_awaited) && !self.awaits_fetch
     }
 
     /// `None` if there is nothing to do until the session has moved on.
@@ -106,20 +118,30 @@ impl<L: Log> Depot<L> {
         let (state, Some(session)) = (&mut self.looking_back, &mut self.session) else { return Ok(()) };
         // One that has barely begun makes way for one that takes in any newer rules too.
         let is_kept = |job: &Job| job.slices > state.pace.before_report && job.serves(session, &self.log);
-        state.job.take_if(|job| !Arc::ptr_eq(&job.numbering, &session.numbering) && !is_kept(job));
+        state.job.take_if(|job| !session.has_looked_back && !is_kept(job));
+        session.has_looked_back = true;
         let Some(first) = session.look_back_for else { return Ok(()) };
         if mono < *state.due_at.get_or_insert(mono + state.pace.rest) {
             return Ok(());
         }
         let (numbering, cursor) = (session.numbering.clone(), session.cursor);
-        let log = &self.log;
+        let (log, began_at) = (&self.log, state.job.as_ref().map_or(mono, |job| job.began_at));
         let outcome = (|| {
             let (look_back, slices, gaps) = match state.job.take() {
                 Some(job) => (job.look_back, job.slices, job.gaps),
                 None => (LookBack::new(log, &session.evaluator, &numbering.layout, first - 1)?, 0, self.log.gaps()),
             };
-            let mut job = Job { look_back, slices: slices + 1, numbering: numbering.clone(), cursor, gaps };
+            let mut job = Job {
+                look_back,
+                slices: slices + 1,
+                began_at,
+                is_awaited: false,
+                numbering: numbering.clone(),
+                cursor,
+                gaps,
+            };
             let is_done = work(&mut job.look_back, log, session, state.pace)?;
+            job.is_awaited = mono + state.pace.rest < began_at + DECISION_WAIT && !job.look_back.has_decided();
             state.job = (!is_done).then_some(job);
             Ok(())
         })();
@@ -138,7 +160,7 @@ fn work(look_back: &mut LookBack, log: &dyn Log, session: &mut Session, pace: Pa
     }
     let Some((evaluator, events)) = look_back.hand_over(log, &session.evaluator, &layout)? else { return Ok(false) };
     session.look_back_for = layout.first_to_look_back_for(*look_back.versions().end());
-    session.evaluator = evaluator;
+    (session.evaluator, session.preview) = (evaluator, None);
     session.found.extend(events);
     Ok(true)
 }

@@ -66,7 +66,7 @@ impl<L: Log> Depot<L> {
         let clock_error = self.clock.wall_error(now, is_timely, from.clock_error);
         let report = session.report(
             now.mono,
-            &self.log,
+            (&self.log, self.looking_back.so_far()),
             &self.archiver,
             (to, limit),
             (log_id, hole),

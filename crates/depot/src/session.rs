@@ -3,11 +3,14 @@
 //! A backlog is folded, not replayed: twenty minutes of readings cost one report of open values and one entry per ended
 //! window. A much longer one goes up in steps, each waiting for the hub, so that nobody's memory grows with the outage.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use tiertrack_query::{Allowance, Evaluator, ExcursionEvent, Facts, Log, MeasureNo, Step, Time, Version};
+use tiertrack_query::{
+    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Preview, Stage, Step, Time, Version,
+    as_repeatable,
+};
 
 use super::archive::Archiver;
 use super::drill_down::DrillDown;
@@ -44,6 +47,10 @@ pub(super) struct Session {
     pub look_back_for: Option<Version>,
     /// What looking back has found since the last report.
     pub found: Vec<ExcursionEvent>,
+    /// A look back that an earlier session began has been dropped, or found to serve this one.
+    pub has_looked_back: bool,
+    /// Of the rules that it has yet to look back for.
+    pub preview: Option<Preview>,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
@@ -97,6 +104,8 @@ impl Session {
             cursor,
             look_back_for: layout.first_to_look_back_for(cursor.looked_back()),
             found: Vec::new(),
+            has_looked_back: false,
+            preview: None,
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             loan: 0,
@@ -255,11 +264,48 @@ impl Session {
         Ok(())
     }
 
+    /// What is to be reported of the evaluator's events since `old`, and of looking back.
+    fn events(
+        &mut self,
+        log: &dyn Log,
+        (old, facts): (Cursor, &Facts),
+        look_back: Option<&LookBack>,
+        mut own: Vec<ExcursionEvent>,
+    ) -> io::Result<Vec<ExcursionEvent>> {
+        let (layout, mut found) = (&self.numbering.layout, std::mem::take(&mut self.found));
+        if let Some(preview) = &mut self.preview {
+            found.extend(preview.advance(log, look_back, self.evaluator.time())?);
+        }
+        let ended = BTreeMap::from_iter(
+            layout.monitors.iter().filter(|it| it.terms.ended.is_some()).map(|it| (it.rule, it.terms)),
+        );
+        // A step stops where a rule ends, but a look back goes on to the present.
+        let is_in_time = |event: &ExcursionEvent| {
+            let terms = ended.get(&event.rule).filter(|it| old.looking_back.is_some_and(|to| it.born > to));
+            terms.and_then(|it| facts.heard_at(it.ended?)).is_none_or(|at| event.at <= at)
+        };
+        let is_due = |event: &ExcursionEvent| {
+            // A period can confirm a run with no new reading, and so even after its sensor has been retired. The root cuts a run there.
+            let fleet = facts.fleet_at(event.at).map_or(layout.fleet, |it| it.min(layout.fleet));
+            let (owner, last) = self.evaluator.owner_of(layout, event);
+            let is_over = layout.is_over(owner, fleet, event.at)
+                && (last < Some(event.at) || matches!(event.stage, Stage::Cut(_)));
+            !is_over && is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
+        };
+        [&mut found, &mut own].into_iter().for_each(|events| events.retain(is_due));
+        if old.looking_back.is_some() {
+            found = as_repeatable(found, |event| (event.rule, self.evaluator.owner_of(layout, event).0));
+        }
+        let at_root =
+            |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
+        Ok(found.into_iter().chain(own).filter_map(at_root).collect())
+    }
+
     /// Moves towards `to`, but not past `limit`.
     pub fn report(
         &mut self,
         mono: Mono,
-        log: &dyn Log,
+        (log, look_back): (&dyn Log, Option<&LookBack>),
         archiver: &Archiver,
         (to, limit): (Time, Time),
         (log_id, hole): (LogId, Option<(Time, Time)>),
@@ -267,7 +313,10 @@ impl Session {
     ) -> io::Result<DepotReport> {
         let layout = self.numbering.layout.clone();
         let (old, measures) = (self.cursor, &layout.measures);
-        let events = [std::mem::take(&mut self.found), self.evaluator.events_of_new_fleet(old.fleet)].concat();
+        let events = self.evaluator.events_of_new_fleet(old.fleet);
+        if let Some(first) = self.look_back_for {
+            self.preview.get_or_insert_with(|| Preview::new(&self.evaluator, &layout, first - 1));
+        }
         let mut entries = Default::default();
         if self.numbering.layout.version > old.version {
             entries = self.evaluator.backfill(log, old.version)?;
@@ -322,20 +371,8 @@ impl Session {
         };
         self.cursor.archival = archiver.archival(self.cursor);
 
-        // A period can confirm a run with no new reading, and so even after its sensor has been retired. But restored roots may
-        // know of a retirement that this disk had not heard of, so a sensor is not over before its last reading.
+        let excursions = self.events(log, (old, facts), look_back, [events, step.excursions].concat())?;
         let layout = &self.numbering.layout;
-        let over =
-            BTreeSet::from_iter(layout.monitors.iter().filter(|it| old.is_past_end_of(it.terms)).map(|it| it.rule));
-        let excursions =
-            events.into_iter().chain(step.excursions).filter(|it| !over.contains(&it.rule)).filter_map(|event| {
-                let (owner, last) = self.evaluator.owner_of(&event);
-                let is_over = layout.is_over(owner, fleet_at(event.at), event.at)
-                    && (last < Some(event.at) || matches!(event.stage, tiertrack_query::Stage::Cut(_)));
-                let sensor = self.numbering.at_root(event.sensor).filter(|_| !is_over)?;
-                Some(ExcursionEvent { sensor, ..event })
-            });
-        let excursions = excursions.collect();
 
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);

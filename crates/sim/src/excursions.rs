@@ -43,6 +43,8 @@ struct Run {
     /// Whether its value has stood for long enough, for a sensor that has a period. `None` if that turns on just when the
     /// depot heard of a retirement.
     has_stood: Option<bool>,
+    /// A break came before its depot had looked back, so it stays as it was listed then, if it was.
+    was_previewed: bool,
 }
 
 /// One rule at one depot.
@@ -235,8 +237,8 @@ impl Excursions {
         for (_, (_, listed)) in
             others.filter(|(other, (ruling, _))| *other != no && ruling.name == self.rulings[no].name)
         {
-            for (&(sensor, start), &shown) in listed {
-                twins.entry((entry.first_of_stay(sensor), start)).or_default().push(shown);
+            for (&(sensor, _), &shown) in listed {
+                twins.entry((entry.first_of_stay(sensor), shown.start)).or_default().push(shown);
             }
         }
         twins
@@ -300,14 +302,11 @@ impl Ruling {
             let mut own = monitors.iter().filter(|monitor| monitor.rule == id).peekable();
             trail.is_dropped = own.peek().is_none();
             let cursor = state.cursor(depot as DepotId);
-            let terms = RuleTerms { born: self.born, ended: Some(ended), ..RuleTerms::default() };
+            let terms = RuleTerms { ended: Some(ended), ..RuleTerms::default() };
             if !trail.is_dropped {
                 let until =
                     cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to, end.cursors_reported));
-                // A depot that is still looking back for a rule lists nothing under it, so that is how far it trails.
-                if !(cursor.looked_back() + 1..=cursor.version).contains(&self.born) && !trail.is_looking_back {
-                    end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;
-                }
+                end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;
                 if let Some(until) = until {
                     end.check_place(truth, until, own.any(|monitor| monitor.is_periodic))?;
                 }

@@ -13,18 +13,11 @@ pub struct ExpectedFailure {
     pub issue: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    ExpectedFailure {
-        seed: 1098,
-        kind: "a depot is stale too soon",
-        issue: "known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment",
-    },
-    ExpectedFailure {
-        seed: 1199,
-        kind: "an excursion is listed that did not happen",
-        issue: "known_issue_a_rule_that_ends_while_its_depot_looks_back_lasts_until_that_is_done",
-    },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[ExpectedFailure {
+    seed: 1098,
+    kind: "a depot is stale too soon",
+    issue: "known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment",
+}];
 
 /// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
 pub fn set_aside(table: &[ExpectedFailure], seed: u64, violations: &mut Vec<(u64, Violation)>) -> Vec<&'static str> {

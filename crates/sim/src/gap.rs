@@ -10,8 +10,8 @@ pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
-    /// A depot was covered past what confirms an excursion, and had yet to look back for its rule:
-    /// `known_issue_a_depot_that_looks_back_is_covered_past_an_excursion_that_is_not_listed`
+    /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
+    /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// a limit that docs/api.md states, and that `a_link_that_is_always_slow_errs_towards_stale` shows

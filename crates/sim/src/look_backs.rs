@@ -85,7 +85,7 @@ mod tests {
         }
         world.run_for(40_000).unwrap();
         let record = world.control.state.excursions();
-        record.newest_first(None, false).map(|(id, it)| (id.start - EPOCH, it.is_cut)).collect()
+        record.newest_first(None, false).map(|(id, it)| (it.start(id) - EPOCH, it.is_cut)).collect()
     }
 
     #[test]
@@ -127,16 +127,18 @@ mod tests {
 
     /// The runs have lasted ten minutes, and readings of them after the rule's start are covered.
     #[test]
-    #[should_panic(expected = "an excursion is covered and not listed")]
-    fn known_issue_a_depot_that_looks_back_is_covered_past_an_excursion_that_is_not_listed() {
-        let world = looking_back();
+    fn an_excursion_is_listed_before_its_start_is_found_and_keeps_its_id() {
+        let mut world = looking_back();
         assert!(world.shown.0.sources[0].covered_to > Some(EPOCH + 602_000));
-        assert!(world.control.state.excursions().open().count() > 0, "an excursion is covered and not listed");
+        let open = Vec::from_iter(world.control.state.excursions().open());
+        assert!(!open.is_empty(), "an excursion is covered and not listed");
+        world.run_for(60_000).unwrap();
+        assert!(world.control.state.excursions().open().eq(open));
+        assert!(finish(world).iter().all(|&(start, _)| start < 10_000));
     }
 
     #[test]
-    #[should_panic(expected = "an excursion is missing")]
-    fn known_issue_a_disk_that_is_lost_while_its_depot_looks_back_takes_the_new_rules_excursions() {
+    fn a_disk_that_is_lost_while_its_depot_looks_back_takes_no_excursion() {
         let mut world = looking_back();
         world.act(Action::Wipe { depot: 0 }).unwrap();
         world.act(Action::Start { node: Node::Depot(0) }).unwrap();

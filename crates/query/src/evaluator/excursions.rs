@@ -9,6 +9,7 @@
 //! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
 
 mod late;
+mod preview;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
 use super::chains::STRETCH;
 use super::past_gap;
@@ -104,7 +106,7 @@ struct Run {
 }
 
 /// One sensor under one rule.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Track {
     /// The last of the numbers that its runs go on through, and the others.
     sensor: SensorNo,
@@ -118,6 +120,9 @@ struct Track {
     run: Option<Run>,
     /// The log no longer shows whether the root has an open excursion, so the next reading that fails is reported anyway.
     is_in_doubt: bool,
+    /// Nothing has ended or moved its run since it was made.
+    #[serde(skip)]
+    is_unbroken: bool,
 }
 
 /// The runs in progress at one log time.
@@ -247,12 +252,6 @@ impl ExcursionFinder {
         Ok(read)
     }
 
-    /// The last number that a sensor's runs under a rule go on through.
-    pub(super) fn last_number(&self, rule: RuleId, sensor: SensorNo) -> SensorNo {
-        let mut tracks = self.places_in_stay(sensor).into_iter().map(|place| &self.tracks[place]);
-        tracks.find(|it| self.monitors[it.monitor].rule == rule && it.follows(sensor)).map_or(sensor, |it| it.sensor)
-    }
-
     /// Confirms once more each open excursion that a change of fleet may have made one: those of sensors that have a period,
     /// and of those that are `new`. The root ignores any that it has.
     pub(super) fn repeat_open(&self, is_new: impl Fn(SensorNo) -> bool) -> Vec<ExcursionEvent> {
@@ -310,7 +309,7 @@ impl ExcursionFinder {
                 let mut joined = relabels.stay(no).split(|other| other != no && !relabelled.contains(other));
                 if let Some([earlier @ .., _]) = joined.find(|numbers| numbers.last() == Some(no)) {
                     let earlier = earlier.to_vec();
-                    tracks.push(Track { sensor, earlier, logged_as: None, monitor, run: None, is_in_doubt: false });
+                    tracks.push(Track { sensor, earlier, monitor, is_unbroken: true, ..Track::default() });
                 }
             }
         }
@@ -431,7 +430,7 @@ impl Track {
         if self.may_be_open(monitor, at) {
             self.emit(monitor, at, stage, events);
         }
-        (self.run, self.is_in_doubt) = (None, false);
+        (self.run, self.is_in_doubt, self.is_unbroken) = (None, false, false);
     }
 
     /// Confirms the run if it is due, given that nothing logged by `time` has ended it.
@@ -484,7 +483,7 @@ mod tests {
         let at = |time| Logged { logged_at: time, time, value: 1 };
         for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
             let run = Some(Run::of(at(last)));
-            let mut track = Track { sensor: 0, earlier: Vec::new(), logged_as: None, monitor: 0, run, is_in_doubt };
+            let mut track = Track { run, is_in_doubt, ..Track::default() };
             let mut events = Events::default();
             track.add(&monitor, Numbered { sensor: 0, logged: at(60_000) }, None, &mut events);
             assert_eq!(Vec::from_iter(events.list.iter().map(|event| event.stage)), [Stage::Cut(last)]);

@@ -62,9 +62,9 @@ pub struct LookBack {
     /// Of the queries. Until `latest_search` is done, its `latest` is not yet known.
     queries: Evaluator,
     latest_search: Option<LatestSearch>,
-    /// Likewise of the rules.
-    rules: ExcursionFinder,
-    run_search: Option<RunSearch>,
+    /// Of the rules, once `run_search` is done.
+    rules: Option<ExcursionFinder>,
+    pub(super) run_search: RunSearch,
     events: Events,
 }
 
@@ -83,8 +83,8 @@ impl LookBack {
             layout: layout.clone(),
             queries: Evaluator { plan, windows, finder, ..present.clone() },
             latest_search: Some(latest_search),
-            rules: ExcursionFinder::default(),
-            run_search: Some(run_search),
+            rules: None,
+            run_search,
             events: Events::default(),
         })
     }
@@ -93,12 +93,16 @@ impl LookBack {
         &self.versions
     }
 
+    /// Whether it has read far enough for a [`Preview`](super::Preview) to miss no excursion.
+    pub fn has_decided(&self) -> bool {
+        self.run_search.has_decided()
+    }
+
     /// Whether it has nothing to do until the depot's evaluator is past `time`.
     pub fn has_reached(&self, layout: &Arc<Layout>, time: Time) -> bool {
         self.latest_search.is_none()
-            && self.run_search.is_none()
             && Arc::ptr_eq(&self.layout, layout)
-            && self.queries.time.min(self.rules.time()) >= time
+            && self.rules.as_ref().is_some_and(|rules| self.queries.time.min(rules.time()) >= time)
     }
 
     /// Works towards `time` in one pass over about `aim` readings, and returns how many it read. After an error it must be dropped.
@@ -106,20 +110,20 @@ impl LookBack {
         if let Some(search) = self.latest_search.take_if(|search| search.is_done()) {
             self.queries.latest = search.finish()?;
         }
-        if let Some(search) = self.run_search.take_if(|search| search.is_done()) {
-            self.rules = search.finish();
+        if self.rules.is_none() && self.run_search.is_done() {
+            self.rules = Some(self.run_search.clone().finish());
         }
+        // Rules come first, since they page.
+        let Some(finder) = &mut self.rules else { return self.run_search.step(log, aim) };
         if let Some(search) = &mut self.latest_search {
             return search.step(log, &self.queries.plan, aim);
-        } else if let Some(search) = &mut self.run_search {
-            return search.step(log, aim);
         }
         if !Arc::ptr_eq(&self.layout, layout) {
             // It has not passed the change, so a sensor that is new has no past to read.
             let (queries, monitors) = layout.part(&self.versions);
             self.queries = self.queries.under(log, &queries)?;
             let rules = (&monitors[..], &self.queries.plan.relabels);
-            self.rules = ExcursionFinder::at(log, rules, self.floor, self.rules.time(), &[&self.rules])?;
+            *finder = ExcursionFinder::at(log, rules, self.floor, finder.time(), &[finder])?;
             self.layout = layout.clone();
         }
         if self.queries.plan.watches.is_empty() {
@@ -128,7 +132,7 @@ impl LookBack {
         if self.queries.time < time {
             return Ok(self.queries.advance(log, time, usize::MAX, aim)?.counted);
         }
-        self.rules.advance(log, self.floor, time, aim, &mut self.events)
+        finder.advance(log, self.floor, time, aim, &mut self.events)
     }
 
     /// If it is just where `present` is: that evaluator with all of `layout` up to the last of its versions, and the events that
@@ -139,11 +143,12 @@ impl LookBack {
         present: &Evaluator,
         layout: &Arc<Layout>,
     ) -> io::Result<Option<(Evaluator, Vec<ExcursionEvent>)>> {
-        if !self.has_reached(layout, present.time) || self.queries.time.max(self.rules.time()) > present.time {
+        let Some(finder) = &self.rules else { return Ok(None) };
+        if !self.has_reached(layout, present.time) || self.queries.time.max(finder.time()) > present.time {
             return Ok(None);
         }
         let layout = layout.looked_back_to(*self.versions.end());
-        let helper = Evaluator { finder: self.rules.clone(), ..self.queries.clone() };
+        let helper = Evaluator { finder: finder.clone(), ..self.queries.clone() };
         let rules = layout.rules();
         let events = self.events.iter().filter(|event| rules.contains(&event.rule)).copied().collect();
         Ok(Some((present.under_with(log, &layout, &[present, &helper])?, events)))

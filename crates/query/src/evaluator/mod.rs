@@ -21,7 +21,9 @@ use std::sync::Arc;
 
 pub use self::chains::STRETCH;
 use self::chains::last_late;
-pub use self::excursions::{CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, RunEnd, Stage};
+pub use self::excursions::{
+    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Preview, RunEnd, Stage, as_repeatable,
+};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 use self::plan::Plan;
@@ -143,11 +145,18 @@ impl Evaluator {
         if layout.fleet > fleet { self.finder.repeat_open(is_new) } else { Vec::new() }
     }
 
-    /// The number whose retirement ends an event's run, and when that sensor last logged a reading under any labels.
-    pub fn owner_of(&self, event: &ExcursionEvent) -> (SensorNo, Option<Time>) {
+    /// The number whose retirement ends an event's run under `layout`, and when that sensor last logged a reading under any labels.
+    pub fn owner_of(&self, layout: &Layout, event: &ExcursionEvent) -> (SensorNo, Option<Time>) {
         let newest = self.plan.relabels.newest(event.sensor, &self.latest.last).map(|it| it.logged_at);
         let late = last_late(self.plan.relabels.stay(&event.sensor), &self.latest.late);
-        (self.finder.last_number(event.rule, event.sensor), newest.max(late))
+        let later = self.plan.relabels.stay(&event.sensor).iter().skip_while(|&&no| no != event.sensor).skip(1);
+        let goes_on = |no: &&SensorNo| {
+            layout
+                .monitors
+                .iter()
+                .any(|it| it.rule == event.rule && it.sensors.contains(&event.sensor) && it.sensors.contains(no))
+        };
+        (*later.take_while(goes_on).last().unwrap_or(&event.sensor), newest.max(late))
     }
 
     /// Moves on to `to`, which is later than [`Evaluator::time`]. It stops short, though always later than it was and

@@ -7,23 +7,25 @@
 mod acknowledgements;
 #[cfg(test)]
 mod any_order_tests;
+mod cuts;
+mod events;
 mod merging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, Relabels, RuleId, RuleTerms, RunEnd,
-    Sensor, SensorNo, Shared, Stage, Time, Version,
+    DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, Relabels, RuleId, RuleTerms, SensorNo,
+    Shared, Time, Version,
 };
 
 pub use self::acknowledgements::Acknowledgement;
-use self::merging::{BySensor, Run};
+use self::merging::BySensor;
 use super::fair_shares::Excess;
-use super::overlaps::{EndedRepeat, Repeat};
+use super::overlaps::Repeat;
 use super::paging::Outbox;
 use crate::State;
 use tiertrack_protocol::Cursor;
@@ -101,7 +103,7 @@ pub struct ExcursionRecord {
     widened: Shared<BTreeSet<ListPlace>>,
     /// It is made when it is first needed.
     #[serde(skip)]
-    by_sensor: Option<BySensor>,
+    by_sensor: OnceLock<BySensor>,
 }
 
 impl ExcursionRecord {
@@ -174,14 +176,14 @@ impl ExcursionRecord {
         page.excursions.insert(id, excursion);
         page.unacknowledged += 1;
         self.open.insert((id.depot, id.sensor, id.rule), id.start);
-        self.by_sensor.iter_mut().for_each(|index| index.insert(id));
+        self.by_sensor.get_mut().into_iter().for_each(|index| index.insert(id));
         self.count += 1;
     }
 
     fn end(&mut self, id: ExcursionId, end: Time, is_cut: bool, now: Time) {
         let excursion = self.amend(id);
         // A reading may be dated a minute ahead of whatever cuts its run.
-        (excursion.end, excursion.is_cut) = (Some(end.max(id.start)), is_cut);
+        (excursion.end, excursion.is_cut) = (Some(end.max(excursion.start(id))), is_cut);
         self.open.remove(&(id.depot, id.sensor, id.rule));
         self.outbox.ended(id, now);
     }
@@ -193,7 +195,7 @@ impl ExcursionRecord {
         for id in Vec::from_iter(oldest.filter(|(_, it)| it.end.is_some()).map(|(&id, _)| id)) {
             let place = self.place_of(id);
             self.widened.remove(&place);
-            self.by_sensor.iter_mut().for_each(|index| index.remove(id));
+            self.by_sensor.get_mut().into_iter().for_each(|index| index.remove(id));
             let page = self.page(id);
             page.unacknowledged -=
                 usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledgements.is_empty()));
@@ -235,147 +237,6 @@ impl State {
             self.cut_as_of_report(report, events);
         }
         self.note_retirements_shown(depot, before);
-    }
-
-    fn cut_as_of_report(&mut self, report @ Report { depot, before, relabels }: Report, events: &[ExcursionEvent]) {
-        let cut_at = |id| Some((id, self.retirement_under_new_rule(self.under_last_number(id, relabels), before)?));
-        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
-            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
-        }
-        self.cut_outlasting(report, events);
-        self.cut_overtaken(depot, relabels);
-    }
-
-    /// The numbers that a sensor's runs under a rule go on through.
-    fn run_numbers<'a>(&self, id: &'a ExcursionId, relabels: &'a Relabels) -> &'a [SensorNo] {
-        let rule = self.catalog.rules.get(id.rule);
-        rule.map_or(std::slice::from_ref(&id.sensor), |it| {
-            self.catalog.run_numbers(it, (id.depot, relabels), &id.sensor)
-        })
-    }
-
-    /// A run lasts for as long as the last of those.
-    fn under_last_number(&self, id: ExcursionId, relabels: &Relabels) -> ExcursionId {
-        ExcursionId { sensor: *self.run_numbers(&id, relabels).last().unwrap_or(&id.sensor), ..id }
-    }
-
-    fn note_retirements_shown(&mut self, depot: DepotId, before: Cursor) {
-        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
-        if cursor.fleet > before.fleet {
-            let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
-            for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
-                self.excursions.retired_at.insert((depot, no), cursor.time);
-            }
-        }
-    }
-
-    /// Where a run ends, if its depot was looking back for its rule at `before`, and has shown its sensor's retirement on this disk.
-    fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
-        self.catalog
-            .rules
-            .get(id.rule)
-            .filter(|it| (before.looked_back() + 1..=before.version).contains(&it.terms.born))?;
-        self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| Some(at) > before.broke_at)
-    }
-
-    /// Where a run ends, if its depot is covered past the end of its rule. That is when the rule was changed, unless the run became an
-    /// excursion only afterwards, before the depot heard.
-    fn cut_by_rule(&self, id: ExcursionId) -> Option<Time> {
-        let cursor = self.cursor(id.depot);
-        let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(cursor.time) };
-        rule.ended_at.filter(|_| cursor.is_past_end_of(rule.terms)).map(|at| at.max(id.start + rule.terms.held_for))
-    }
-
-    /// Where a run ends, if its depot is covered past the end of its rule or of its sensor.
-    pub(super) fn cut_at(&self, id: ExcursionId, relabels: &Relabels) -> Option<Time> {
-        let id = self.under_last_number(id, relabels);
-        let (cursor, entry) = (self.cursor(id.depot), &self.catalog.depots[id.depot as usize]);
-        let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
-        let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
-        self.cut_by_rule(id).into_iter().chain(ended.or(is_retired.then_some(cursor.time))).min()
-    }
-
-    /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
-    /// any retirement, and not where another disk heard of that.
-    fn cut_outlasting(&mut self, Report { depot, relabels, .. }: Report, events: &[ExcursionEvent]) {
-        let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
-        for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
-            let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
-            let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
-            if self.under_last_number(id, relabels) != id {
-                continue;
-            }
-            let end = self.cut_by_rule(id).map_or(time, |end| end.min(time));
-            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
-        }
-    }
-
-    fn cut_overtaken(&mut self, depot: DepotId, relabels: &Relabels) {
-        let cut_at = |id: ExcursionId| Some((id, self.cut_at(id, relabels)?));
-        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
-            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
-        }
-    }
-
-    fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
-        let Report { depot, before, relabels } = report;
-        let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
-        let Some(rule) = self.catalog.rules.get(rule_id) else { return };
-        // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = before.is_past_end_of(rule.terms);
-        let entry = &self.catalog.depots[depot as usize];
-        let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
-        let (numbers, last) = (self.run_numbers(&id, relabels), self.under_last_number(id, relabels));
-        let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
-        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
-        let is_news = at > before.time;
-        let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
-        let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
-        if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
-            return;
-        }
-        let found = match stage {
-            Stage::Confirmed(start) => Some((start, RunEnd::Open)),
-            Stage::Found { start, end: RunEnd::Open } if is_retired => {
-                Some((start, RunEnd::Cut(self.excursions.retired_at.get(&(depot, last.sensor)).map_or(at, |&it| it))))
-            }
-            Stage::Found { start, end } => Some((start, end)),
-            _ => None,
-        };
-        let run = found.zip(extremes).map(|((start, end), extremes)| Run {
-            id: ExcursionId { start, ..id },
-            numbers,
-            end,
-            extremes,
-        });
-        if self.follow_repeat((depot, numbers), event, run.map_or(Time::MAX, Run::limit), ended_repeats) {
-            return;
-        }
-        let open_as = |&sensor: &SensorNo| {
-            Some(ExcursionId { start: *self.excursions.open.get(&(depot, sensor, rule_id))?, sensor, ..id })
-        };
-        let open = numbers.iter().find_map(open_as);
-        if let Some(run) = run {
-            // A run that readings in order confirm has only just become long enough, so it holds no other excursion.
-            let is_found = matches!(stage, Stage::Found { .. });
-            let mut overlapped =
-                self.excursions.overlapping(run, if is_found { run.limit() } else { run.id.start + 1 });
-            overlapped.extend(open.filter(|id| !is_found && !overlapped.contains(id)));
-            self.excursions.cut_around(run, relabels.stay(&sensor));
-            match (self.merge_run(run, &overlapped), run.ending()) {
-                (true, _) => {}
-                (false, None) => self.list_or_hold(run.id, run.extremes),
-                (false, Some((end, is_cut))) => {
-                    self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))
-                }
-            }
-        } else if let Some(id) = open {
-            let excursion = self.excursions.amend(id);
-            excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
-            if let Stage::Ended(end) | Stage::Cut(end) = stage {
-                self.excursions.end(id, end, stage == Stage::Cut(end), self.ticked_at.unwrap_or(at));
-            }
-        }
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.

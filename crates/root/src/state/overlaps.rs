@@ -25,6 +25,10 @@ impl Repeat {
     pub fn new(start: Time, extremes: Extremes) -> Repeat {
         Repeat { start, extremes, widened_to: None }
     }
+
+    fn place(self, id: ExcursionId) -> ExcursionId {
+        ExcursionId { start: self.widened_to.unwrap_or(id.start), ..id }
+    }
 }
 
 /// One that has ended in the report in hand, with its end and whether that was a cut.
@@ -64,7 +68,14 @@ impl State {
             .namesakes(id)
             .flat_map(|id| self.excursions.of_same_run(id).chain(self.excursions.widened_to(id)))
             .filter(|(other, _)| Some(&self.excursions.rule(other.rule).name) == name);
-        twins.map(|(_, twin)| twin.end.map(|end| (end, twin.is_cut))).collect()
+        // Until its depot has looked back, a run may have begun sooner than it says.
+        let unfinished =
+            self.catalog.rules.get(id.rule).filter(|it| it.terms.born > self.cursor(id.depot).looked_back());
+        let around = unfinished
+            .into_iter()
+            .flat_map(|rule| self.namesakes(id).flat_map(|id| self.excursions.around(id, &rule.name)));
+        let twins = twins.map(|it| it.1).chain(around.filter_map(|id| self.excursions.get(id)));
+        twins.map(|twin| twin.end.map(|end| (end, twin.is_cut))).collect()
     }
 
     /// Takes a run that has just been confirmed. [`State::review_repeats`] must follow.
@@ -104,7 +115,7 @@ impl State {
 
     /// Lists a run that is over, unless it is listed just so under another rule of its name.
     pub(super) fn list_unless_repeat(&mut self, (id, repeat, end, is_cut): EndedRepeat) {
-        if !self.ends_of_twins(id).contains(&Some((end, is_cut))) {
+        if !self.ends_of_twins(repeat.place(id)).contains(&Some((end, is_cut))) {
             self.list_ended_excursion(id, repeat, end, is_cut);
         }
     }
@@ -113,8 +124,8 @@ impl State {
     pub(super) fn review_repeats(&mut self, (depot, relabels): (DepotId, &Relabels), ended: Vec<EndedRepeat>) {
         ended.into_iter().for_each(|repeat| self.list_unless_repeat(repeat));
         for (id, repeat) in self.excursions.take_repeats(depot) {
-            let twins = self.ends_of_twins(id);
-            match self.cut_at(id, relabels) {
+            let twins = self.ends_of_twins(repeat.place(id));
+            match self.cut_at(repeat.place(id), relabels) {
                 None if twins.contains(&None) => self.excursions.hold(id, repeat),
                 None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.

@@ -75,7 +75,7 @@ impl Ruling {
             let (broke_at, _) = truth.breaks[truth.breaks.len() - 1];
             cut_all(&mut trail, broke_at);
             if trail.is_looking_back {
-                trail.ended.clear();
+                trail.ended.iter_mut().for_each(|run| run.was_previewed = true);
             }
             let gone = truth.facts.partition_point(|fact| fact.logged.logged_at <= broke_at);
             let unseen = &truth.facts[std::mem::replace(&mut trail.facts, gone).min(gone)..gone];
@@ -123,6 +123,7 @@ impl Ruling {
                         end: None,
                         rule_ended_at: None,
                         has_stood: Some(false),
+                        was_previewed: false,
                     };
                     trail.running.entry(sensor).or_insert(run).readings.push(logged);
                 } else if let Some(run) = trail.running.get_mut(&sensor) {

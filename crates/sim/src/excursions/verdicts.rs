@@ -22,10 +22,7 @@ impl Ruling {
         let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
         let sensors = self.spells(entry);
         if trail.is_looking_back {
-            ensure!(listed.is_empty(), "an excursion is listed before its depot has looked back");
-            let is_due = |(&sensor, run): (&usize, &Run)| self.is_excursion(run, &sensors[sensor]) == Some(true);
-            gaps.extend((!trail.ended.is_empty() || trail.running.iter().any(is_due)).then_some(Gap::ListedLate));
-            return Ok(());
+            return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
         let disordered = self.judge_disorder(depot, &mut listed, twins, scene)?;
@@ -33,7 +30,7 @@ impl Ruling {
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
         let count = listed.len();
-        let mut listed = Listing::from_iter(listed.into_iter().map(|(id, it)| (by_spell(id), it)));
+        let mut listed = Listing::from_iter(listed.into_iter().map(|(id, it)| (by_spell((id.0, it.start)), it)));
         ensure!(listed.len() == count, "an excursion is listed twice: under two numbers, among {listed:?}");
         let (trail, truth) = (&self.trails[depot], &scene.truths[depot]);
         for run in trail.ended.iter().chain(trail.running.values()) {
@@ -42,6 +39,48 @@ impl Ruling {
             if !disordered.contains(&(entry.first_of_stay(sensor), breaks)) {
                 let spell = self.spell_of(entry, sensor);
                 self.compare(depot, (run, spell, &sensors[spell]), &mut listed, twins, scene, tally)?;
+            }
+        }
+        ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
+        Ok(())
+    }
+
+    /// While a depot looks back, an excursion may be listed from any of its readings. One that is not listed is excused only if it takes
+    /// readings from before the rule to show it. All is judged in full once the depot has finished.
+    fn judge_preview(
+        &self,
+        depot: usize,
+        (mut listed, twins): (Listing, &Twins),
+        scene: &Scene,
+        gaps: &mut Gaps,
+    ) -> Result<()> {
+        let (trail, entry) = (&self.trails[depot], &scene.roster.depots[depot]);
+        let (sensors, stays) = (self.spells(entry), &scene.truths[depot].stays);
+        let came_in_order = |no| stays.iter().all(|it| it.came_in_order || it.first_number != entry.first_of_stay(no));
+        listed.retain(|id, _| came_in_order(id.0));
+        for run in trail.ended.iter().chain(trail.running.values()) {
+            let (first, last) = (run.readings[0].reading, run.readings[run.readings.len() - 1].reading);
+            let (spell, stay) = (self.spell_of(entry, first.sensor.into()), entry.first_of_stay(first.sensor.into()));
+            let verdict = self.is_excursion(run, &sensors[spell]);
+            if verdict == Some(false) || !came_in_order(spell) {
+                continue;
+            }
+            let own = listed.extract_if(.., |id, _| {
+                self.spell_of(entry, id.0) == spell && (first.time..=last.time).contains(&id.1)
+            });
+            let count = own.count();
+            ensure!(count <= 1, "an excursion is listed twice: from {first:?}, while its depot looks back");
+            if count == 0
+                && verdict.is_some()
+                && twins
+                    .range((stay, 0)..=(stay, last.time))
+                    .flat_map(|it| it.1)
+                    .all(|it| it.end.is_some_and(|end| end <= first.time))
+            {
+                let newer = run.readings.iter().find(|it| Some(it.logged_at) > self.since);
+                let is_plain = newer.is_some_and(|it| last.time - it.reading.time >= self.rule.held_for);
+                ensure!(!is_plain, "an excursion is missing: from {first:?}, while its depot looks back");
+                gaps.insert(Gap::ListedLate);
             }
         }
         ensure!(listed.is_empty(), "an excursion is listed that did not happen: {:?}", listed.first_key_value());
@@ -119,7 +158,8 @@ impl Ruling {
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
         let a_day_back = last_before.map(|it| it.reading.time - DAY);
         let old = run.readings.partition_point(|it| Some(it.reading.time) <= a_day_back);
-        let starts = run.readings.iter().take(if is_trimmed { usize::MAX } else { old.max(1) }).enumerate();
+        let starts =
+            run.readings.iter().take(if is_trimmed || run.was_previewed { usize::MAX } else { old.max(1) }).enumerate();
         let twins = Vec::from_iter(
             starts
                 .clone()
@@ -144,7 +184,7 @@ impl Ruling {
             let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.trimmed_to);
             let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
             let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
-            let is_due = verdict.is_some() && !(is_trimmed && length < self.rule.held_for);
+            let is_due = verdict.is_some() && !run.was_previewed && !(is_trimmed && length < self.rule.held_for);
             ensure!(!is_due || trail.was_left_out, "an excursion is missing: from {first:?} to {:?}", run.end);
             tally[2] += 1;
             return Ok(());

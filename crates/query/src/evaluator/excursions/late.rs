@@ -117,7 +117,7 @@ impl Track {
         let (old, now) = (self.clone(), series.logged_by);
         let Some(newest) = unless_gone(series.before(Time::MAX))?.flatten() else { return Ok(()) };
         let mut next = Some(newest);
-        self.run = None;
+        (self.run, self.is_unbroken) = (None, false);
         while let Some(reading) = next {
             let before = unless_gone(series.before(reading.time))?;
             let goes_on = self.extend_back(monitor, reading, before.map(|it| it.map(|it| it.logged)), now, false);

@@ -8,7 +8,7 @@ use crate::{Floor, LONGEST_FOR, Log, Logged, Monitor, Numbered, Relabels, Time, 
 
 #[derive(Clone, Debug)]
 pub(in crate::evaluator) struct RunSearch {
-    finder: ExcursionFinder,
+    pub(super) finder: ExcursionFinder,
     /// The root has had no events from these tracks, so their runs have yet to be confirmed, however long they are.
     is_new: bool,
     /// By place among the tracks, for those that are searched for.
@@ -70,6 +70,24 @@ impl RunSearch {
 
     pub fn is_done(&self) -> bool {
         self.chains.is_done()
+    }
+
+    /// What it has found of the run of a track like this, and whether that is all of it.
+    pub(super) fn run_so_far(&self, monitor: &Monitor, like: &Track) -> Option<(Run, bool)> {
+        let is_like = |&place: &usize| self.finder.monitors[self.finder.tracks[place].monitor].rule == monitor.rule;
+        let place =
+            like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.places_of(no)).find(is_like)?;
+        Some((self.finder.tracks[place].run?, self.is_done() || self.progress[place].is_some_and(|it| it.is_done)))
+    }
+
+    /// Whether it has read far enough to tell which runs are excursions, though perhaps not where they began.
+    pub fn has_decided(&self) -> bool {
+        let is_short = |it: &Track| {
+            it.run.is_some_and(|run| run.last.time - run.first.time < self.finder.monitors[it.monitor].terms.held_for)
+        };
+        let mut unfinished =
+            self.finder.tracks.iter().zip(&self.progress).filter(|it| it.1.is_some_and(|it| !it.is_done));
+        self.is_done() || !unfinished.any(|(track, _)| is_short(track))
     }
 
     /// As [`Chains::follow`].

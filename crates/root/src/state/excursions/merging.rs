@@ -57,19 +57,28 @@ impl Excursion {
     }
 
     fn limit(&self, id: ExcursionId) -> Time {
-        self.end.map_or(Time::MAX, |end| end.max(id.start + 1))
+        self.end.map_or(Time::MAX, |end| end.max(self.start(id) + 1))
     }
 }
 
 impl ExcursionRecord {
+    /// The excursions of a sensor, under other rules of this `name`, that had begun and not ended at the start of `id`.
+    pub(in crate::state) fn around(&self, id: ExcursionId, name: &str) -> Vec<ExcursionId> {
+        let (numbers, extremes) = (&[id.sensor], Extremes::default());
+        let rules = self.rules.iter().filter(|(rule, it)| it.name == name && **rule != id.rule);
+        let run = |rule| Run { id: ExcursionId { rule, ..id }, numbers, end: RunEnd::Open, extremes };
+        rules.flat_map(|(&rule, _)| self.overlapping(run(rule), id.start + 1)).collect()
+    }
+
     /// The excursions of a run's sensor and rule that overlap it before `limit`.
-    pub(super) fn overlapping(&mut self, run: Run, limit: Time) -> Vec<ExcursionId> {
-        if self.by_sensor.is_none() {
-            let index = self.by_sensor.insert(BySensor::default());
-            self.pages.values().flat_map(|page| page.excursions.keys()).for_each(|&id| index.insert(id));
-        }
+    pub(super) fn overlapping(&self, run: Run, limit: Time) -> Vec<ExcursionId> {
         let ExcursionId { start: from, depot, rule, .. } = run.id;
-        let Some(index) = self.by_sensor.as_ref().and_then(|it| it.0.get(&depot)) else { return Vec::new() };
+        let index = self.by_sensor.get_or_init(|| {
+            let mut index = BySensor::default();
+            self.pages.values().flat_map(|page| page.excursions.keys()).for_each(|&id| index.insert(id));
+            index
+        });
+        let Some(index) = index.0.get(&depot) else { return Vec::new() };
         let listed = |&(sensor, rule, start): &IdAtDepot| {
             let id = ExcursionId { start, depot, sensor, rule };
             self.get(id).map(|it| (id, it.is_cut, it.start(id) < limit && from < it.limit(id)))

@@ -1,0 +1,106 @@
+//! Ends runs from outside: at the end of their rule, or the retirement of their sensor.
+
+use tiertrack_protocol::Cursor;
+use tiertrack_query::{DepotId, ExcursionEvent, Relabels, Sensor, SensorNo, Time};
+
+use super::{ExcursionId, Report};
+use crate::State;
+
+impl State {
+    pub(super) fn cut_as_of_report(
+        &mut self,
+        report @ Report { depot, before, relabels }: Report,
+        events: &[ExcursionEvent],
+    ) {
+        let cut_at = |id| {
+            Some((
+                id,
+                self.or_by_rule(id, self.retirement_under_new_rule(self.under_last_number(id, relabels), before)?),
+            ))
+        };
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+        self.cut_outlasting(report, events);
+        self.cut_overtaken(depot, relabels);
+    }
+
+    /// The numbers that a sensor's runs under a rule go on through.
+    pub(super) fn run_numbers<'a>(&self, id: &'a ExcursionId, relabels: &'a Relabels) -> &'a [SensorNo] {
+        let rule = self.catalog.rules.get(id.rule);
+        rule.map_or(std::slice::from_ref(&id.sensor), |it| {
+            self.catalog.run_numbers(it, (id.depot, relabels), &id.sensor)
+        })
+    }
+
+    /// A run lasts for as long as the last of those.
+    pub(super) fn under_last_number(&self, id: ExcursionId, relabels: &Relabels) -> ExcursionId {
+        ExcursionId { sensor: *self.run_numbers(&id, relabels).last().unwrap_or(&id.sensor), ..id }
+    }
+
+    pub(super) fn note_retirements_shown(&mut self, depot: DepotId, before: Cursor) {
+        let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
+        if cursor.fleet > before.fleet {
+            let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
+            for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
+                self.excursions.retired_at.insert((depot, no), cursor.time);
+            }
+        }
+    }
+
+    /// Where a run ends, if its depot was looking back for its rule at `before`, and has shown its sensor's retirement on this disk.
+    pub(super) fn retirement_under_new_rule(&self, id: ExcursionId, before: Cursor) -> Option<Time> {
+        self.catalog
+            .rules
+            .get(id.rule)
+            .filter(|it| (before.looked_back() + 1..=before.version).contains(&it.terms.born))?;
+        self.excursions.retired_at.get(&(id.depot, id.sensor)).copied().filter(|&at| Some(at) > before.broke_at)
+    }
+
+    /// Where a run ends, if its depot is covered past the end of its rule. That is when the rule was changed, unless the run became an
+    /// excursion only afterwards, before the depot heard.
+    pub(super) fn cut_by_rule(&self, id: ExcursionId, cursor: Cursor) -> Option<Time> {
+        let Some(rule) = self.catalog.rules.get(id.rule) else { return Some(cursor.time) };
+        rule.ended_at
+            .filter(|_| cursor.is_past_end_of(rule.terms))
+            .map(|at| at.max(self.excursions.place_of(id).0.start + rule.terms.held_for))
+    }
+
+    /// A run that is cut at `end` may have been cut sooner by the end of its rule, though its depot has yet to look back for that.
+    pub(super) fn or_by_rule(&self, id: ExcursionId, end: Time) -> Time {
+        let cursor = Cursor { looking_back: None, ..self.cursor(id.depot) };
+        self.cut_by_rule(id, cursor).map_or(end, |own| own.min(end))
+    }
+
+    /// Where a run ends, if its depot is covered past the end of its rule or of its sensor.
+    pub(in crate::state) fn cut_at(&self, own: ExcursionId, relabels: &Relabels) -> Option<Time> {
+        let id = self.under_last_number(own, relabels);
+        let (cursor, entry) = (self.cursor(id.depot), &self.catalog.depots[id.depot as usize]);
+        let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+        let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
+        let retirement = ended.or(is_retired.then_some(cursor.time));
+        retirement.map(|end| self.or_by_rule(own, end)).or_else(|| self.cut_by_rule(own, cursor))
+    }
+
+    /// A sensor that has an event after it ended was still working on this disk, which is an old copy. Its run is cut as at
+    /// any retirement, and not where another disk heard of that.
+    pub(super) fn cut_outlasting(&mut self, Report { depot, relabels, .. }: Report, events: &[ExcursionEvent]) {
+        let (time, ended) = (self.cursor(depot).time, &self.catalog.depots[depot as usize].ended);
+        for event in events.iter().filter(|it| ended.get(&it.sensor).is_some_and(|&ended| ended < it.at)) {
+            let Some(&start) = self.excursions.open.get(&(depot, event.sensor, event.rule)) else { continue };
+            let id = ExcursionId { start, depot, sensor: event.sensor, rule: event.rule };
+            if self.under_last_number(id, relabels) != id {
+                continue;
+            }
+            let end = self.or_by_rule(id, time);
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+
+    pub(super) fn cut_overtaken(&mut self, depot: DepotId, relabels: &Relabels) {
+        let cut_at = |id: ExcursionId| Some((id, self.cut_at(id, relabels)?));
+        for (id, end) in Vec::from_iter(self.excursions.open_at(depot).filter_map(cut_at)) {
+            self.excursions.end(id, end, true, self.ticked_at.unwrap_or(end));
+        }
+    }
+}

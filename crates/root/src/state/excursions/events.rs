@@ -1,0 +1,75 @@
+//! Applies one of a depot's events to the record.
+
+use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, SensorNo, Stage, Time};
+
+use super::merging::Run;
+use super::{ExcursionId, Report};
+use crate::State;
+use crate::state::overlaps::{EndedRepeat, Repeat};
+
+impl State {
+    pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
+        let Report { depot, before, relabels } = report;
+        let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
+        let Some(rule) = self.catalog.rules.get(rule_id) else { return };
+        // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
+        let was_over = before.is_past_end_of(rule.terms);
+        let entry = &self.catalog.depots[depot as usize];
+        let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
+        let (numbers, last) = (self.run_numbers(&id, relabels), self.under_last_number(id, relabels));
+        let has_ended = entry.ended.get(&last.sensor).is_some_and(|&ended| ended < at);
+        // Another disk may have heard of a retirement before this one did, and what this one then logged is no repeat.
+        let is_news = at > before.time;
+        let is_looked_back_to = self.retirement_under_new_rule(last, before) >= Some(at);
+        let is_retired = entry.sensors[usize::from(last.sensor)].is_retired_by(before.fleet);
+        if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
+            return;
+        }
+        let found = match stage {
+            Stage::Confirmed(start) => Some((start, RunEnd::Open)),
+            Stage::Found { start, end: RunEnd::Open } if is_retired => {
+                let end = self.excursions.retired_at.get(&(depot, last.sensor)).map_or(at, |&it| it);
+                Some((start, RunEnd::Cut(self.or_by_rule(ExcursionId { start, ..id }, end))))
+            }
+            Stage::Found { start, end } => Some((start, end)),
+            _ => None,
+        };
+        let run = found.zip(extremes).map(|((start, end), extremes)| Run {
+            id: ExcursionId { start, ..id },
+            numbers,
+            end,
+            extremes,
+        });
+        // A depot that is looking back may tell again of the end of an earlier run.
+        let limit =
+            if let Stage::Ended(end) | Stage::Cut(end) = stage { end + 1 } else { run.map_or(Time::MAX, Run::limit) };
+        if self.follow_repeat((depot, numbers), event, limit, ended_repeats) {
+            return;
+        }
+        let open_as = |&sensor: &SensorNo| {
+            Some(ExcursionId { start: *self.excursions.open.get(&(depot, sensor, rule_id))?, sensor, ..id })
+        };
+        let open = numbers.iter().find_map(open_as);
+        if let Some(run) = run {
+            // A run that readings in order confirm has only just become long enough, so it holds no other excursion.
+            let is_found = matches!(stage, Stage::Found { .. });
+            let mut overlapped =
+                self.excursions.overlapping(run, if is_found { run.limit() } else { run.id.start + 1 });
+            overlapped.extend(open.filter(|id| !is_found && !overlapped.contains(id)));
+            self.excursions.cut_around(run, relabels.stay(&sensor));
+            match (self.merge_run(run, &overlapped), run.ending()) {
+                (true, _) => {}
+                (false, None) => self.list_or_hold(run.id, run.extremes),
+                (false, Some((end, is_cut))) => {
+                    self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))
+                }
+            }
+        } else if let Some(id) = open.filter(|&id| self.excursions.place_of(id).0.start < limit) {
+            let excursion = self.excursions.amend(id);
+            excursion.extremes = extremes.into_iter().fold(excursion.extremes, Extremes::merge);
+            if let Stage::Ended(end) | Stage::Cut(end) = stage {
+                self.excursions.end(id, end, stage == Stage::Cut(end), self.ticked_at.unwrap_or(at));
+            }
+        }
+    }
+}
