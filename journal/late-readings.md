@@ -1,38 +1,54 @@
-# Evaluating readings that come late
+# Readings that come late
 
-**Problem.** A logger that sends its live value and then its memory has the memory rejected, and with it the very excursion that it stored.
+**Problem.** A logger that sent its live value and then its memory had the memory rejected, and with it the very excursion that it stored. With readings delivered late, newest first and shuffled, about 90% never counted.
 
-**State.** The evaluator's part is built and tested, in [`evaluator/late`](../crates/query/src/evaluator/late/mod.rs). Nothing calls it: intake still rejects such readings.
-
-## Choices
+## Windows
 
 **The record names both neighbours.** Intake has to search for a late reading anyway, to tell a duplicate. With A and C in the record for B, windows need no search: add B after A, and move C from after A to after B.
 [The earlier design](back-fill.md) gave B a NULL `previous`, which needs no take-back and misses door openings.
 
 **A total is sent if anything in it changed.** The old test was `readings > 0`. One term added and one taken back leave a mean with a new sum and no readings, and that entry vanished.
 
-**An extreme reports the furthest term that it could not take back,** and not a flag. The root can then tell whether the row is affected: it is still proved if its extreme is beyond that term. A flag would
-have spoilt every window that any late reading touched.
+**An extreme reports the furthest term that it could not take back,** and not a flag. The row is still proved if its extreme is beyond that term. A flag would have spoilt every window that any late reading touched.
+The term rides in the span's `count`, which an extreme never used. A list of its own in each report was the first plan, but an open window needs it too, and so would every opening, sync, move and staged backlog. In the span it took one line of `merge`.
 
-**Excursions are found twice, and merged.** The finder of readings in order is left as it is. For a sensor that has had a late reading, a second one keeps the start of the true run, and reads outward from whatever changes.
+## Excursions
 
-- *Only when a late reading arrives, and when an unconfirmed run ends* was the first plan. A run made of late and live readings could then be long enough and still unlisted. The rule for where to stop
-  reading rests on such runs being listed, so one run could get two ids. The second finder therefore also reports the reading that makes a run long enough.
-- *Replacing the first finder* for such sensors would be exact, but would repeat its checkpoints of extremes and its periods.
+The first build, `LateEvaluator` at 78d9b6e1, left the finder of readings in order as it was, and ran a second beside it. It read each step three times, and a late reading that failed did not stop the first finder from confirming the run that it had split.
+Now **one finder keeps the true run that ends at the newest reading,** and late readings do one of three things to it:
 
-The price: a late reading that fails does not stop the first finder from confirming the run that it splits. The property test found that, as an excursion that was open though its newest reading failed. It is the same
-excursion that would have been listed had the reading come a moment later, and it ends with the next that fails.
+| They | Cost |
+|---|---|
+| Fail, away from the run in progress | Nothing. The record has all that the condition needs |
+| Only fill in or carry on that run | No search, and an event only if an extreme moves. Without this a gateway that reordered a little sent three or four events for each batch of a warm sensor |
+| Anything else | A search outward by own time, and a `Found` event, which the root merges |
+
+A failing reading can fall inside an open excursion, which must still end. A depot that starts again cannot know that the root has one. So any run with a late reading logged during it is *in doubt*, as after damage, and its end is reported anyway.
+
+**Starting again needs no search by own time.** A late reading is always logged after the reading in order that follows it, so a walk back through the log meets it first. Searching sensor by sensor would decode each segment once for each sensor that had ever been late.
+The checkpoint says when each last was, so the walk still skips a silent sensor's year.
+
+**The root keeps an excursion under its first start,** and a small index gives widened ones their place in the list. Moving it would have changed the key that the outbox, the pager and acknowledgements in flight all hold.
+
+## Relabels
+
+A stay is read off the layout: one name, retired and added in one version. A field in each sensor would have needed a place in the wire format, the digest and the migration. A run goes on through a relabel just if both numbers are in one monitor, which the root arranges.
+A query's `for` judges the whole stay by the present labels. To judge each reading by its own would make one query's value depend on which retired sensors it had left out.
+
+## What went wrong
+
+- The log's search took a late reading to be older than *its number's* newest. After a relabel the new number may have nothing but late readings, so those were not found, and would have counted twice. A property test showed it in 28 cases. Searches now take the whole stay.
+- A reading in order was judged before the late ones of its log time, so a rebase that offered both confirmed a run that one of them broke (seed 149). They are now judged together.
+- A run that was held as a repeat of a replaced rule's took a late reading's value, but not its start (seed 180).
+- I rejected readings that were older than the log's retention. Hubs or the archive may still have that part, so now only those over 400 days old are.
+- A month at one a second, shuffled, never finished. Every segment then spans the month, the cache held half a million readings, and past that each search decoded all of them. It now holds four million, and beyond that a part of each segment.
+
+## A month of back-fill
+
+[The guide](../docs/ingest.md#late-readings) has the times. Shuffled batches under the least traffic limit do make their own depot stale: each amends about 2,200 rows, and a cursor cannot pass a batch without them.
+A test that demanded otherwise failed, and is now two: no depot is stale under Coldway's limit, and no other one under the least.
 
 ## Tests
 
 Random histories are dealt out among their batches anew, wholly or in part, and cut into random steps, at some of which the evaluator starts again from the log. Every row equals SQLite's over `LAG` by time,
-unless it is superseded, and then the truth is no further out. After each step every true run lies within exactly one uncut excursion. History that comes in one batch gives exactly the true runs.
-
-## What is left
-
-1. The log must implement `ByOwnTime`, with an index. Each call is for one neighbour, so it needs a cache of the stretch around it.
-2. `Log::replay` should give late records in line. `LateEvaluator` now reads each step three times, and has no `under`, `backfill` or limit on late readings in a step. It should then become part of `Evaluator`, and `LookBack` must search by own time too.
-3. Reports must carry `superseded` and `LateEvent`. `is_sane` must admit a mean's negative count. The root must merge as `merge` in [the tests](../crates/query/tests/query/late.rs) does, and a plain confirmation likewise.
-4. Trimming goes by the readings in order, and must keep late ones that an open window or a `for` needs.
-5. **Relabels.** A take-back already goes under its own sensor's number. But a relabelled sensor's first reading has no `previous`, and every run is cut. The layout must say which number carries on from which, and for each rule whether
-   it reads the label that changed. If it does not, the new number's readings feed the old number's track, so that the excursion keeps its id, and the root must not cut it at the retirement.
+unless it is superseded, and then the truth is no further out. With the real root, and relabels at random, each true run lies within exactly one uncut excursion after every batch.

@@ -24,9 +24,20 @@ The log decodes at two to three million readings a second, so a day of 20,000 se
 
 The others were rejected by argument, and only the last was run.
 
-**The price is in promise 7.** A new rule's excursions are listed when the look back ends, and not as soon as the depot is covered past what confirms them. That cannot be had together with
-current reports, since an excursion's id is made from its start. Runs that begin after the rule wait too: the root keeps one open excursion for each sensor and rule, so it cannot take an earlier run
-after a later one. If the disk is lost meanwhile those excursions are lost, but a depot that had stopped reporting would have lost the readings as well.
+**The price was in promise 7.** A new rule's excursions were listed only when the look back ended, even those that began after the rule. An id was made from its run's start, and the root could not take an earlier run after a later one.
+[Late readings](late-readings.md) removed both reasons, so now a *preview* follows the rule forward from its `since`, in step with the reports, and joins on whatever the look back has found so far. At the end the look back tells of
+every run whole, and the root merges those with what it has.
+
+| Option | A run of a day under a rule of 30 minutes, at 400 sensors | Against |
+|---|---|---|
+| List at the end | Listed after 20 s | Breaks promise 7 for every run, for 18 minutes at 20,000 sensors |
+| Hold reports until the end | After 20 s, and stale | Every other rule's pages wait too |
+| Hand over after `for`, and find starts in the background | In the first report | A restart would forget that starts were owed, and leave them wrong for good |
+| **Preview** | In the first report, by arithmetic: 720,000 readings | `start` moves once. Its id has the first, so after a restore it may get another |
+
+Reports wait up to 2 s for the look back to get through `for`. Beyond that promises 6 and 7 cannot both be kept, and what is left is a known issue.
+Two things were made from an id's start, and the simulator found both: where a rule's end cuts a run, and which excursion of a replaced rule is the same run. It also found that a look back was kept for a session at an
+older cursor, whenever the two shared a config, so that a rule's excursions were never listed (seed 29).
 
 ## Results
 
