@@ -59,7 +59,7 @@ Six, in which an interval missed the truth, have been neither met again nor expl
 | A burst of recoveries stops all reports | [Fixed](throttled-below-three-quarters.md) unless half the hubs are cut off or the limit is set low, which is listed |
 | Overload feeds itself on starved machines | Listed |
 | Twenty times Coldway | Listed |
-| A depot that needs a reset waits for its hub's other depots | Fixed, [where the hub has its memory](lost-disk-waits-for-neighbours.md) and [where it has not](reset-waits-for-absent-depots.md) |
+| A depot that needs a reset waits for its hub's other depots | Fixed, [where the hub has its memory](lost-disk-waits-for-neighbours.md) and [where it has not](../replaced/reset-waits-for-absent-depots.md) |
 | A depot in no cohort was never called away from a hub that the root could not hear | [Fixed](stale-seeds.md) |
 | Two failures in a row leave a depot stale | Listed. [There is no time to do better](stale-in-a-double-fault.md) |
 | A depot whose standby hubs have failed is slow to look further, and one was sent home to a slow hub | Fixed, [the first](stale-in-a-double-fault.md) and [the second](stale-seeds.md) |

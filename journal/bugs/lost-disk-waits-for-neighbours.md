@@ -15,4 +15,4 @@ retire. The simulation now excuses such a wait only while the root names them.
 
 **Cost.** A new kind of alarm.
 
-**Left.** The depot still waited whenever nobody knew its values at the root's cursor. [A later fix](reset-waits-for-absent-depots.md) ended that.
+**Left.** The depot still waited whenever nobody knew its values at the root's cursor. [A later fix](../replaced/reset-waits-for-absent-depots.md) ended that.

@@ -7,7 +7,7 @@
 | A reading was left out | 99310264 | The same. [Since fixed](../replaced/damage-after-a-settlement.md) |
 | An excursion ends wrongly | 99317500 | Passes. [Since fixed](../replaced/late-offer-moved-a-rules-end.md) |
 | A reset without a lost disk | 99302125 | Passes, under an excuse that has since been narrowed. [Traced, and open](../replaced/new-query-needs-a-destroyed-reading.md) |
-| A copy was welcomed, or caused a reset | 99304567, 99306514, 99311006, 99306132, 99313416 | The same. [Since fixed](copy-let-in-after-a-reset.md) |
+| A copy was welcomed, or caused a reset | 99304567, 99306514, 99311006, 99306132, 99313416 | The same. [Since fixed](../replaced/copy-let-in-after-a-reset.md) |
 | A source's fleet is wrong | 99306768 | The same. [Since fixed](../replaced/fleet-lagged-after-a-restore.md) |
 | A depot with a path is stale | 99302658, 99305517, 99306858, 99307325, 99308609, 99311538, 99312356, 99314399, 99316563, 99318811 | Only 99306858 was tried, and fails. [Since traced, and some fixed](stale-in-new-seeds.md) |
 
@@ -32,7 +32,7 @@ Five were shrunk and read. These causes are likely, but no change has confirmed 
 - **101014755.** A sensor is retired. Its depot goes back to an earlier backup, logs that sensor while it is cut off, and is displaced by a copy. The readings count, but their excursion is never sent, perhaps since a report leaves out retired sensors'.
 - **101005221.** A depot is wiped, damaged, put back from a backup and sent readings again. A destroyed reading that never counted set the sensor's floor about 12 s too high.
 - **101008204** looks like the simulator's mistake. A root's clock drifted 1.5 s in a long outage, and the check, which ignores drift, fails by 0.8 s.
-- **101006714** is [a copy that starts soon after a reset](copy-let-in-after-a-reset.md).
+- **101006714** is [a copy that starts soon after a reset](../replaced/copy-let-in-after-a-reset.md).
 - **101023134.** Damage resets a depot, and a new query resets it again. It is like [a known case](../replaced/new-query-needs-a-destroyed-reading.md), but the reading seems not to have been destroyed.
 
 Of 8,000 seeds from 77100000, one fails at 60dfddf. In **77100068** a depot boots an hour fast, a rule is put, and that rule's terms at the depot then move wrongly. It passes at 6935af4, so the changes to offers of log times may have caused it.

@@ -94,7 +94,7 @@ These are `bench chaos --cellular --variant harsh --workload hard --hubs 4`, on 
 
 | Commit | Seed | Length | Outcome |
 |---|---|---|---|
-| 0cd2ce0 | 610417 | 780 s | **Failed**, with 874 violations. A copy took a throttled depot's place, and acknowledged readings were lost ([fixed](../copied-depots.md)). An old copy lost 363 more (below). Four copies, and one outage of the archive, raised no alarm |
+| 0cd2ce0 | 610417 | 780 s | **Failed**, with 874 violations. A copy took a throttled depot's place, and acknowledged readings were lost ([fixed](../replaced/copied-depots.md)). An old copy lost 363 more (below). Four copies, and one outage of the archive, raised no alarm |
 | 0cd2ce0 | 610418 | 780 s | **Failed**, with 2,017. A root that booted 5 s fast stayed so after its clock was corrected, which explains 1,991 ([fixed](../../docs/operations.md#clocks)). Four copies raised no alarm. 21 depots were stale under a hub that was not named, and one too soon; those were not traced |
 | 9962837 | 610417 | 780 s | **Failed**, with 145. The copy stayed out. The old copy lost readings again, and five alarms were missed again. Three violations were our own doing: a hang-up from our shell killed a paused depot |
 | 9962837 | 610419 | 280 s | Void: the same hang-up killed a depot, and the lab stopped |

@@ -10,7 +10,7 @@ builds, on a shared machine with 32 cores. **None passed, and none was on an idl
 | 3434200 | 109-237 | 183 of progress, 17 of hidden staleness | 75% | 46 | 89 s |
 
 **The first run** had two causes, and both are fixed. One answer [just after an election](../bugs/stale-just-after-an-election.md) made 184 of each kind. The examples of the other six are depots
-with lost disks that [waited for their neighbours](../bugs/reset-waits-for-absent-depots.md) after a restore.
+with lost disks that [waited for their neighbours](../replaced/reset-waits-for-absent-depots.md) after a restore.
 
 **The other two** show neither in their examples. Those are depots that were stale for up to 27 s, mostly within seconds of other faults. In the two spells that we read in the second
 run's logs, hubs with no fault of their own fell silent again and again, and their depots were moved. That fits a starved machine, but it has not been shown: they were

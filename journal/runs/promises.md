@@ -396,5 +396,5 @@ The first run's resets were the checker's mistake. It did not know that a depot 
 the later runs had that corrected. The failures of progress come while every hub is throttled and ingress is well under the limit.
 
 In the second run a copy took a depot's place, and 416 acknowledged readings were never counted. The root had covered nothing of
-the original for about 20 s when the copy started, so it [could not tell the copy from a restore](../copied-depots.md). The run without
+the original for about 20 s when the copy started, so it [could not tell the copy from a restore](../replaced/copied-depots.md). The run without
 the limit suggests that throttling caused that silence. So a slow budget can cost readings, and not only time, while a copy is running.

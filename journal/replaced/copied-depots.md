@@ -4,7 +4,7 @@
 that the disk was lost. The root believed it, and readings that were safe on the real disk were never counted.
 
 **Choice.** Each start of a depot draws a random id, and the root lets the process that is reporting keep its place
-([`tenure.rs`](../crates/root/src/state/ownership.rs)). With the same fault, 650 readings were acknowledged and 650 counted.
+([`tenure.rs`](../../crates/root/src/state/ownership.rs)). With the same fault, 650 readings were acknowledged and 650 counted.
 
 | Option | Why not, or why |
 |---|---|
@@ -37,6 +37,6 @@ its link has closed cuts that short, and not if it is moving. In 36 simulated pl
 after: once at a depot that had never been adopted, and once after a minute. The price is that a depot which restarts while its hub is down and the
 budget is short may wait that minute too. Keeping the place only for a holder that was known to be moving stopped three of the first six failures.
 
-**Since then** [hubs vouch for the depots that they hear](bugs/copy-displaces-connected-depot.md), which closed those two cases.
+**Since then** [hubs vouch for the depots that they hear](../bugs/copy-displaces-connected-depot.md), which closed those two cases.
 
 **Left.** A copy that first appears while the original is out of reach cannot be told from a restore.

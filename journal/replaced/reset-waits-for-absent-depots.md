@@ -6,7 +6,7 @@ The contract allows that wait only if both the disk and the hub's memory are rea
 
 **Cause.** The root has only the sum over a cohort. Nobody could say what this depot's part of it was, so it could leave only with all the others.
 
-**Fix** ([`remnants.rs`](../../crates/root/src/state/remnants.rs)). Once another member has been away for 10 s, it is reset all the same, and its old values stay in the cohort as a remnant. Windows add, so
+**Fix** (`remnants.rs`). Once another member has been away for 10 s, it is reset all the same, and its old values stay in the cohort as a remnant. Windows add, so
 they need nothing more. In a merged row over `latest` that it shares with an absent depot, hubs leave its new values out, and the row's `coverage` keeps it at
 the reset. Such a row is just what it was during the wait. The remnant goes when the last member has left, or when the hub is back and gives its open windows.
 We had earlier considered only holding those rows, which would have stopped them for every other depot too.
