@@ -3,7 +3,7 @@
 //! The queries have shapes that the generated fleet does not have. A change of the fleet retires one spare sensor and adds
 //! another. A spare sends nothing and is in no query, so the checker can go on judging the fleet that it started with.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -229,13 +229,7 @@ impl Admin {
         let Admin { watcher, .. } = self;
         let (path, body) = (format!("/api/v1/queries/{name}"), definition.as_ref().map(Definition::body));
         let method = if body.is_some() { Method::PUT } else { Method::DELETE };
-        let mut additions = watcher.turn.lock().await;
-        let is_absent = additions.undone.remove(&name) || change == Change::AddQuery;
-        match (is_absent, &definition) {
-            (true, None) => return,
-            (true, Some(_)) => additions.since_backup.push(name.clone()),
-            (false, _) => {}
-        }
+        let _turn = watcher.turn.lock().await;
         watcher.tell(Event::Changing { name: name.clone() }).await;
         watcher.only.iter().for_each(|only| only.send_modify(|only| only.retain(|other| *other != name)));
         match (self.send(change, method, &path, body.as_ref(), first_root).await, definition) {
@@ -318,22 +312,5 @@ fn invent(name: String, rng: &mut impl Rng) -> Definition {
         within: bounds[rng.random_range(0..bounds.len())],
         every: every.map(String::from),
         over: None,
-    }
-}
-
-/// The queries that a restore would take away, and those that one has, which are no longer there to be deleted.
-#[derive(Default)]
-pub struct Additions {
-    since_backup: Vec<String>,
-    undone: BTreeSet<String>,
-}
-
-impl Additions {
-    pub fn backed_up(&mut self) {
-        self.since_backup.clear();
-    }
-
-    pub fn restored(&mut self) {
-        self.undone.extend(self.since_backup.drain(..));
     }
 }

@@ -100,8 +100,8 @@ impl Planner<'_> {
         let needs = |fault, during: &Range<Ms>| {
             during.start - if matches!(fault, Fault::OldCopy | Fault::Clone) { COPY_AGE } else { 0 }..during.end + REST
         };
-        // Among restores, the checker follows one lost disk for each depot.
-        let is_limited = matches!(target, Target::Depot(_)) && self.plan.variant == Some(Variant::Harsh);
+        // Among restores, the checker follows one lost disk for each depot. Harsh chaos has those, and plain chaos's faults.
+        let is_limited = matches!(target, Target::Depot(_)) && self.plan.variant != Some(Variant::Resend);
         let loses_disk = |fault| is_limited && matches!(fault, Fault::Wipe | Fault::OldCopy);
         let ours = needs(fault, &during);
         let clashes = |other: &Planned| {

@@ -15,7 +15,6 @@ use tokio::time::{sleep, timeout};
 
 use super::client::{Api, Nodes, Role};
 use super::clock::{Stopwatch, now};
-use super::edits::Additions;
 use super::edits::{self, Editor};
 use super::evidence::Evidence;
 use super::excursions::Lister;
@@ -54,7 +53,7 @@ pub struct Watcher {
     /// Streams are dialled again at each change of the queries, so that each reads one known set of them.
     pub(super) queries_changed: watch::Sender<()>,
     /// Held through each edit of the queries, each backup and each restore, so that their order is known.
-    pub(super) turn: Arc<Mutex<Additions>>,
+    pub(super) turn: Arc<Mutex<()>>,
     /// The queries to ask for. None means all of them.
     pub(super) only: Option<watch::Sender<BTreeSet<String>>>,
     /// How many times the roots have been restored.

@@ -406,7 +406,8 @@ impl Injector<'_> {
             self.require(canary.is_lost(), node, fault, &mut books.found);
         }
         if let Some(restore) = books.restores.remove(&id) {
-            let failure = (Kind::Ineffective, "nothing shows that the roots were restored".into());
+            let failure =
+                (Kind::Ineffective, "nothing shows that the roots were restored and have rolled forward".into());
             books.check_later(failure, 2 * GRACE, restore.end(listing).await?);
         }
         if fault.kills() { block_in_place(|| self.network.start(node)) } else { Ok(()) }

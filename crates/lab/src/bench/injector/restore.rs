@@ -1,7 +1,7 @@
 //! Backs the roots up and restores them, with the commands and in the order that `docs/control-room.md` gives.
 //!
-//! A restore undoes every change since its backup. That is also its proof: a token is made just after the backup, and
-//! the restored roots must not have it.
+//! A token and an invitation are made just after the backup. The token is in the catalog's history, and must come back. The invitation is
+//! not, so its absence from the audit log proves the restore.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,10 +16,10 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::bench::client::{Api, Node, Nodes, Role};
-use crate::bench::edits::Additions;
 use crate::bench::watcher::Watcher;
 use tiertrack_check::observer::Event;
 
+const INVITED: &str = "invited depot";
 const RETRY: Duration = Duration::from_millis(300);
 /// Every root has been well for some seconds when a restore begins, so any edit or backup under way is about to end.
 const TURN_WITHIN: Duration = Duration::from_secs(15);
@@ -32,7 +32,7 @@ pub struct Restore {
     watcher: Arc<Watcher>,
     backup: JoinHandle<()>,
     /// Held while the roots are down, so that each edit of the queries comes clearly before the restore or after it.
-    turn: Option<OwnedMutexGuard<Additions>>,
+    turn: Option<OwnedMutexGuard<()>>,
 }
 
 impl Restore {
@@ -51,7 +51,8 @@ impl Restore {
         };
         let commands = nodes.of(Role::Root).map(command).collect();
         let _ = std::fs::remove_file(&file);
-        let backup = tokio::spawn(back_up(commands, roots.clone(), watcher.clone(), marker.clone()));
+        let depot = nodes.of(Role::Depot).next().context("there is no depot")?.name.clone();
+        let backup = tokio::spawn(back_up(commands, roots.clone(), watcher.clone(), marker.clone(), depot));
         Ok(Restore { file, marker, roots, watcher, backup, turn: None })
     }
 
@@ -64,22 +65,29 @@ impl Restore {
     }
 
     /// Fills the empty folder of the first root, before any is started. Returns the proof, which waits for a root to answer.
-    pub async fn end(mut self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
+    pub async fn end(self, root: &Node) -> Result<impl Future<Output = Result<()>> + use<>> {
         tokio::task::block_in_place(|| restore(root, &self.file))?;
-        self.turn.iter_mut().for_each(|additions| additions.restored());
         self.watcher.tell(Event::Restored).await;
         self.watcher.queries_changed.send_replace(());
         let Restore { roots, marker, .. } = self;
         Ok(async move {
-            ensure!(!has_token(&roots, &marker).await, "the roots still have a token that was made after the backup");
+            ensure!(!lists(&roots, "audit", INVITED).await, "the roots know of an invitation from after the backup");
+            while !lists(&roots, "tokens", &format!("\"{marker}\"")).await {
+                sleep(RETRY).await;
+            }
             Ok(())
         })
     }
 }
 
-async fn back_up(mut commands: Vec<tokio::process::Command>, roots: Vec<Api>, watcher: Arc<Watcher>, marker: String) {
-    let mut turn = watcher.turn.lock().await;
-    turn.backed_up();
+async fn back_up(
+    mut commands: Vec<tokio::process::Command>,
+    roots: Vec<Api>,
+    watcher: Arc<Watcher>,
+    marker: String,
+    depot: String,
+) {
+    let turn = watcher.turn.lock().await;
     watcher.tell(Event::BackingUp).await;
     for root in (0..roots.len()).cycle() {
         if let Ok(Ok(output)) = timeout(TURN_WITHIN / 3, commands[root].output()).await
@@ -90,21 +98,24 @@ async fn back_up(mut commands: Vec<tokio::process::Command>, roots: Vec<Api>, wa
         sleep(RETRY).await;
     }
     drop(turn);
-    for root in roots.iter().cycle() {
-        let _ = root.call(Method::POST, "/api/v1/tokens").json(&json!({"name": marker, "role": "view"})).send().await;
-        if has_token(&roots, &marker).await {
-            return;
+    let token = ("/api/v1/tokens", json!({"name": marker, "role": "view"}), "tokens", format!("\"{marker}\""));
+    for (path, body, list, text) in [token, ("/api/v1/invitations", json!({"depot": depot}), "audit", INVITED.into())] {
+        for root in roots.iter().cycle() {
+            let _ = root.call(Method::POST, path).json(&body).send().await;
+            if lists(&roots, list, &text).await {
+                break;
+            }
+            sleep(RETRY).await;
         }
-        sleep(RETRY).await;
     }
 }
 
 /// Asks one root after another until one answers.
-async fn has_token(roots: &[Api], name: &str) -> bool {
+async fn lists(roots: &[Api], list: &str, text: &str) -> bool {
     loop {
         for root in roots {
-            if let Ok(list) = root.get("/api/v1/tokens").await {
-                return list.contains(&format!("\"{name}\""));
+            if let Ok(list) = root.get(&format!("/api/v1/{list}")).await {
+                return list.contains(text);
             }
         }
         sleep(RETRY).await;
