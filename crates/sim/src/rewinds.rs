@@ -230,18 +230,24 @@ impl Rewinds {
         self.world.control.state.history().head().first == self.founding || self.world.histories.may_be_lost
     }
 
+    /// Says whether the roots have all changes that they can get. If so, any others had yet to reach a hub, and are lost.
+    fn forget_lost_changes(&mut self) -> bool {
+        let has_all = self.is_first_founding() && self.world.control.takes_changes();
+        let version = self.world.control.state.catalog().fleet_version;
+        self.versions.retain(|it| !has_all || it.0 <= version);
+        has_all
+    }
+
     /// Waits a while for the roots to have all changes that they can get, and says whether they have.
     fn await_history(&mut self) -> Result<bool> {
         let end = self.world.now + 30_000;
-        while !(self.is_first_founding() && self.world.control.takes_changes()) {
+        while !self.forget_lost_changes() {
             if self.world.now >= end {
                 return Ok(false);
             }
             self.run_for(50)?;
         }
-        // A change that had yet to reach any hub is lost.
         let version = self.world.control.state.catalog().fleet_version;
-        self.versions.retain(|it| it.0 <= version);
         self.fleet = self
             .versions
             .iter()
@@ -306,6 +312,7 @@ impl Rewinds {
         while self.world.now < end {
             self.world.run_for((1000 - self.world.now % 1000).min(end - self.world.now))?;
             if self.world.now % 1000 == 0 {
+                self.forget_lost_changes();
                 let outcome = self.feed().and_then(|()| self.check_rows());
                 outcome.with_context(|| format!("at {} s", self.world.now / 1000))?;
             }
