@@ -156,11 +156,12 @@ impl Excursions {
         *self = Excursions { undone: std::mem::take(undone), reached: std::mem::take(&mut self.reached), ..backup };
     }
 
-    /// Rules begin and end where they did at first, in true time and in each log.
+    /// Rules begin and end where they did at first, in true time and in each log. A depot may have been covered past that
+    /// before the hub with the change was heard: then its runs are due once it is covered further.
     pub fn roll_forward(&mut self, version: Version) {
         for (no, was) in self.undone.iter().enumerate().filter(|it| it.1.born <= version) {
             if no == self.rulings.len() {
-                let begun = |it: &Trail| Trail { since: it.since, made_at: it.made_at, ..Trail::default() };
+                let begun = |it: &Trail| Trail { since: it.since, ..Trail::default() };
                 self.rulings.push(Ruling {
                     ended: None,
                     trails: was.trails.iter().map(begun).collect(),

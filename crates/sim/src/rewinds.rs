@@ -312,7 +312,9 @@ impl Rewinds {
         while self.world.now < end {
             self.world.run_for((1000 - self.world.now % 1000).min(end - self.world.now))?;
             if self.world.now % 1000 == 0 {
-                self.forget_lost_changes();
+                if !self.world.histories.may_be_lost {
+                    self.forget_lost_changes();
+                }
                 let outcome = self.feed().and_then(|()| self.check_rows());
                 outcome.with_context(|| format!("at {} s", self.world.now / 1000))?;
             }

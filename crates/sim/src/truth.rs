@@ -169,6 +169,10 @@ impl DepotTruth {
             .skip(earlier.max(self.events.reports_restored))
             .filter(|it| it.disk == self.speaker)
             .map(|it| it.cursor);
+        // Restored roots may give it the rule again, after a report that was meant for the old ones.
+        let under_it =
+            own.clone().filter(|&it| self.events.roots_were_restored && !it.is_past_end_of(rule) && self.covers(it));
+        let from = under_it.map(|cursor| cursor.time).filter(|&time| time < self.covered_to).fold(from, Time::max);
         let ends = own.filter(|&cursor| cursor.time > from && cursor.is_past_end_of(rule) && self.covers(cursor));
         ends.map(|cursor| cursor.time).fold(self.covered_to, Time::min)
     }

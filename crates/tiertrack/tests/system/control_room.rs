@@ -107,6 +107,7 @@ fn every_route_demands_its_role() {
         "whoami",
         "rules",
         "excursions",
+        "catalog",
     ];
     let network = Network::start();
     network.api("r1").put("/api/v1/rules/total", &json!({"when": "value > 8", "for": "5s"})).unwrap();
@@ -219,5 +220,6 @@ fn a_lone_root_keeps_its_state_and_does_not_start_afresh_unless_told() {
     network.node_mut("r1").command.push("--trust-disk".into());
     network.restart("r1");
     network.await_ready("r1");
-    assert_eq!(refusal(network.api("r1").get("/api/v1/queries/hottest")), 404);
+    until("the hubs have given the query back", || network.api("r1").get("/api/v1/queries/hottest").is_ok());
+    assert_eq!(network.await_value("hottest", network.log("d1", "t1", 4.0)), Some(4.0));
 }
