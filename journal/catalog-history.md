@@ -64,3 +64,5 @@ That trusts a clock, but only to make roots wait. If all are put back, the hubs 
 - The status was first served at `/api/v1/history`, which a sensor's history has. No root could start, and only a test of real processes showed it.
 - The leader drops commands that it does not expect from other roots, and did not expect a root's own blocks. The test of founding anew passed all the same, since the hubs supplied them. It now empties the hubs first.
 - A root with no history wrote a new file at once. A second restore took that for proof that it knew of every revocation. It now writes none until the hubs have been heard.
+- The oracle expected a rule to hold from its `since` although the one hub that had it was down (seed 162), and took a rule's end from a report that no root had entered (seed 231).
+  Since answers do not wait, it now demands a rule's runs once the roots have the rule and cover the depot further. It demands the same runs.

@@ -198,6 +198,8 @@ impl Rewinds {
     pub fn after(&mut self, step: Step, millis: Millis) -> Result<()> {
         self.world.note(format_args!("== {step:?}"));
         let is_fault = matches!(step, Step::Backup | Step::Restore(_) | Step::StartAnew | Step::Fault(_));
+        #[cfg(test)]
+        let is_fault = is_fault || matches!(step, Step::Hush(_));
         if !is_fault && !self.await_history()? || matches!(step, Step::Backup) && !self.is_first_founding() {
             return self.run_for(millis);
         }

@@ -108,6 +108,7 @@ fn every_route_demands_its_role() {
         "rules",
         "excursions",
         "catalog",
+        "pending",
     ];
     let network = Network::start();
     network.api("r1").put("/api/v1/rules/total", &json!({"when": "value > 8", "for": "5s"})).unwrap();
@@ -126,6 +127,7 @@ fn every_route_demands_its_role() {
             .replace("units", "units?query=total")
             .replace("trend", "trend?query=total")
             .replace("rejections", "rejections?depot=d1")
+            .replace("pending", if methods.get("get").is_some() { "pending?depot=d1" } else { "pending" })
             .replace("latest", "latest?depot=d1")
             .replace("history", "history?sensor=t1");
         for method in methods.as_object().unwrap().keys() {
