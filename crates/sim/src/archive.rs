@@ -229,7 +229,12 @@ impl World {
             );
             // Restored roots give the versions of the fleet other meanings.
             let fleet = piece.fleets.at(batch.logged_at);
-            let is_its = |it: &(Time, Version)| it.0 == batch.logged_at && (shelf.was_restored || Some(it.1) == fleet);
+            // The record that tells may be in a hole.
+            let is_unknown =
+                fleet.is_none() && self.oracle.truths[number].breaks.iter().any(|it| batch.logged_at <= it.0);
+            let is_its = |it: &(Time, Version)| {
+                it.0 == batch.logged_at && (shelf.was_restored || Some(it.1) == fleet || is_unknown)
+            };
             ensure!(
                 !is_judged || piece.marks.is_none() || counted.iter().any(is_its),
                 "the archive has a reading under the wrong log time or fleet: {depot} {reading:?} at {} under {fleet:?}, not {counted:?}",

@@ -13,6 +13,9 @@ pub enum Gap {
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
+    /// A row with a `for` was not current while a depot, which the plan had slowed, looked back for a rule:
+    /// `known_issue_a_new_querys_for_waits_for_a_rules_look_back`
+    RowAwaitsLookBack,
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// a limit that docs/api.md states, and that `a_link_that_is_always_slow_errs_towards_stale` shows
     StaleEarlyOnSlowLink,

@@ -26,6 +26,8 @@ pub struct Demands {
     /// Bits by depot: those that must not be stale.
     pub fresh: u64,
     pub current_rows: bool,
+    /// Bits by depot: those that a row with a `for` need not cover yet.
+    pub slow_to_look_back: u64,
     /// The root knows enough to say who is stale: it would not answer 503.
     pub can_judge: bool,
     /// No link has been made slow.
@@ -151,6 +153,7 @@ impl Oracle {
             released,
             retirements: &self.retirements,
             must_be_current: demands.current_rows,
+            slow_to_look_back: demands.slow_to_look_back,
         };
         let names = || answers.answers.iter().map(|answer| &answer.query);
         ensure!(names().eq(self.watches.keys()), "the wrong queries are answered: {:?}", names().collect::<Vec<_>>());

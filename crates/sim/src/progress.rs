@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use tiertrack_depot::Pace;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::message::ProcessId;
 use tiertrack_query::{DepotId, Millis};
@@ -40,6 +41,8 @@ pub struct Progress {
     holders: BTreeMap<usize, ProcessId>,
     /// By depot, when that last changed while a clone was running.
     changed_hands_at: BTreeMap<usize, Instant>,
+    /// Bits by depot: those that have been looking back ever since they had a rule to do that for.
+    looking_back: u64,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -79,6 +82,20 @@ impl World {
                 }
             }
         }
+    }
+
+    fn slow_to_look_back(&mut self) -> u64 {
+        let state = &self.control.state;
+        let is_slow = |&depot: &DepotId| {
+            let is_for_a_rule = |to| state.catalog().monitors(depot).iter().any(|it| it.terms.born > to);
+            state
+                .cursor(depot)
+                .looking_back
+                .is_some_and(|to| self.progress.looking_back >> depot & 1 == 1 || is_for_a_rule(to))
+        };
+        let depots = if self.plan.look_back.slice < Pace::default().slice { state.catalog().depots.len() } else { 0 };
+        self.progress.looking_back = (0..depots as DepotId).filter(is_slow).fold(0, |bits, depot| bits | 1 << depot);
+        self.progress.looking_back
     }
 
     /// A depot may answer 503 while it fetches, or doubts its clock. One that is current must not do so for good.
@@ -177,6 +194,7 @@ impl World {
         Demands {
             fresh,
             current_rows,
+            slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
             is_prompt: !self.plan.slows_a_link(),
             no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,

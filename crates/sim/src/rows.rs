@@ -31,6 +31,7 @@ pub struct Scene<'a> {
     pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
+    pub slow_to_look_back: u64,
 }
 
 impl Scene<'_> {

@@ -62,7 +62,13 @@ impl World {
                 truth.lost
             );
             let reset_at = truth.resets.last().copied();
-            ensure!(reset_at >= truth.owes_reset, "a lost disk is not shown: d{depot} at {:?}", truth.owes_reset);
+            // An image whose end is damaged cannot be told from the disk itself, damaged in the same place.
+            let is_listed = truth.lost.iter().any(|range| Some(range.1) > truth.owes_reset);
+            ensure!(
+                reset_at >= truth.owes_reset || is_listed,
+                "a lost disk is not shown: d{depot} at {:?}",
+                truth.owes_reset
+            );
         }
         self.check_tails_count()?;
         self.check_pending()

@@ -150,6 +150,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     ensure!(demands.current_rows || may_lag, "a hub is still throttled: {:?}", answers.throttled);
     for source in &answers.sources {
         ensure!(source.hub == source.home, "a depot has not gone home: {source:?}");
+        ensure!(!source.looking_back, "it never ends looking back: {source:?}");
     }
     world.check_survivors_count()?;
     world.check_damage_is_shown()?;

@@ -13,9 +13,12 @@ pub(super) fn fleets_of(piece: &Piece, legend: &Legend, legend_after: Time, befo
     });
     let start = before.filter(|_| piece.after < legend_after).map(|fleet| (piece.after, fleet));
     let mut fleets = Fleets(start.into_iter().chain(heard).take(MOST_STRETCHES / 2).collect());
-    let Some(&(known_from, _)) = fleets.0.first() else { return legend.fleets.between(piece.after, piece.to) };
+    let known_from = fleets.0.first().map_or(legend_after.saturating_add(1), |it| it.0);
     if piece.batches.iter().any(|batch| batch.logged_at < known_from && readings_in(batch).next().is_some()) {
         return Fleets::default();
+    }
+    if fleets.0.is_empty() {
+        return legend.fleets.between(piece.after, piece.to);
     }
     fleets.extend(legend_after, &legend.fleets.between(legend_after, Time::MAX));
     fleets.between(piece.after, piece.to)

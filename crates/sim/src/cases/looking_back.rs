@@ -3,9 +3,11 @@
 use tiertrack_depot::Pace;
 use tiertrack_protocol::time::Duration;
 
-use super::fixtures::{WARM, delete_rule, have_excursion, hushed, plan, put_rule, read};
+use super::fixtures::{WARM, count, delete_rule, have_excursion, hushed, plan, put_query, put_rule, read};
 use crate::clock::EPOCH;
+use crate::gap::Gap;
 use crate::plan::Plan;
+use crate::question::Question;
 
 /// The depot is current throughout, and hears of the rule's end at once.
 #[test]
@@ -50,4 +52,17 @@ fn lists_at_once(look_back: Pace) -> bool {
         read(&mut world, 0, WARM, 100);
     }
     world.control.state.excursions().open().count() == 1
+}
+
+#[test]
+#[should_panic(expected = "a row is not current")]
+fn known_issue_a_new_querys_for_waits_for_a_rules_look_back() {
+    let look_back = Pace { slice: 24, passes: 1, before_report: 0, rest: Duration::from_secs(3) };
+    let mut world = hushed(Plan { look_back, true_clocks: true, ..plan() });
+    (0..400).for_each(|_| read(&mut world, 0, WARM, 1000));
+    put_rule(&mut world, 5000);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, Question { every: None, held_for: Some(5000), ..count(0) });
+    world.run_for(200_000).unwrap();
+    assert!(!world.oracle.gaps.contains(&Gap::RowAwaitsLookBack), "a row is not current");
 }
