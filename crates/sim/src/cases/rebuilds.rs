@@ -22,6 +22,7 @@ fn time_until(world: &mut World, mut holds: impl FnMut(&World) -> bool) -> Milli
 /// The image is of the first 65 minutes, and the disk is lost 110 minutes later, when its last totals are nearly an hour old.
 fn rebuild_after_three_hours(sensors: usize, speed: Option<i64>, loss: Action) {
     let mut world = slow_copies::network(sensors, speed, true);
+    world.net.speeds.extend(speed.into_iter().flat_map(|speed| [0, 1].map(|hub| (Node::Hub(hub), speed))));
     world.run_for(HOUR + 300_000).unwrap();
     play(&mut world, &[(Action::Backup { depot: 0 }, 2 * HOUR - 600_000), (loss, 15_000)]);
     let (started, counted) = (EPOCH + world.now, world.shown.0.sources[0].readings);
