@@ -92,8 +92,15 @@ impl<L: Log> Depot<L> {
         for (end, fetch) in self.holes.fetching.clone() {
             let Some(fetched) = self.fetcher.take(fetch) else { continue };
             self.holes.fetching.remove(&end);
+            let gaps = self.log.gaps().len();
             match replayable(&self.log, fetched).and_then(|it| it.map_or(Ok(false), |it| self.fill(&it.0, it.1))) {
-                Ok(true) => continue,
+                Ok(true) => {
+                    // A hub passes over what a depot lacks, and looks again only in a new session.
+                    if self.log.gaps().len() < gaps {
+                        self.end_session(now.mono);
+                    }
+                    continue;
+                }
                 Ok(false) => tracing::warn!(?end, "nobody in reach has a part of the log"),
                 Err(error) => {
                     self.note_if_full(&error);
