@@ -5,7 +5,7 @@
 //! another run: if it ends elsewhere, or outlasts the listed one, as it does when a change of rule has cut that.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Relabels, RuleId, SensorNo, Stage, Time};
+use tiertrack_query::{DepotId, ExcursionEvent, Extremes, Relabels, RuleId, RunEnd, SensorNo, Stage, Time};
 
 use super::State;
 use super::excursions::{ExcursionId, ExcursionRecord};
@@ -26,7 +26,7 @@ impl Repeat {
         Repeat { start, extremes, widened_to: None }
     }
 
-    fn place(self, id: ExcursionId) -> ExcursionId {
+    pub fn place(self, id: ExcursionId) -> ExcursionId {
         ExcursionId { start: self.widened_to.unwrap_or(id.start), ..id }
     }
 }
@@ -115,7 +115,9 @@ impl State {
 
     /// Lists a run that is over, unless it is listed just so under another rule of its name.
     pub(super) fn list_unless_repeat(&mut self, (id, repeat, end, is_cut): EndedRepeat) {
-        if !self.ends_of_twins(repeat.place(id)).contains(&Some((end, is_cut))) {
+        if !self.ends_of_twins(repeat.place(id)).contains(&Some((end, is_cut)))
+            && (is_cut || !self.merge_repeat(id, repeat, RunEnd::At(end)))
+        {
             self.list_ended_excursion(id, repeat, end, is_cut);
         }
     }
@@ -127,6 +129,7 @@ impl State {
             let twins = self.ends_of_twins(repeat.place(id));
             match self.cut_at(repeat.place(id), relabels) {
                 None if twins.contains(&None) => self.excursions.hold(id, repeat),
+                None if self.merge_repeat(id, repeat, RunEnd::Open) => {}
                 None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.
                 Some(_) if twins.iter().any(|end| end.is_none_or(|(_, is_cut)| is_cut)) => {}

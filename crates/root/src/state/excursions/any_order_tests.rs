@@ -192,3 +192,19 @@ fn a_relabel_cuts_a_run_only_if_the_rule_reads_the_changed_label() {
     assert_eq!(cuts("value > 8"), [(0, false)]);
     assert_eq!(cuts("line IN ('a', 'b') AND value > 8"), [(50, false), (0, true)]);
 }
+
+/// The last reading confirms a run, then fails for its new `previous`, and then passes again.
+#[test]
+fn a_run_that_begins_where_an_ended_one_was_first_listed_opens_that_again() {
+    let mut network = Network::new("previous > 8", 5, "1m");
+    network.send(&[(0, 9), (87, 9)], false);
+    network.send(&[], false);
+    one_at_a_time(&mut network, &[(1, 9), (19, 4), (20, 9)]);
+    assert_eq!(network.listed(), [(1, None, false)]);
+
+    let mut network = Network::new("previous > 8", 5, "1m");
+    for batch in [&[(11, 4), (23, 9), (82, 9)][..], &[(0, 9)], &[(12, 9)], &[(13, 9), (66, 4)], &[(67, 9)]] {
+        network.send(batch, false);
+    }
+    assert_eq!(network.listed(), [(23, Some(82), true), (11, None, false)]);
+}

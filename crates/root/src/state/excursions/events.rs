@@ -53,8 +53,11 @@ impl State {
         if let Some(run) = run {
             // A run that readings in order confirm has only just become long enough, so it holds no other excursion.
             let is_found = matches!(stage, Stage::Found { .. });
+            // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
+            let start = run.id.start - Time::from(self.excursions.get(run.id).is_some());
+            let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
             let mut overlapped =
-                self.excursions.overlapping(run, if is_found { run.limit() } else { run.id.start + 1 });
+                self.excursions.overlapping(reach, if is_found { run.limit() } else { run.id.start + 1 });
             overlapped.extend(open.filter(|id| !is_found && !overlapped.contains(id)));
             self.excursions.cut_around(run, relabels.stay(&sensor));
             match (self.merge_run(run, &overlapped), run.ending()) {

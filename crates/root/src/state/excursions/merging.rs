@@ -120,6 +120,14 @@ impl ExcursionRecord {
 }
 
 impl State {
+    /// While a run was held as a repeat, late readings may have had part of it listed. Returns whether that has taken it in.
+    pub(in crate::state) fn merge_repeat(&mut self, id: ExcursionId, repeat: Repeat, end: RunEnd) -> bool {
+        let run = Run { id: repeat.place(id), numbers: &[id.sensor], end, extremes: repeat.extremes };
+        let mut overlapped = self.excursions.overlapping(run, run.limit());
+        overlapped.retain(|&id| self.excursions.get(id).is_some_and(|it| !it.is_cut));
+        self.merge_run(run, &overlapped)
+    }
+
     pub(in crate::state) fn list_repeat(&mut self, id: ExcursionId, run: Repeat) {
         self.list_excursion(id, run.extremes);
         if let Some(start) = run.widened_to.filter(|_| self.excursions.get(id).is_some()) {
