@@ -36,9 +36,19 @@ pub(super) struct Holes {
     unsupplied: BTreeMap<Mark, Mono>,
     /// When intake was first refused for the fetches that are running.
     refusing_since: Option<Mono>,
+    /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
+    beside_late: Option<Mark>,
 }
 
 impl Holes {
+    pub fn note_late_beside(&mut self, gap: Gap) {
+        self.beside_late = Some(gap.end);
+    }
+
+    pub fn holds_report(&self) -> bool {
+        self.beside_late.is_some_and(|end| self.fetching.contains_key(&end) && !self.has_had(end))
+    }
+
     /// Whether nobody has supplied the log that ends there, and nothing has come within reach since.
     pub fn has(&self, end: Mark) -> bool {
         self.unsupplied.get(&end).is_some_and(|&again_at| again_at != Mono::LONG_AGO)

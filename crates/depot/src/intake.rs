@@ -235,7 +235,8 @@ impl<L: Log> Depot<L> {
             verdicts.push((index, verdict));
         }
         let (draft, rest_from) = (judge.draft, order[verdicts.len()..].iter().copied().min());
-        draft.lacks.map_or(Ok(()), |gap| self.lacks(now, gap))?;
+        draft.lacks.max(draft.rules_lack).map_or(Ok(()), |gap| self.lacks(now, gap))?;
+        draft.rules_lack.into_iter().for_each(|gap| self.holes.note_late_beside(gap));
         let mut receipt = Receipt { fleet: self.numbering.layout.fleet, rest_from, ..Receipt::default() };
         for (index, verdict) in verdicts {
             match verdict {

@@ -50,6 +50,8 @@ pub(super) struct Draft {
     pub pending: usize,
     /// The last gap that some of those wait for.
     pub lacks: Option<Gap>,
+    /// The last gap that the run of a late reading may reach into.
+    pub rules_lack: Option<Gap>,
     /// The sensors that have just sent late readings.
     pub late: BTreeSet<SensorNo>,
 }
@@ -223,7 +225,7 @@ impl<'a, L: Log> Judge<'a, L> {
         if let Some(held_for) = *self.rules_reach.get_or_insert_with(|| longest().filter(|_| !log.gaps().is_empty()))
             && let Err(error) = log.reading_before(numbering.relabels.stay(&sensor), time - held_for, Time::MAX)
         {
-            self.draft.lacks = self.draft.lacks.max(Some(gap_in(&error, log).ok_or(error)?));
+            self.draft.rules_lack = self.draft.rules_lack.max(Some(gap_in(&error, log).ok_or(error)?));
         }
         Ok(())
     }

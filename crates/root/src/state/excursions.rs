@@ -63,6 +63,9 @@ pub struct Excursion {
     /// Its [start](Excursion::start), if late readings have moved that.
     #[serde(default)]
     widened_to: Option<Time>,
+    /// Its depot's last break when it was listed. No run goes on across one.
+    #[serde(default)]
+    broke_at: Option<Time>,
 }
 
 /// What is shown of a rule, for as long as its excursions are.
@@ -253,6 +256,7 @@ impl State {
     /// Lists a run, unless it is listed already.
     pub(super) fn list_excursion(&mut self, id: ExcursionId, extremes: Extremes) {
         let Some(rule) = self.catalog.rules.get(id.rule).filter(|_| self.excursions.get(id).is_none()) else { return };
+        let broke_at = self.cursor(id.depot).broke_at;
         let namesakes = Vec::from_iter(self.namesakes(id));
         let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
@@ -261,7 +265,7 @@ impl State {
         let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
         record.rules.entry(id.rule).or_insert_with(caption);
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
-        record.begin(id, Excursion { extremes, limit, listed_at, ordinal, ..Excursion::default() });
+        record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
     }
 

@@ -71,9 +71,9 @@ impl State {
         // Until its depot has looked back, a run may have begun sooner than it says.
         let unfinished =
             self.catalog.rules.get(id.rule).filter(|it| it.terms.born > self.cursor(id.depot).looked_back());
-        let around = unfinished
-            .into_iter()
-            .flat_map(|rule| self.namesakes(id).flat_map(|id| self.excursions.around(id, &rule.name)));
+        let around = unfinished.into_iter().flat_map(|rule| {
+            self.namesakes(id).flat_map(|id| self.excursions.around(id, &rule.name, self.cursor(id.depot).broke_at))
+        });
         let twins = twins.map(|it| it.1).chain(around.filter_map(|id| self.excursions.get(id)));
         twins.map(|twin| twin.end.map(|end| (end, twin.is_cut))).collect()
     }

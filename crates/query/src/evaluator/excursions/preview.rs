@@ -75,7 +75,8 @@ impl ExcursionFinder {
 /// so merges only with itself. `track` names the run that an event is of.
 pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&ExcursionEvent) -> K) -> Vec<ExcursionEvent> {
     let (mut list, mut open) = (Vec::<ExcursionEvent>::new(), BTreeMap::<K, Vec<usize>>::new());
-    for mut event in events {
+    let lasts = BTreeMap::from_iter(events.iter().map(&track).zip(0..));
+    for (mut event, no) in events.into_iter().zip(0_usize..) {
         let (places, is_continuing) = (open.entry(track(&event)).or_default(), event.stage == Stage::Continuing);
         let end = match event.stage {
             Stage::Confirmed(start) | Stage::Found { start, end: RunEnd::Open } => {
@@ -101,7 +102,10 @@ pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&Excurs
                 }
             }
         }
-        list.push(event);
+        // It names no reading, so the root would take it for news of whichever run it has open.
+        if !is_continuing || lasts[&track(&event)] == no {
+            list.push(event);
+        }
     }
     list
 }

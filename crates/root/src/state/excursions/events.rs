@@ -39,6 +39,7 @@ impl State {
             numbers,
             end,
             extremes,
+            broke_at: self.cursor(depot).broke_at,
         });
         // A depot that is looking back may tell again of the end of an earlier run.
         let limit =
@@ -51,14 +52,10 @@ impl State {
         };
         let open = numbers.iter().find_map(open_as);
         if let Some(run) = run {
-            // A run that readings in order confirm has only just become long enough, so it holds no other excursion.
-            let is_found = matches!(stage, Stage::Found { .. });
             // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
             let start = run.id.start - Time::from(self.excursions.get(run.id).is_some());
             let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
-            let mut overlapped =
-                self.excursions.overlapping(reach, if is_found { run.limit() } else { run.id.start + 1 });
-            overlapped.extend(open.filter(|id| !is_found && !overlapped.contains(id)));
+            let overlapped = self.excursions.overlapping(reach, run.limit());
             self.excursions.cut_around(run, relabels.stay(&sensor));
             match (self.merge_run(run, &overlapped), run.ending()) {
                 (true, _) => {}

@@ -36,6 +36,8 @@ pub(super) struct Run<'a> {
     pub numbers: &'a [SensorNo],
     pub end: RunEnd,
     pub extremes: Extremes,
+    /// Its depot's last break.
+    pub broke_at: Option<Time>,
 }
 
 impl Run<'_> {
@@ -63,10 +65,10 @@ impl Excursion {
 
 impl ExcursionRecord {
     /// The excursions of a sensor, under other rules of this `name`, that had begun and not ended at the start of `id`.
-    pub(in crate::state) fn around(&self, id: ExcursionId, name: &str) -> Vec<ExcursionId> {
+    pub(in crate::state) fn around(&self, id: ExcursionId, name: &str, broke_at: Option<Time>) -> Vec<ExcursionId> {
         let (numbers, extremes) = (&[id.sensor], Extremes::default());
         let rules = self.rules.iter().filter(|(rule, it)| it.name == name && **rule != id.rule);
-        let run = |rule| Run { id: ExcursionId { rule, ..id }, numbers, end: RunEnd::Open, extremes };
+        let run = |rule| Run { id: ExcursionId { rule, ..id }, numbers, end: RunEnd::Open, extremes, broke_at };
         rules.flat_map(|(&rule, _)| self.overlapping(run(rule), id.start + 1)).collect()
     }
 
@@ -81,7 +83,9 @@ impl ExcursionRecord {
         let Some(index) = index.0.get(&depot) else { return Vec::new() };
         let listed = |&(sensor, rule, start): &IdAtDepot| {
             let id = ExcursionId { start, depot, sensor, rule };
-            self.get(id).map(|it| (id, it.is_cut, it.start(id) < limit && from < it.limit(id)))
+            self.get(id)
+                .filter(|it| it.broke_at == run.broke_at)
+                .map(|it| (id, it.is_cut, it.start(id) < limit && from < it.limit(id)))
         };
         let goes_on = |&(_, is_cut, overlaps): &(ExcursionId, bool, bool)| is_cut || overlaps;
         let of_number = |&no: &SensorNo| {
@@ -122,7 +126,8 @@ impl ExcursionRecord {
 impl State {
     /// While a run was held as a repeat, late readings may have had part of it listed. Returns whether that has taken it in.
     pub(in crate::state) fn merge_repeat(&mut self, id: ExcursionId, repeat: Repeat, end: RunEnd) -> bool {
-        let run = Run { id: repeat.place(id), numbers: &[id.sensor], end, extremes: repeat.extremes };
+        let broke_at = self.cursor(id.depot).broke_at;
+        let run = Run { broke_at, id: repeat.place(id), numbers: &[id.sensor], end, extremes: repeat.extremes };
         let mut overlapped = self.excursions.overlapping(run, run.limit());
         overlapped.retain(|&id| self.excursions.get(id).is_some_and(|it| !it.is_cut));
         self.merge_run(run, &overlapped)
