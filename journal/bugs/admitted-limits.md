@@ -21,7 +21,7 @@ So each is now fixed, shown not to be a bug, or *listed* among the README's [kno
 | A lone root loses power, and its last write is damaged | [Fixed](root-lost-writes.md) |
 | A file system that reports a full disk only at `fsync` | [Fixed](root-lost-writes.md) for roots, against a model of such a file system |
 | A restore dropped acknowledgements, and undid revocations | Revocations are [fixed](restore-revives-revoked.md). The rest is no bug: a restore is asked for when the roots' disks, which alone had those acknowledgements, are gone |
-| A full MQTT spool blocks the broker, and an old topic's messages are rejected | Fixed, [for the spool](mqtt-spool-damage.md) and [for topics](intake-forgot-at-a-restart.md) |
+| A full MQTT spool blocks the broker, and an old topic's messages are rejected | Fixed, [for the spool](../replaced/mqtt-spool-damage.md) and [for topics](intake-forgot-at-a-restart.md) |
 
 ## Wrong answers
 

@@ -4,6 +4,6 @@
 
 **Cause.** [The fix for overtaking](mqtt-mixed-messages.md) took steady traffic for a queue, and held the fridge's readings for 5 s at a time. A sensor is silent after 3 s.
 
-**Fix.** The hold is undone, since it also [lost readings](held-mqtt-readings-lost-in-a-move.md). That entry has the cost.
+**Fix.** The hold is undone, since it also [lost readings](../replaced/held-mqtt-readings-lost-in-a-move.md). That entry has the cost.
 
 **Test.** `messages_that_come_together_are_logged_in_order_before_they_are_acknowledged`.

@@ -20,7 +20,7 @@ sensor's last in the log, but not after one in the same batch that came with a t
 **Cost.** Four to six more syncs for such a group. Its dead letters have no topic. One without a time is still dated on arrival, so it is logged after the older readings that were published after it.
 
 **Tried for a longer queue, and undone.** A broker sends only about 20 messages ahead of their acknowledgements, so the depot cannot look through the queue without acknowledging. It presumed a queue while ten or more came together, and
-held in the spool for up to 5 s whatever might have overtaken others. That [lost readings](held-mqtt-readings-lost-in-a-move.md) and [made live sensors silent](held-mqtt-readings-made-sensors-silent.md), in plain use. The tests of what is open again are
+held in the spool for up to 5 s whatever might have overtaken others. That [lost readings](../replaced/held-mqtt-readings-lost-in-a-move.md) and [made live sensors silent](held-mqtt-readings-made-sensors-silent.md), in plain use. The tests of what is open again are
 `known_issue_a_message_without_a_time_costs_those_in_a_long_queue_behind_it` and `known_issue_a_message_at_qos_0_costs_those_in_a_long_queue_that_it_overtakes`.
 
 **No fix is possible for the rest.** A message without a time that comes alone looks the same whether or not an older reading will follow, from a gateway that is late.

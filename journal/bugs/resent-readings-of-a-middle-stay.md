@@ -1,7 +1,7 @@
 # Readings that were sent again were a gap, if their sensor was at other depots before and after
 
 **How it showed.** A tester moved a sensor to a second depot and back. The second lost its disk with 20 warm readings, and the gateway sent them again. The archive had them all, and the report gave 0 s above the limit.
-It came with [an earlier fix](retired-depot-doubted-for-ever.md), and was never released.
+It came with [an earlier fix](../replaced/retired-depot-doubted-for-ever.md), and was never released.
 
 **Cause.** Readings inside a lost stretch are late uploads only if the depot that lost it logged them. The reader took all the time from a sensor's first reading at another depot to its last for another depot's, and that enclosed the stay between.
 

@@ -36,7 +36,7 @@ Two fixes were undone, since they did more harm than their bugs: [a witness at d
 
 These fixes were kept though each has left a case worse than it was at 74d9529, since their own bugs seemed worse or likelier:
 
-- [A moved sensor's readings count at one depot](../bugs/move-on-a-shared-broker.md). Some good MQTT readings are rejected for that, with an alarm.
+- [A moved sensor's readings count at one depot](../replaced/move-on-a-shared-broker.md). Some good MQTT readings are rejected for that, with an alarm.
 - A backup brings back more readings. The reset that this takes can cut a run, or be for nothing.
 - [The roots settle a tie between clocks at boot](../replaced/hub-whose-clock-stood-still.md). They can choose the wrong one.
 - A rule ends no earlier than it should in a log that leapt ahead, and so can end late.

@@ -12,7 +12,7 @@ New tests were read only in passing. The verdicts are from reading, unless they 
 | 4198a47: the quick search must now find what only the thorough one did | Stricter for the quick search, but no case was left in which only the thorough one succeeds. **Restored** as `a_full_disk_can_trim_history_that_the_quick_search_passes_over` |
 | 2610ca1, b363342: six tests of pinned seeds were removed | Four of the seeds pass, and are **pinned again** as an ordinary test. 99302125 and 99302658 still fail, and each has a scripted known issue that fails with the same complaint. The other seeds of that table were run too, and pass or fail as the journal says |
 | 18bfd83: the test of a hub that saves up to dial | It demands a current depot after 15 s, where the promise allows 30, so it shows no broken promise. The two seeds that do are **now pinned**, in `known_issue_a_hubs_wait_to_dial_keeps_a_depot_stale_for_too_long` |
-| 596da42: two passing tests of MQTT queues became known issues, and one of the hold went | An honest undoing of [a fix that lost readings](../bugs/held-mqtt-readings-lost-in-a-move.md). The short queue and the order of 200 messages are judged as strictly or more so |
+| 596da42: two passing tests of MQTT queues became known issues, and one of the hold went | An honest undoing of [a fix that lost readings](../replaced/held-mqtt-readings-lost-in-a-move.md). The short queue and the order of 200 messages are judged as strictly or more so |
 | f237977: a depot that a sensor has left is doubted for longer | The expected doubts grew with the fix, and one demand for no doubt went. That errs towards a warning. The known issues that became ordinary tests now store what restored roots store, and system tests show that they do |
 | 893d628: a backup of 0.2.0 is matched whatever its texts | The old test pinned the mechanism. The new one demands the outcome: no reading counts under another text. What is left is a known issue |
 | dcc20a2: a known issue of a cut that ends early left the simulation | The fix is in the real log's files, which the simulation lacks. It is tested there, as is what is left |

@@ -66,4 +66,4 @@ Of the 78 scripts that show the bugs of 0.2.0, 75 pass at 65e1930. One shows the
 Alertmanager has no timers, and the other fills a disk only once.
 
 Seeds 294000 to 294003 were then run on bf0e8a8, which has those three fixes. Each broke P72. 294003 also broke P9, for a run that a relabel had cut, which looks like the judge's mistake. The tester of those fixes found
-two more bugs, which are open: [a loss that is not listed](../bugs/damage-from-a-covered-seal.md), and [an old mapping that overrules a new one](../bugs/old-mapping-overrules-a-new-one.md).
+two more bugs, which are open: [a loss that is not listed](../bugs/damage-from-a-covered-seal.md), and [an old mapping that overrules a new one](../replaced/old-mapping-overrules-a-new-one.md).

@@ -220,3 +220,15 @@ fn a_lent_sensors_queue_counts_when_it_is_back() {
     world.run_for(10_000).unwrap();
     assert_eq!(tallies(&world), [(1, 0), (1, 0), (0, 0)]);
 }
+
+#[test]
+fn a_sensor_that_is_brought_back_where_it_was_keeps_the_time_of_its_last_move() {
+    let mut world = hushed(plan());
+    after(&mut world, Action::cut(OLD, None), 1000);
+    move_truck(&mut world, (0, 1), 10_000);
+    let time = now(&world);
+    send(&mut world, 0, &[(time, COLD)]);
+    play(&mut world, &[(Action::Retire { node: NEW }, 5000), (Action::BringBack { node: NEW }, 5000)]);
+    after(&mut world, Action::Mend { node: OLD }, 30_000);
+    assert_eq!(at_rest(&mut world), [(0, 0), (1, 0), (0, 0)]);
+}

@@ -1,5 +1,7 @@
 # Roots that were founded anew from an older folder dropped a later mapping
 
+> **Replaced.** Last present in release 0.3.0. A restore no longer undoes a change of the fleet, so a depot keeps no mappings or sensors of its own.
+
 **How it showed.** A tester changed a mapping's topic, lost the root, and founded it anew from the first folder. The depot unsubscribed from the new topic, and ten messages were gone with no trace.
 
 **Cause.** [An earlier fix](old-mapping-overrules-a-new-one.md) took the folder for a fleet that had just been applied, unless it undid a change of sensors.

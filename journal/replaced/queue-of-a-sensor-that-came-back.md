@@ -1,5 +1,7 @@
 # A depot's queue was rejected if its sensor had been lent to another depot
 
+> **Replaced.** Last present in release 0.3.0. A move now [fixes one time](../moved-sensors.md), and depots ask each other what has counted.
+
 **How it showed.** Reading [the fix for shared brokers](move-on-a-shared-broker.md) suggested it, and a tester showed it. A depot was off, and its broker queued 200 readings. The sensor was moved, read three times, and was moved back.
 Only those three counted.
 
@@ -16,7 +18,7 @@ taken older readings from its queue on a shared broker, or from a gateway that h
 ## What is left
 
 The range has no start if that report had over 500 readings, or the hub's ration was spent, or that depot has been reset since. It starts at the first stay if the sensor has been there twice. Then the queue is rejected, aloud,
-like [that of a sensor that has not come back](queue-dropped-after-a-move.md).
+like [that of a sensor that has not come back](../bugs/queue-dropped-after-a-move.md).
 
 A tester found an easier way. The root needs a list of all that a hub's report counts, and the depot gives one for a single report of its own. So the time is lost if the hub merges that with another that has a reading.
 With the root restarted at each of six sensors' first readings, 26 of 126 readings counted. With the hub paused for 2.5 s, 86 did. All had counted before there was any bound.

@@ -1,5 +1,7 @@
 # After a restore, a forgotten sensor's MQTT readings were dropped in silence
 
+> **Replaced.** Last present in release 0.3.0. A restore no longer undoes a change of the fleet, so a depot keeps no mappings or sensors of its own.
+
 **How it showed.** A tester added a sensor that a mapping reads, and restored the roots from before that. Its next 20 messages were acknowledged and gone, with no alarm.
 
 **The cause.** The restored roots' config replaced the depot's sensors and mappings. A mapping passes over fields that name no working sensor, such as a battery's level, and the depot unsubscribed from a mapping that had gone.

@@ -1,5 +1,7 @@
 # A flipped bit in the MQTT spool dropped acknowledged readings
 
+> **Replaced.** Last present in release 0.3.0. The spool is gone. What cannot be judged yet is [pending, in the log](../pending-readings.md).
+
 **How it showed.** It was found by reading the code. The spool's own test allowed a flipped bit to cost two readings.
 
 **The cause.** A line whose checksum failed was passed over in silence.

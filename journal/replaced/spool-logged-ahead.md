@@ -1,5 +1,7 @@
 # The MQTT spool logged readings before their time, and shut out true ones
 
+> **Replaced.** Last present in release 0.3.0. The spool is gone. What cannot be judged yet is [pending, in the log](../pending-readings.md).
+
 **How it showed.** A tester restarted a depot in an outage, while a gateway's clock was 150 s fast for a minute. When the first of those readings fell due, all 60 were logged, and 29 of the next 80 true ones were rejected.
 
 **Cause.** While the depot's clock was in doubt, a minute's worth left the spool at once, so that it was rewritten only once a minute.

@@ -1,5 +1,7 @@
 # A mapping from before a restore overruled one that was applied since
 
+> **Replaced.** Last present in release 0.3.0. A restore no longer undoes a change of the fleet, so a depot keeps no mappings or sensors of its own.
+
 **How it showed.** A tester restored the roots, and applied an edited mapping before the hub came back. The depot kept its old one: 20 of 25 readings became dead letters, or counted with the wrong value if messages had both fields.
 Reading found a second way. If a wrong mapping was undone by a restore, applying the right fleet changed nothing at the roots, so the depot kept the wrong one for 30 days.
 

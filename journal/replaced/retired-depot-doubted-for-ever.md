@@ -1,5 +1,7 @@
 # A depot that was retired cleanly cast doubt on its former sensors for ever
 
+> **Replaced.** Last present in release 0.3.0. A move now [fixes one time](../moved-sensors.md), and depots ask each other what has counted.
+
 **How it showed.** A tester moved a sensor, let its old depot archive everything, and retired that. Histories of much later periods were `incomplete`, and `record` said that the old depot's part was not archived.
 
 **Cause.** A depot may not have heard that a sensor has left it, so it is in doubt until the sensor reads elsewhere. The reader looked for that reading only within its period. So the time before the first one there was always in doubt.
@@ -27,7 +29,7 @@ That no longer holds where the doubt is another depot's. `record` with no `--to`
 The test is `readings_at_one_depot_do_not_excuse_a_report_from_doubting_another`.
 
 **A tester of those two fixes** found a fault in each:
-[readings that were sent again were a gap](resent-readings-of-a-middle-stay.md), and [a restore could leave a doubt with no end](depot-retired-again-by-a-restore.md).
+[readings that were sent again were a gap](../bugs/resent-readings-of-a-middle-stay.md), and [a restore could leave a doubt with no end](../bugs/depot-retired-again-by-a-restore.md).
 
 ## What is left
 

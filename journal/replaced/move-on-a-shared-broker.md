@@ -1,5 +1,7 @@
 # On a shared broker, a moved sensor's readings counted again at its new depot
 
+> **Replaced.** Last present in release 0.3.0. A move now [fixes one time](../moved-sensors.md), and depots ask each other what has counted.
+
 **How it showed.** A tester moved a sensor to a depot that heard the same broker. That depot logged the retained message, which the old one had counted. If it had been off, it logged its whole queue, and the excursion in that was listed twice.
 
 **Cause.** A sensor's times had to rise only within one depot.

@@ -1,5 +1,7 @@
 # Another sensor's fast clock cost a moved sensor its next readings
 
+> **Replaced.** Last present in release 0.3.0. A move now [fixes one time](../moved-sensors.md), and depots ask each other what has counted.
+
 **How it showed.** A tester moved a sensor from a busy depot, at which another sensor's clock was 45 s fast. Its new depot rejected 39 s of live MQTT readings.
 
 **Cause.** [The bound on what had counted elsewhere](move-on-a-shared-broker.md) falls back on the newest reading of any sensor there, and could be up to a minute past the move.

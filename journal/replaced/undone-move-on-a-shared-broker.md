@@ -1,5 +1,7 @@
 # A reading on a shared broker counted twice if a restore undid its sensor's move
 
+> **Replaced.** Last present in release 0.3.0. A move now [fixes one time](../moved-sensors.md), and depots ask each other what has counted.
+
 **How it showed.** A review of [the fix for mapped readings after a restore](restore-dropped-mapped-readings.md) found it. The depot that the sensor had moved to kept its readings in the spool, and logged them when the
 fleet was applied again. The depot that the restore had given it back to heard the same broker, and had logged them already.
 
