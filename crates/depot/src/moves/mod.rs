@@ -53,6 +53,7 @@ impl<L: Log> Depot<L> {
         }
         match (&latest.left, origin) {
             (None, _) if latest.came < Some(time) || origin.waives(Doubt::Move) => Place::Here,
+            (None, Origin::Gateway | Origin::Broker) if self.numbering.working(name).is_none() => Place::Here,
             (None, _) => Place::Pending(last, Doubt::Move),
             (Some(left), Origin::Gateway | Origin::Passed) => Place::Gone(&left.now_at.1),
             // A broker that both depots share goes on sending the sensor's readings for good.

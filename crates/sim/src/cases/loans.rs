@@ -232,3 +232,13 @@ fn a_sensor_that_is_brought_back_where_it_was_keeps_the_time_of_its_last_move() 
     after(&mut world, Action::Mend { node: OLD }, 30_000);
     assert_eq!(at_rest(&mut world), [(0, 0), (1, 0), (0, 0)]);
 }
+
+#[test]
+fn a_sensor_that_is_retired_after_its_move_has_no_earlier_readings_kept() {
+    let mut world = hushed(plan());
+    let dump = dump(&world);
+    move_truck(&mut world, (0, 1), 5000);
+    let sensor = number_at(&world, 1);
+    after(&mut world, Action::RetireSensor { depot: 1, sensor }, 5000);
+    assert_eq!(send(&mut world, 1, &dump).rejected.len(), 10);
+}

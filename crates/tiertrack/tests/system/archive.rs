@@ -241,7 +241,8 @@ fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
             send(network, depot, "t1", start + step - 1, (step - 1) as f64);
         }
         let receipt = send(network, depot, "t1", start + step, step as f64);
-        assert_eq!(receipt["accepted"], 1, "{receipt}");
+        // They are all dated before the move.
+        assert_eq!(receipt[if depot == "d1" && step < 5 { "accepted" } else { "pending" }], 1, "{receipt}");
         expected += &format!("{},{step}\n", rfc3339(start + step));
     };
     log(&network, "d1", 0);
@@ -273,6 +274,7 @@ fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
     fs::write(&archive, "").unwrap();
     log(&network, "d3", 7);
     await_past(&network, "d3", "covered_to", now());
+    network.await_source("d3", "has judged them all", |source| source["pending"] == 0);
     applied(&network, &without(DEPOTS, "d3"), &without(&moved, "d3"));
     network.await_snapshot("d3 has left", |snapshot| snapshot["retired"][0]["depot"] == "d3");
     network.restart("h2");
@@ -283,6 +285,10 @@ fn a_record_has_each_reading_once_across_a_relabel_a_move_and_a_bring_back() {
 
     await_fleet(&network, "d1", applied(&network, DEPOTS, SENSORS));
     log(&network, "d1", 9);
+    for depot in ["d3", "d1"] {
+        await_past(&network, depot, "covered_to", now());
+        network.await_source(depot, "has judged them all", |source| source["pending"] == 0);
+    }
     let time = now();
     ["d1", "d3"].into_iter().for_each(|depot| drop(await_past(&network, depot, "archived_to", time)));
     succeeded(with_archive(&network, &["archive", "verify"]));

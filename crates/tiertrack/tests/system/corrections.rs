@@ -54,6 +54,8 @@ fn readings_keep_the_labels_that_they_were_logged_under_even_at_a_depot_that_was
 
     let sensors = SENSORS.replace("t1,d1,temperature", "t1,d1,freezer").replace("door1,d1", "door1,d2");
     let version = applied(&network, DEPOTS, &sensors);
+    // So that the readings are dated after the move.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     // This query is newer than the change, and the old labels are still in use.
     let time = put_windowed(&network, "later", SUMS);
     await_fleet(&network, "d2", version);
@@ -68,13 +70,15 @@ fn readings_keep_the_labels_that_they_were_logged_under_even_at_a_depot_that_was
     assert_eq!(network.await_value("total", now()), Some(0.0));
     // Sending again is still safe, and a late reading counts under the labels that it is logged under.
     assert_eq!(send(&network, "d1", "t1", time, 1.0)["duplicate"], 1);
-    assert_eq!(send(&network, "d1", "door1", time, 10.0)["duplicate"], 1);
+    assert_eq!(send(&network, "d1", "door1", time, 10.0)["accepted"], 0);
+    network.await_source("d2", "has been passed the door's reading", |source| source["readings"] == 2);
+    assert_eq!(send(&network, "d2", "door1", time, 10.0)["duplicate"], 1);
     assert_eq!(send(&network, "d1", "t1", time, 2.0)["accepted"], 0);
     assert_eq!(send(&network, "d1", "door1", time + 2, 3.0)["accepted"], 0);
     assert_eq!(send(&network, "d1", "t1", time + 2, 1000.0)["fleet"], version);
     assert_eq!(send(&network, "d1", "t1", time + 1, 2000.0)["accepted"], 1);
 
-    let expected = [("d1 temperature", 1), ("d1 door", 10), ("d2 door", 100), ("d1 freezer", 3000)];
+    let expected = [("d1 temperature", 1), ("d2 door", 110), ("d1 freezer", 3000)];
     let expected = BTreeMap::from(expected.map(|(group, total)| (group.to_owned(), total)));
     assert_eq!([totals(&network, "sums", time), totals(&network, "later", time)], [expected.clone(), expected]);
     let history = network.api("r1").get(&format!("/api/v1/history?sensor=t1&from={time}&to={}", time + 9)).unwrap();
