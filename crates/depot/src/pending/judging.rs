@@ -58,8 +58,14 @@ impl<L: Log> Depot<L> {
         if early > 0 {
             return Ok(early);
         }
-        if self.session.is_some() {
-            self.log.tip().facts.pending.to_read().into_iter().for_each(|(from, to)| _ = self.fetch_log(now, from, to));
+        // A rebuilt log may lack their records, which are wanted even if they are older than the retention.
+        if self.session.is_some() && !self.log.is_short_of_room() {
+            let spans = self.log.tip().facts.pending.to_read();
+            for gap in self.log.gaps() {
+                if spans.iter().any(|&(from, to)| gap.after < to && from <= gap.to) {
+                    self.fetch_gap(gap);
+                }
+            }
         }
         self.run_errands(now);
         // Only intake can tell whether a gap matters to a reading, and it has that fetched.
