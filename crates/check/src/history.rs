@@ -83,7 +83,7 @@ impl Histories {
 }
 
 impl History {
-    fn new(mut batches: Vec<(Ms, Vec<Reading>)>, steps: Vec<(Ms, Step)>) -> History {
+    pub(super) fn new(mut batches: Vec<(Ms, Vec<Reading>)>, steps: Vec<(Ms, Step)>) -> History {
         let mut counts = vec![0];
         for (_, readings) in &mut batches {
             readings.sort_by_key(|reading| reading.time);

@@ -25,6 +25,7 @@ mod ranking;
 pub mod record;
 mod rows;
 pub mod sent;
+pub mod snapshots;
 mod sources;
 pub mod throttling;
 pub mod timing;

@@ -20,7 +20,7 @@ use super::violation::Kind;
 use super::{GRACE, LOG_TIME_SLACK, Ms};
 
 /// Snapshots kept at an even pace over a run, and as many again at most for moments when something is going on.
-const SNAPSHOTS: Ms = 30;
+pub(super) const SNAPSHOTS: Ms = 30;
 /// How many of the latter may be taken in quick succession, and how quick.
 const BURST: Ms = 8;
 const BURST_GAP: Ms = 900;

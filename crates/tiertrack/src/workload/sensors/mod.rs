@@ -74,6 +74,15 @@ pub struct Sample {
     pub place: usize,
     pub time: Time,
     pub value: f64,
+    /// It has been sent before.
+    #[serde(skip)]
+    pub is_repeat: bool,
+}
+
+impl Sample {
+    fn new(sensor: &Arc<str>, place: usize, time: Time, value: f64) -> Sample {
+        Sample { sensor: sensor.clone(), place, time, value, is_repeat: false }
+    }
 }
 
 /// A whole fleet's traces.
@@ -204,6 +213,21 @@ impl DepotTrace {
         &self.depot
     }
 
+    /// The name of the sensor with this [`Sample::place`].
+    pub fn sensor(&self, place: usize) -> &str {
+        &self.sensors[place].name
+    }
+
+    /// A reading of each sensor that has a period of its own, from just before a first step at `time`. Without these, a national
+    /// fleet takes ten minutes to fill `latest`. They are older than any step's readings, and newer than any logger's memory.
+    pub fn last_before(&mut self, time: Time) -> Vec<Sample> {
+        let paced = self.sensors.iter_mut().enumerate().filter(|(_, sensor)| sensor.pace.is_some());
+        let read = |(place, sensor): (usize, &mut Simulated)| {
+            Sample::new(&sensor.name, place, time - 1000, sensor.model.step(0, Mood::Calm, 1.0, &mut self.rng))
+        };
+        paced.map(read).collect()
+    }
+
     /// Takes effect at the next step.
     pub fn set_profile(&mut self, profile: Profile) {
         self.profile = profile;
@@ -235,14 +259,14 @@ impl DepotTrace {
                 _ => Mood::Calm,
             };
             let Some(pace) = pace else {
-                sent.push(Sample { sensor: name.clone(), place, time, value: model.step(second, mood, activity, rng) });
+                sent.push(Sample::new(name, place, time, model.step(second, mood, activity, rng)));
                 continue;
             };
             let (count, wait_s) = pace.due(second, *profile == Profile::Peak);
             for later in (0..count).rev() {
                 model.skip(wait_s - 1.0, rng);
                 let (time, value) = (Pace::date(time, later, rng), model.step(second, mood, activity, rng));
-                muddle.take(Sample { sensor: name.clone(), place, time, value }, pace, second, &mut sent, rng);
+                muddle.take(Sample::new(name, place, time, value), pace, second, &mut sent, rng);
             }
         }
         muddle.release(second, &mut sent);

@@ -63,7 +63,8 @@ impl Muddle {
         }
         let fate = rng.random::<f64>();
         if fate < HELD_BACK + REPEATED {
-            self.0.push((second + rng.random_range(DELAY_S), sample.clone()));
+            self.0
+                .push((second + rng.random_range(DELAY_S), Sample { is_repeat: fate >= HELD_BACK, ..sample.clone() }));
         }
         sent.extend((fate >= HELD_BACK).then_some(sample));
     }
@@ -85,11 +86,13 @@ mod tests {
         let fleet = Shape { workload: Workload::National, ..Shape::new(1, 3) }.fleet();
         let (mut count, mut late) = (0, 0);
         for mut depot in Traces::new(&fleet, 3, profile).depots {
-            let mut values = HashMap::new();
+            let first = depot.last_before(1_800_000_000_000).into_iter();
+            let mut values: HashMap<_, _> = first.map(|it| ((it.place, it.time), it.value)).collect();
             for second in 0..1200 {
                 let now = 1_800_000_000_000 + second * 1000;
                 for sample in depot.step(now) {
                     assert!((now - 31 * 86_400_000..=now).contains(&sample.time));
+                    assert_eq!(values.contains_key(&(sample.place, sample.time)), sample.is_repeat);
                     assert_eq!(*values.entry((sample.place, sample.time)).or_insert(sample.value), sample.value);
                     count += u32::from(second >= 600);
                     late += u32::from(second >= 600 && sample.time <= now - 1000);
