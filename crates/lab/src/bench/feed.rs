@@ -1,5 +1,7 @@
 //! The record of what one depot was sent. It holds no values: the seed gives them again.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::client::Api;
@@ -31,6 +33,9 @@ pub struct Feed {
     #[serde(skip)]
     pub clone: Option<Api>,
     pub was_cloned: bool,
+    /// Each acknowledged reading's sensor and time, if the trace itself has repeats.
+    #[serde(skip)]
+    pub acknowledged: HashSet<(usize, Ms)>,
     /// These four are as in [`Sent`].
     pub damage: Option<Damage>,
     pub trimmed_to: Option<Ms>,

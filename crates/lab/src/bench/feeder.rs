@@ -3,6 +3,7 @@
 //! A batch whose reply was lost is sent again until the depot answers. Whichever copy arrives first is logged and the
 //! other is a duplicate, so after that answer nothing is in doubt, and the depot's own log says when it was logged.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use tiertrack::workload::generate;
 use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 
@@ -106,6 +108,10 @@ impl Feeder {
         let draw = || Vec::from_iter(part.seconds.clone().flat_map(of_second));
         let is_large = self.workload.upload_at(self.depot, part.seconds.start).is_some();
         let mut readings = if is_large { block_in_place(draw) } else { draw() };
+        let is_national = self.workload.kind == generate::Workload::National;
+        if is_national && readings.is_empty() {
+            return Ok(());
+        }
         if chaos && part.seconds.len() > 1 {
             readings.shuffle(rng);
         }
@@ -138,6 +144,9 @@ impl Feeder {
         let step = earlier.unwrap_or_else(|| fleet.step_of(receipt.fleet));
         let rejected = receipt.rejected.iter().filter_map(|it| readings.get(it.index)).map(|it| (it.sensor, it.time));
         let logged_after = logged_at.map(|at| at - self.workload.time_of(self.depot, part.seconds.start));
+        if is_national {
+            feed.acknowledged.extend(readings.iter().map(|it| (it.sensor, it.time)));
+        }
         feed.posts.push(Post { part, logged_after, rejected: rejected.collect(), step });
         (feed.step, feed.last_logged_at) = (feed.step.max(step), receipt.through.or(logged_at).or(feed.last_logged_at));
         Ok(())
@@ -152,9 +161,11 @@ impl Feeder {
     async fn attempt(&self, readings: &[Reading], in_doubt: bool, feed: &mut Feed) -> Result<Receipt> {
         let mut receipt = self.post(&self.api, readings).await?;
         let Receipt { logged_at, accepted, duplicate, pending, .. } = receipt;
+        let is_new = |it: &&Reading| !feed.acknowledged.contains(&(it.sensor, it.time));
+        let new = HashSet::<_>::from_iter(readings.iter().filter(is_new).map(|it| (it.sensor, it.time)));
         let may_repeat = feed.has_had_another_disk() || in_doubt && accepted == 0;
         if accepted + duplicate + pending + receipt.rejected.len() != readings.len()
-            || duplicate > 0 && !may_repeat
+            || duplicate != readings.len() - new.len() && !may_repeat
             || pending == 0 && logged_at.is_some() != (accepted > 0)
         {
             let count = readings.len();
@@ -164,7 +175,7 @@ impl Feeder {
             feed.pending_from.get_or_insert(feed.last_logged_at.map_or(0, |at| at + 1));
         } else if logged_at.is_none() && in_doubt && !feed.has_had_another_disk() {
             let fleet = &self.workload.fleet;
-            let reading = readings.iter().rfind(|it| !fleet.is_moved(it.sensor));
+            let reading = readings.iter().rfind(|it| !fleet.is_moved(it.sensor) && new.contains(&(it.sensor, it.time)));
             if let Some(reading) = reading.filter(|_| duplicate > 0) {
                 let log = self.log(&format!("&sensor={}", fleet.sensors[reading.sensor].name())).await?;
                 let line = log.into_iter().rfind(|line| line.time == reading.time);

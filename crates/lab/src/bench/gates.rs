@@ -25,8 +25,9 @@ const LEAST_USE: f64 = 0.25;
 /// The feeders' patience and then the watcher's, with a little over. A later close would give the system extra time.
 const CLOSED_WITHIN: Ms = PATIENCE + CLOSE_THROTTLED_WITHIN + 15_000;
 
-pub fn share_limit(hubs: usize, sensors: usize) -> f64 {
-    SHARE_LIMIT.max(SMALL_HUB_LIMIT * hubs as f64 / (READING_BYTES * sensors as f64))
+pub fn share_limit(workload: Workload, hubs: usize, sensors: usize) -> f64 {
+    let limit = if workload == Workload::National { super::national::SHARE_LIMIT } else { SHARE_LIMIT };
+    limit.max(SMALL_HUB_LIMIT * hubs as f64 / (READING_BYTES * sensors as f64))
 }
 
 /// Says which targets a run missed. A figure that could not be measured misses its target.
@@ -42,7 +43,7 @@ pub fn missed(report: &Report) -> Vec<String> {
     at_most(
         "share_60s_ceiling",
         Some(report.share_60s_ceiling).filter(|share| *share > 0.0),
-        share_limit(report.hubs, report.sensors),
+        share_limit(report.workload, report.hubs, report.sensors),
     );
     at_most("roots_unmetered", Some(report.roots_unmetered as f64), 0.0);
     at_most("closed_after_ms", ms(report.closed_after_ms), CLOSED_WITHIN as f64);

@@ -22,6 +22,7 @@ mod harsh;
 pub mod hosts;
 mod injector;
 pub(crate) mod load;
+pub(crate) mod national;
 pub(crate) mod network;
 mod overload;
 pub(crate) mod plan;
@@ -122,8 +123,12 @@ pub struct Args {
 }
 
 /// Runs one benchmark, and returns whether it passed.
-pub fn run(args: Args) -> Result<bool> {
+pub fn run(mut args: Args) -> Result<bool> {
     args.plan.validate()?;
+    if args.workload == generate::Workload::National {
+        national::validate(&args.plan)?;
+        args.tune = national::tune(&args.tune);
+    }
     // Other programs' namespaces would keep copies of shared mounts, and a disk that has a copy never comes back on.
     namespace::enter_with((args.plan.variant == Some(Variant::Harsh)).then_some("--mount"))?;
     if args.cellular {
@@ -148,7 +153,10 @@ pub fn run(args: Args) -> Result<bool> {
 fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     let skew = args.skew.unwrap_or(if args.plan.scenario == Scenario::Chaos { 0.5 } else { 0.0 });
     ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
-    let shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
+    let mut shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
+    if args.workload == generate::Workload::National {
+        shape.queries = national::QUERIES;
+    }
     if args.plan.scenario == Scenario::Chaos { shape.write_with_richer_queries(dir) } else { shape.write(dir) }?;
     if args.plan.scenario == Scenario::Chaos {
         let queries = dir.join("queries.toml");

@@ -178,7 +178,8 @@ pub fn conclude(
         None => feed::infer(&workload, depot, &watched.depots[depot]),
     };
     let (traffic, usage) = (Traffic::combine(&traffic).context("no record has traffic")?, Usage::combine(usage));
-    let ingress = Ingress::new(&traffic.ingress(), limit(&fleet));
+    let limit = limit(&workload);
+    let ingress = Ingress::new(&traffic.ingress(), limit);
     let is_cascade = workload.plan.scenario == Scenario::Cascade;
     let recovery_from = if is_cascade { RecoveryFrom::LastFailure } else { RecoveryFrom::EachFailure };
     let mut verdict = check::judge(&fleet, &watched, &faults, &ingress, recovery_from, sent)?;
@@ -274,7 +275,7 @@ pub fn conclude(
         unfounded_fraction: of_owed(verdict.excuses.unfounded),
         excused_fraction: of_owed(verdict.excuses.used),
         excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
-        throttled_least_use: throttled_least_use(&fleet, &watched, &traffic).map(round),
+        throttled_least_use: throttled_least_use(&fleet, limit, &watched, &traffic).map(round),
         closed_after_ms: watched.snapshots.last().map(|closing| closing.moment - watched.end),
         roots_unmetered: roots
             .iter()
@@ -358,14 +359,13 @@ fn depots_moved(watched: &Watched, faults: &Faults) -> usize {
 }
 
 /// The limit on ingress, in bytes a second.
-fn limit(fleet: &Fleet) -> f64 {
-    gates::share_limit(fleet.hubs.len(), fleet.size()) * READING_BYTES * fleet.size() as f64
+fn limit(Workload { fleet, kind, .. }: &Workload) -> f64 {
+    gates::share_limit(*kind, fleet.hubs.len(), fleet.size()) * READING_BYTES * fleet.size() as f64
 }
 
 /// The least fraction of its part that a hub sent, over a long spell in which it was said to have used its part up.
-fn throttled_least_use(fleet: &Fleet, watched: &Watched, traffic: &Traffic) -> Option<f64> {
+fn throttled_least_use(fleet: &Fleet, limit: f64, watched: &Watched, traffic: &Traffic) -> Option<f64> {
     let (hubs, sensors) = (fleet.hubs.len(), fleet.size());
-    let limit = limit(fleet);
     let uses = (0..hubs).flat_map(|hub| {
         // The contract does not say how the limit is divided: evenly or by sensors, whichever gives this hub less.
         let own: usize = fleet.region(hub).map(|depot| fleet.depots[depot].sensors.len()).sum();

@@ -42,15 +42,17 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(dir: &Path, fleet: Arc<Fleet>, plan: Plan, start: Ms) -> Result<Workload> {
+        let (modelled, _) = tiertrack_query::load(dir)?;
+        let kind = generate::Workload::of(&modelled);
         let profile = match (plan.scenario, plan.variant) {
             (Scenario::Flood, _) => Profile::Flood,
             (Scenario::Thrash, None) => Profile::Thrash,
             (_, Some(Variant::Flip)) => Profile::Flipping { period_s: plan.period },
             (Scenario::Chaos, _) | (_, Some(Variant::Hop)) => Profile::Hopping { period_s: plan.period },
+            _ if kind == generate::Workload::National => Profile::Peak,
             _ => Profile::Calm,
         };
-        let (modelled, _) = tiertrack_query::load(dir)?;
-        let (kind, models) = (generate::Workload::of(&modelled), Traces::new(&modelled, plan.seed, profile).depots);
+        let models = Traces::new(&modelled, plan.seed, profile).depots;
         let schedule = schedule::draw(&fleet, &plan);
         Ok(Workload { upload: Upload::draw(&fleet, &plan, &schedule), schedule, kind, fleet, plan, start, models })
     }
@@ -131,6 +133,15 @@ impl Trace<'_> {
             }
         }
         let time = self.workload.time_of(self.depot, self.second);
+        if self.workload.kind == generate::Workload::National {
+            let first = if self.second == 0 { self.model.last_before(time) } else { Vec::new() };
+            let samples = first.into_iter().chain(self.model.step(time));
+            let heard = samples.filter(|it| self.second >= self.silent_until[it.place]);
+            let sensors = &fleet.depots[self.depot].sensors;
+            readings.extend(heard.map(|it| Reading { sensor: sensors[it.place], time: it.time, value: it.value }));
+            self.second += 1;
+            return;
+        }
         let rate = if self.burst.contains(&(time - start)) { STORM_SECONDS.div_ceil(plan.storm_seconds) } else { 1 };
         let (time, rate) = if self.second < self.history_seconds {
             (time - HISTORY_AGE, (HISTORY_READINGS_PER_SECOND / self.silent_until.len().max(1)).min(1000) as Ms)

@@ -3,13 +3,18 @@
 //! Hubs and depots are the real state machines, but all in this process (`pair`). When every depot is
 //! covered, the measured time begins: hubs crash and come back, and depots drop out for long enough
 //! to be parked. One screen reads the stream, and `tally` checks every count that it shows.
+//!
+//! The national workload has a rig of its own, with stores, delays and checked values: [`national`].
 
+mod histogram;
+mod national;
 mod pair;
 mod roots;
 mod starve;
 mod tally;
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -21,7 +26,7 @@ use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tiertrack::clock::now;
-use tiertrack::workload::generate::Shape;
+use tiertrack::workload::generate::{Shape, Workload};
 use tiertrack::workload::sensors::{Profile, Traces};
 use tiertrack_query::{Fleet, Millis, Time};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -47,9 +52,10 @@ const IN_FLIGHT: Millis = 4000;
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
-    #[arg(long, default_value_t = 1)]
-    roots: usize,
-    /// Spread the hubs' starts over this many seconds. A large fleet that starts at once swamps this process.
+    /// [default: 1, or 3 for the national workload]
+    #[arg(long)]
+    roots: Option<NonZeroUsize>,
+    /// Spread the hubs' starts, or a national fleet's depots', over this many seconds. A large fleet that starts at once swamps this process.
     #[arg(long, default_value_t = 0)]
     stagger: u16,
     /// How long to wait between the fleet's start and the measured time.
@@ -81,6 +87,18 @@ pub struct Args {
     /// Keep the roots' files and logs in this folder.
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    #[command(flatten)]
+    national: national::Options,
+}
+
+impl Args {
+    fn is_national(&self) -> bool {
+        self.shape.workload == Workload::National
+    }
+
+    fn roots(&self) -> usize {
+        self.roots.map_or(if self.is_national() { 3 } else { 1 }, NonZeroUsize::get)
+    }
 }
 
 /// The simulated part of the network.
@@ -95,21 +113,25 @@ pub fn run(args: Args) -> Result<bool> {
     tiertrack::node::raise_file_limit();
     let scratch = tempfile::tempdir()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    runtime.block_on(measure(&args, args.keep.as_deref().unwrap_or(scratch.path())))
+    let dir = args.keep.as_deref().unwrap_or(scratch.path());
+    if args.is_national() {
+        runtime.block_on(national::measure(&args, dir))
+    } else {
+        runtime.block_on(measure(&args, dir))
+    }
 }
 
 async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let (fleet, fleet_dir) = (args.shape.fleet(), dir.join("generated"));
     args.shape.write(&fleet_dir)?;
-    let roots = Roots::start(dir, &fleet_dir, &fleet, args.roots, &args.tune)?;
+    let roots = Roots::start(dir, &fleet_dir, &fleet, args.roots(), &args.tune)?;
     let (began, tally) = (now().wall.to_time(), Arc::<Mutex<Tally>>::default());
     roots.status().await?;
     let founded = now().wall.to_time();
     eprintln!("founded in {} ms", founded - began);
 
     let country = Country::start(&fleet, args, &roots, &mut lock(&tally))?;
-    let screen: String = args.screen.iter().map(|query| format!("query={query}&")).collect();
-    tokio::spawn(roots::follow(roots.call(Method::GET, &format!("/api/v1/answers/stream?{screen}")), tally.clone()));
+    tokio::spawn(roots::follow(roots.streams(&args.screen, 0), tally.clone()));
     tokio::spawn(narrate(tally.clone()));
     let unstarted = await_coverage(&tally, 0, START_WITHIN).await;
     anyhow::ensure!(unstarted == 0, "{unstarted} depots were not covered within {START_WITHIN} ms");
@@ -155,7 +177,7 @@ async fn measure(args: &Args, dir: &Path) -> Result<bool> {
     let lag = |percent: usize| tally.lags.get(tally.lags.len().saturating_sub(1) * percent / 100);
     let most = |figures: &mut dyn Iterator<Item = f64>| (figures.fold(0.0, f64::max) * 100.0).round() / 100.0;
     let results = json!({
-        "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots, "screen": args.screen,
+        "hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots(), "screen": args.screen,
         "found_ms": founded - began, "start_ms": start_ms, "root_start_cpu_s": most(&mut start_cpu.into_iter()),
         "add_query_ms": add_query_ms, "starved": starved, "outage": outage,
         "root_cores": most(&mut after.iter().zip(&before).map(|(new, old)| (new.seconds - old.seconds) / seconds)),

@@ -23,6 +23,7 @@ use crate::bench::network::own_program;
 use crate::bench::usage::{self, Process};
 
 const RETRY: Duration = Duration::from_millis(100);
+const ELECTION_RETRIES: usize = 600;
 
 /// The processes end when this is dropped.
 pub struct Roots {
@@ -56,12 +57,19 @@ impl Roots {
         let mut roots = Roots { nodes, children: Vec::new(), token: folder.token()?, client, _ports: ports };
         for root in &roots.nodes[..count] {
             std::fs::create_dir_all(root.log.parent().context("a log has no folder")?)?;
-            let log = File::create(&root.log)?;
-            roots
-                .children
-                .push(Command::new(own_program()?).args(&root.command[1..]).stdin(Stdio::null()).stderr(log).spawn()?);
+            roots.children.push(launch(root)?);
         }
         Ok(roots)
+    }
+
+    pub fn kill(&mut self, root: usize) -> Result<()> {
+        self.children[root].kill()?;
+        Ok(self.children[root].wait().map(drop)?)
+    }
+
+    pub fn restart(&mut self, root: usize) -> Result<()> {
+        self.children[root] = launch(&self.nodes[root])?;
+        Ok(())
     }
 
     pub fn routes(&self) -> Vec<Route> {
@@ -75,8 +83,13 @@ impl Roots {
     }
 
     pub fn usage(&self) -> Result<Vec<Process>> {
-        let read = |child: &Child| usage::read(child.id() as i32).context("a root died; see its log with --keep");
-        self.children.iter().map(read).collect()
+        let read = |(child, root): (&Child, &Node)| {
+            usage::read(child.id() as i32).with_context(|| {
+                let log = std::fs::read_to_string(&root.log).unwrap_or_default();
+                format!("{} died, and its log (see --keep) ends: {}", root.name, log.lines().last().unwrap_or_default())
+            })
+        };
+        self.children.iter().zip(&self.nodes).map(read).collect()
     }
 
     pub fn pids(&self) -> impl Iterator<Item = i32> {
@@ -85,7 +98,43 @@ impl Roots {
 
     /// A request to the first root.
     pub fn call(&self, method: reqwest::Method, path: &str) -> RequestBuilder {
-        self.client.request(method, format!("{}{path}", self.nodes[0].http)).bearer_auth(&self.token)
+        self.call_root(0, method, path)
+    }
+
+    pub fn call_root(&self, root: usize, method: reqwest::Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("{}{path}", self.nodes[root].http)).bearer_auth(&self.token)
+    }
+
+    /// A request to each root for a stream of these queries, or else of all, going round from the root `first`.
+    pub fn streams(&self, queries: &[String], first: usize) -> Vec<RequestBuilder> {
+        let (queries, count) = (Vec::from_iter(queries.iter().map(|name| ("query", name))), self.children.len());
+        let stream =
+            |root| self.call_root(root % count, reqwest::Method::GET, "/api/v1/answers/stream").query(&queries);
+        (first..first + count).map(stream).collect()
+    }
+
+    pub async fn await_answers(&self, root: usize, patience: Duration) -> Result<()> {
+        let ask = || self.call_root(root, reqwest::Method::GET, "/api/v1/answers?query=warm_units").send();
+        let answered = async {
+            while !ask().await.is_ok_and(|reply| reply.status().is_success()) {
+                self.usage()?;
+                tokio::time::sleep(RETRY).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(patience, answered).await.with_context(|| format!("no answers after {patience:?}"))?
+    }
+
+    /// As the first root sees it.
+    pub async fn leader(&self) -> Result<usize> {
+        for _ in 0..ELECTION_RETRIES {
+            let status = self.status().await?;
+            if let Some(leader) = self.nodes.iter().position(|root| status["group"]["leader"] == *root.name) {
+                return Ok(leader);
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+        anyhow::bail!("the roots have no leader")
     }
 
     /// Waits for the first root to answer, and returns its status.
@@ -100,6 +149,11 @@ impl Roots {
     }
 }
 
+fn launch(root: &Node) -> Result<Child> {
+    let log = File::options().create(true).append(true).open(&root.log)?;
+    Ok(Command::new(own_program()?).args(&root.command[1..]).stdin(Stdio::null()).stderr(log).spawn()?)
+}
+
 impl Drop for Roots {
     fn drop(&mut self) {
         for child in &mut self.children {
@@ -109,9 +163,10 @@ impl Drop for Roots {
     }
 }
 
-/// Reads the stream that `request` opens into `tally`, and opens it again whenever it ends.
-pub async fn follow(request: RequestBuilder, tally: Arc<Mutex<Tally>>) {
-    let read = async || -> Result<()> {
+/// Reads a stream into `tally`, and opens the next whenever that ends.
+pub async fn follow(requests: Vec<RequestBuilder>, tally: Arc<Mutex<Tally>>) {
+    let read = async |turn: usize| -> Result<()> {
+        let request = &requests[turn % requests.len()];
         let reply = request.try_clone().context("the request has a body")?.send().await?;
         ensure!(reply.status().is_success(), "the root answered {}", reply.status());
         let mut lines = tokio_util::io::StreamReader::new(reply.bytes_stream().map_err(std::io::Error::other)).lines();
@@ -124,8 +179,11 @@ pub async fn follow(request: RequestBuilder, tally: Arc<Mutex<Tally>>) {
         }
         Ok(())
     };
-    loop {
-        eprintln!("the stream ended: {}", read().await.map_or_else(|error| error.to_string(), |()| "closed".into()));
-        tokio::time::sleep(10 * RETRY).await;
+    for turn in 0.. {
+        eprintln!(
+            "the stream ended: {}",
+            read(turn).await.map_or_else(|error| error.to_string(), |()| "closed".into())
+        );
+        tokio::time::sleep(if (turn + 1) % requests.len() == 0 { 10 * RETRY } else { RETRY }).await;
     }
 }

@@ -11,22 +11,41 @@ use serde::Deserialize;
 use tiertrack_protocol::answers::{Row, Source};
 use tiertrack_query::{Millis, Time};
 
+use super::histogram::Histogram;
+
 /// A depot has recovered once it is covered to within this of the present.
 const CURRENT: Millis = 3000;
 
 /// The log time of each batch that a depot logged, and how many readings it had logged by then.
 #[derive(Default)]
-pub struct Diary(Mutex<Vec<(Time, u64)>>);
+pub struct Diary {
+    batches: Mutex<Vec<(Time, u64)>>,
+    /// From the loss of its disk until all has been sent again. Coverage that ends in this time may lack readings.
+    doubt: Mutex<Range<Time>>,
+}
 
 impl Diary {
     pub fn note(&self, logged_at: Time, readings: u64) {
-        let mut batches = lock(&self.0);
+        let mut batches = lock(&self.batches);
         let before = batches.last().map_or(0, |last| last.1);
         batches.push((logged_at, before + readings));
     }
 
+    pub fn begin_doubt(&self, at: Time) {
+        *lock(&self.doubt) = at..Time::MAX;
+    }
+
+    pub fn end_doubt(&self, at: Time) {
+        lock(&self.doubt).end = at;
+    }
+
+    fn allows(&self, covered_to: Time, readings: u64) -> bool {
+        let logged = self.readings_by(covered_to);
+        readings == logged || readings < logged && lock(&self.doubt).contains(&covered_to)
+    }
+
     fn readings_by(&self, time: Time) -> u64 {
-        lock(&self.0).iter().rfind(|batch| batch.0 <= time).map_or(0, |batch| batch.1)
+        lock(&self.batches).iter().rfind(|batch| batch.0 <= time).map_or(0, |batch| batch.1)
     }
 }
 
@@ -56,16 +75,21 @@ struct Watched {
     diary: Arc<Diary>,
     covered_to: Time,
     stale: bool,
+    /// Since the measured time began.
+    has_been_stale: bool,
     hub: String,
+    is_home: bool,
     /// How many of the diary's batches every row has been seen to cover.
     seen: usize,
     /// When it had no path to the root, or had not had one for long. Readings logged then have no lag.
     excused: Vec<Range<Time>>,
 }
 
-struct Loss {
+pub struct Loss {
     at: Time,
-    waiting: Vec<usize>,
+    pub waiting: Vec<usize>,
+    /// How long each depot took that has recovered.
+    pub each: Histogram,
     recovery: Option<Millis>,
 }
 
@@ -80,7 +104,9 @@ pub struct Tally {
     frames: u64,
     /// Readings logged in this time are measured.
     pub measured: Range<Time>,
+    /// Of each batch, and of each reading.
     pub lags: Vec<Millis>,
+    pub reading_lags: Histogram,
     pub counts_checked: u64,
     pub wrong_counts: u64,
     /// How often a depot has been seen to change its hub, and to turn stale.
@@ -99,7 +125,9 @@ impl Tally {
             diary: diary.clone(),
             covered_to: -1,
             stale: true,
+            has_been_stale: false,
             hub: String::new(),
+            is_home: true,
             seen: 0,
             excused: Vec::new(),
         });
@@ -110,9 +138,37 @@ impl Tally {
         self.depots[depot].excused.push(during);
     }
 
-    /// Starts timing the recovery of these depots.
-    pub fn await_recovery(&mut self, at: Time, depots: Vec<usize>) {
-        self.losses.push(Loss { at, waiting: depots, recovery: None });
+    /// Starts timing the recovery of these depots, and returns the number of that [`Loss`].
+    pub fn await_recovery(&mut self, at: Time, depots: Vec<usize>) -> usize {
+        self.losses.push(Loss { at, waiting: depots, each: Histogram::default(), recovery: None });
+        self.losses.len() - 1
+    }
+
+    pub fn loss(&self, number: usize) -> &Loss {
+        &self.losses[number]
+    }
+
+    /// Forgets what was measured before.
+    pub fn begin_measuring(&mut self, at: Time) {
+        self.measured = at..Time::MAX;
+        (self.lags, self.reading_lags, self.most_throttled, self.most_rows_behind) = Default::default();
+        self.depots.iter_mut().for_each(|depot| depot.has_been_stale = depot.stale);
+    }
+
+    /// How many depots have been stale in the measured time, apart from these, which are in order.
+    pub fn have_been_stale_but(&self, depots: &[usize]) -> usize {
+        let stale = self.depots.iter().enumerate().filter(|(_, depot)| depot.has_been_stale);
+        stale.filter(|(number, _)| depots.binary_search(number).is_err()).count()
+    }
+
+    /// How many depots are under another hub than their home.
+    pub fn away(&self) -> usize {
+        self.depots.iter().filter(|depot| !depot.is_home).count()
+    }
+
+    /// How many depots' counts may still lack what a lost disk had.
+    pub fn in_doubt(&self) -> usize {
+        self.depots.iter().filter(|depot| depot.covered_to < lock(&depot.diary.doubt).end).count()
     }
 
     /// `None` for a loss that has not been recovered from.
@@ -122,7 +178,7 @@ impl Tally {
 
     /// How many depots have yet to be seen covered, in every row, for all that they logged before `time`.
     pub fn short_of(&self, time: Time) -> usize {
-        let is_short = |depot: &&Watched| lock(&depot.diary.0).get(depot.seen).is_some_and(|next| next.0 < time);
+        let is_short = |depot: &&Watched| lock(&depot.diary.batches).get(depot.seen).is_some_and(|next| next.0 < time);
         self.depots.iter().filter(|depot| depot.seen == 0 || is_short(depot)).count()
     }
 
@@ -136,9 +192,16 @@ impl Tally {
         for source in frame.sources {
             let depot = &mut self.depots[self.numbers[source.depot.as_str()]];
             let covered_to = source.covered_to.unwrap_or(-1);
-            let is_right = covered_to >= depot.covered_to && source.readings == depot.diary.readings_by(covered_to);
-            self.moves += u64::from(source.hub != depot.hub);
+            let is_right = covered_to >= depot.covered_to && depot.diary.allows(covered_to, source.readings);
+            self.moves += u64::from(source.hub != depot.hub && !depot.hub.is_empty());
             self.turned_stale += u64::from(source.stale && !depot.stale);
+            depot.has_been_stale |= source.stale;
+            depot.is_home = source.hub == source.home;
+            if !is_right && (self.wrong_counts + 1).is_power_of_two() {
+                let (logged, before) = (depot.diary.readings_by(covered_to), depot.covered_to);
+                let Source { depot, readings, .. } = &source;
+                eprintln!("{depot} shows {readings} of {logged} readings, covered to {covered_to} after {before}");
+            }
             (depot.covered_to, depot.stale, depot.hub) = (covered_to, source.stale, source.hub.into());
             self.counts_checked += 1;
             self.wrong_counts += u64::from(!is_right);
@@ -153,15 +216,20 @@ impl Tally {
         let mut slowest: Vec<Time> = self.depots.iter().map(|depot| depot.covered_to).collect();
         self.behind.values().flatten().for_each(|&(depot, time)| slowest[depot] = slowest[depot].min(time));
         for (depot, &covered_to) in self.depots.iter_mut().zip(&slowest) {
-            for &(logged_at, _) in lock(&depot.diary.0)[depot.seen..].iter().take_while(|batch| batch.0 <= covered_to) {
+            let batches = lock(&depot.diary.batches);
+            for &(logged_at, total) in batches[depot.seen..].iter().take_while(|batch| batch.0 <= covered_to) {
+                let readings = total - batches[..depot.seen].last().map_or(0, |before| before.1);
                 depot.seen += 1;
                 if self.measured.contains(&logged_at) && !depot.excused.iter().any(|time| time.contains(&logged_at)) {
                     self.lags.push(at - logged_at);
+                    self.reading_lags.add(at - logged_at, readings);
                 }
             }
         }
         for loss in self.losses.iter_mut().filter(|loss| loss.recovery.is_none()) {
+            let waited = loss.waiting.len();
             loss.waiting.retain(|&depot| self.depots[depot].stale || slowest[depot] <= loss.at.max(at - CURRENT));
+            loss.each.add(at - loss.at, (waited - loss.waiting.len()) as u64);
             loss.recovery = loss.waiting.is_empty().then_some(at - loss.at);
         }
     }
@@ -211,5 +279,16 @@ mod tests {
         );
         tally.observe(frame(2200, 11, None), 2700);
         assert_eq!(tally.wrong_counts, 1);
+    }
+
+    #[test]
+    fn a_wiped_depot_may_lack_readings_only_until_they_are_sent_again_and_never_has_more() {
+        let diary = Diary::default();
+        diary.note(1000, 5);
+        diary.begin_doubt(1500);
+        diary.end_doubt(3000);
+        let allowed =
+            [(1200, 4), (2000, 4), (2000, 6), (3000, 4), (3000, 5)].map(|(to, count)| diary.allows(to, count));
+        assert_eq!(allowed, [false, true, false, false, true]);
     }
 }

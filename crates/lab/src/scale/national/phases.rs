@@ -1,0 +1,304 @@
+//! The faults, and the figures that each gives. Each begins with every depot current, and ends when they all are again.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tiertrack_query::{Millis, Time};
+use tokio::time::{Instant, sleep};
+
+use super::country::Country;
+use super::values::Values;
+use super::{SCREEN, depots, hub, rounded};
+use crate::scale::histogram::Histogram;
+use crate::scale::roots::Roots;
+use crate::scale::tally::{Tally, lock};
+use crate::scale::{Args, await_coverage};
+
+const READING_BYTES: f64 = 16.0;
+const OUTAGE_SECONDS: u16 = 60;
+const EDITED_SENSORS: usize = 1000;
+const STREAMS_PER_HUB: usize = 2;
+/// So long after a fault, a snapshot is taken of the fleet as it recovers.
+const MID_RECOVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    #[value(skip)]
+    Start,
+    /// No fault, for --seconds.
+    Calm,
+    /// A root that does not lead is killed, and started at once.
+    Restart,
+    /// The largest hub is killed, and started when its depots are current elsewhere.
+    Hub,
+    /// The same for the leading root.
+    Leader,
+    /// A third of the depots are cut off for --outage seconds, or 60.
+    Outage,
+    /// One depot in a hundred loses its disk, and its gateway sends everything again.
+    Wipe,
+    /// A query is added, and then 1,000 sensors are relabelled. No values are checked after that.
+    Edits,
+    /// Two more streams for each hub, for --seconds.
+    Screens,
+}
+
+impl Phase {
+    pub fn lack(self, args: &Args) -> Option<&'static str> {
+        match self {
+            Phase::Hub if args.shape.hubs < 2 => Some("the phase `hub` needs two hubs"),
+            Phase::Leader if args.roots() < 3 => Some("the phase `leader` needs three roots"),
+            _ => None,
+        }
+    }
+}
+
+pub struct Run<'a> {
+    pub args: &'a Args,
+    pub roots: Roots,
+    pub country: Country,
+    pub tally: Arc<Mutex<Tally>>,
+    pub values: Values,
+    /// For each depot, whether it is on the 10 s rule.
+    pub is_prompt: Vec<bool>,
+    /// The fleet is no longer the one that values are checked against.
+    pub is_edited: bool,
+}
+
+fn now() -> Time {
+    tiertrack::clock::now().wall.to_time()
+}
+
+impl Run<'_> {
+    /// Adds each phase's figures to `results`, even those of one that stops the run.
+    pub async fn through(&mut self, phases: &[Phase], results: &mut Vec<Value>) -> Result<()> {
+        for &phase in [Phase::Start].iter().chain(phases) {
+            let counts = |tally: &Tally| (tally.moves, tally.turned_stale);
+            let (mut figures, began, before) = (json!({"phase": phase}), now(), counts(&lock(&self.tally)));
+            lock(&self.tally).begin_measuring(began);
+            let mut outcome = self.go_through(phase, &mut figures).await;
+            if outcome.is_ok() {
+                outcome = self.settle().await;
+            }
+            figures["costs"] = self.country.costs(&self.roots)?;
+            let tally = lock(&self.tally);
+            let after = counts(&tally);
+            (figures["moves"], figures["turned_stale"]) = (json!(after.0 - before.0), json!(after.1 - before.1));
+            (figures["lag_ms"], figures["took_ms"]) = (tally.reading_lags.summary(), json!(now() - began));
+            figures["most_hubs_throttled"] = tally.most_throttled.into();
+            eprintln!("{figures}");
+            results.push(figures);
+            outcome.with_context(|| format!("in the phase {}", json!(phase)))?;
+        }
+        Ok(())
+    }
+
+    async fn go_through(&mut self, phase: Phase, figures: &mut Value) -> Result<()> {
+        match phase {
+            Phase::Start => {
+                self.recover(&self.depots(|_| true), figures).await?;
+                sleep(Duration::from_secs(self.args.warm_up.into())).await;
+                Ok(())
+            }
+            Phase::Calm => self.stay_calm(figures).await,
+            Phase::Restart => {
+                // The screen is on the root after the leader.
+                let root = (self.roots.leader().await? + self.args.roots() - 1) % self.args.roots();
+                self.roots.kill(root)?;
+                self.restart(root, figures).await
+            }
+            Phase::Hub => {
+                let size = |hub: &usize| self.country.homes.iter().filter(|&home| home == hub).count();
+                let largest = (0..self.args.shape.hubs).max_by_key(size).context("there is no hub")?;
+                let (hub, homeless) =
+                    (&self.country.network.hubs[largest], self.depots(|it| self.country.homes[it] == largest));
+                hub.interrupt(hub::Input::Kill);
+                self.recover(&homeless, figures).await?;
+                hub.send(hub::Input::Start);
+                let began = now();
+                self.wait_for("are not home", Tally::away).await?;
+                figures["all_home_ms"] = json!(now() - began);
+                Ok(())
+            }
+            Phase::Leader => {
+                let leader = self.roots.leader().await?;
+                self.roots.kill(leader)?;
+                self.recover(&self.depots(|_| true), figures).await?;
+                self.restart(leader, figures).await
+            }
+            Phase::Outage => {
+                let third = self.draw(3);
+                self.tell(&third, || depots::Input::Cut);
+                sleep(Duration::from_secs(self.args.outage.unwrap_or(OUTAGE_SECONDS).into())).await;
+                self.tell(&third, || depots::Input::Reconnect);
+                let outcome = self.recover(&third, figures).await;
+                figures["others_turned_stale"] = lock(&self.tally).have_been_stale_but(&third).into();
+                outcome
+            }
+            Phase::Wipe => {
+                let wiped = self.draw(100);
+                self.tell(&wiped, || depots::Input::Start);
+                // Rows may rightly lack what those disks had, until it has been sent again.
+                self.time_recovery(&wiped, figures).await?;
+                self.wait_for("have yet to count what was sent again", Tally::in_doubt).await
+            }
+            Phase::Edits => self.edit(figures).await,
+            Phase::Screens => self.open_screens(figures).await,
+        }
+    }
+
+    fn depots(&self, wanted: impl Fn(usize) -> bool) -> Vec<usize> {
+        (0..self.is_prompt.len()).filter(|&depot| wanted(depot)).collect()
+    }
+
+    /// One in so many of the depots on each rule, in order.
+    fn draw(&self, one_in: usize) -> Vec<usize> {
+        let mut depots = self.depots(|_| true);
+        fastrand::Rng::with_seed(self.args.shape.seed).shuffle(&mut depots);
+        depots.sort_by_key(|&depot| !self.is_prompt[depot]);
+        let mut drawn = Vec::from_iter(depots.into_iter().step_by(one_in));
+        drawn.sort_unstable();
+        drawn
+    }
+
+    fn tell(&self, depots: &[usize], input: fn() -> depots::Input) {
+        depots.iter().for_each(|&depot| self.country.network.tell_depot(depot, Instant::now(), input()));
+    }
+
+    fn patience(&self) -> Duration {
+        Duration::from_secs(self.args.national.patience.into())
+    }
+
+    /// Waits until `count` finds no depots.
+    async fn wait_for(&self, trouble: &str, count: impl Fn(&Tally) -> usize) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let left = count(&lock(&self.tally));
+            if left == 0 {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < self.patience(), "{left} depots {trouble} after {:?}", self.patience());
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Times these depots' recovery, from now, and takes a snapshot in the middle of it.
+    async fn recover(&self, depots: &[usize], figures: &mut Value) -> Result<()> {
+        let snapshot = async {
+            sleep(MID_RECOVERY).await;
+            self.take_snapshot().await
+        };
+        tokio::join!(self.time_recovery(depots, figures), snapshot).0
+    }
+
+    async fn time_recovery(&self, depots: &[usize], figures: &mut Value) -> Result<()> {
+        let (prompt, others) = depots.iter().partition(|&&depot| self.is_prompt[depot]);
+        let losses = [prompt, others].map(|depots| lock(&self.tally).await_recovery(now(), depots));
+        let waiting = |tally: &Tally| losses.iter().map(|&loss| tally.loss(loss).waiting.len()).sum();
+        let outcome = self.wait_for("are not current", waiting).await;
+        let tally = lock(&self.tally);
+        [figures["recovery_ms"], figures["others_recovery_ms"]] =
+            losses.map(|loss| Histogram::summary(&tally.loss(loss).each));
+        (figures["depots"], figures["not_recovered"]) = (depots.len().into(), waiting(&tally).into());
+        outcome
+    }
+
+    async fn settle(&self) -> Result<()> {
+        let ended = now();
+        self.wait_for("are behind", |tally| tally.short_of(ended)).await?;
+        self.wait_for("are not home", Tally::away).await?;
+        self.roots.usage()?;
+        ensure!(self.take_snapshot().await, "no root gives answers");
+        Ok(())
+    }
+
+    async fn take_snapshot(&self) -> bool {
+        for root in 0..self.args.roots() {
+            let request = self.roots.call_root(root, Method::GET, "/api/v1/answers");
+            if self.is_edited || self.values.take_snapshot(request).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn restart(&mut self, root: usize, figures: &mut Value) -> Result<()> {
+        let began = now();
+        self.roots.restart(root)?;
+        self.roots.await_answers(root, self.patience()).await?;
+        figures["restart_ms"] = json!(now() - began);
+        Ok(())
+    }
+
+    async fn stay_calm(&self, figures: &mut Value) -> Result<()> {
+        let (began, before) = (Instant::now(), self.country.totals.sent.load(Relaxed));
+        sleep(Duration::from_secs(self.args.seconds.into())).await;
+        let readings_per_s = (self.country.totals.sent.load(Relaxed) - before) as f64 / began.elapsed().as_secs_f64();
+        let ingress =
+            self.roots.status().await?["ingress_bytes_per_s"].as_f64().context("the status has no ingress")?;
+        figures["ingress_bytes_per_s"] = ingress.round().into();
+        figures["ingress_percent"] = rounded(100.0 * ingress / (readings_per_s * READING_BYTES)).into();
+        figures["leader"] = self.roots.leader().await?.into();
+        Ok(())
+    }
+
+    async fn edit(&mut self, figures: &mut Value) -> Result<()> {
+        let query =
+            json!({"sql": "SELECT region, count(*) FROM latest WHERE value > 7.5 GROUP BY region", "within": 2});
+        figures["query"] = self.time_edit(self.roots.call(Method::PUT, "/api/v1/queries/added").json(&query)).await;
+        self.take_snapshot().await;
+
+        let mut fleet = self.args.shape.fleet();
+        let unit = fleet.sensor_labels.iter().position(|label| label == "unit").context("no label `unit`")?;
+        let apart = fleet.sensors.len() / EDITED_SENSORS;
+        for label in fleet.sensors.iter_mut().step_by(apart).map(|sensor| &mut sensor.labels[unit]) {
+            *label = if label == "dock" { "reefer" } else { "dock" }.into();
+        }
+        self.is_edited = true;
+        figures["sensors"] = self.time_edit(self.roots.call(Method::PUT, "/api/v1/fleet").json(&fleet)).await;
+        Ok(())
+    }
+
+    /// A refusal is a figure, and does not stop the run.
+    async fn time_edit(&self, request: RequestBuilder) -> Value {
+        let asked = now();
+        if let Err(error) = request.timeout(self.patience()).send().await.and_then(|it| it.error_for_status()) {
+            return json!({"refused": format!("{:#}", anyhow::Error::from(error.without_url()))});
+        }
+        let answered = now();
+        // Depots that were covered just before they heard of it may yet be held up by it.
+        sleep(Duration::from_secs(3)).await;
+        let behind = await_coverage(&self.tally, now(), self.patience().as_millis() as Millis).await;
+        json!({"answered_ms": answered - asked, "depots_behind": behind})
+    }
+
+    /// They are read on a thread of their own and not parsed, so that they do not delay the screen that measures lag.
+    async fn open_screens(&self, figures: &mut Value) -> Result<()> {
+        let (count, length) = (STREAMS_PER_HUB * self.args.shape.hubs, Duration::from_secs(self.args.seconds.into()));
+        let requests = (0..count).map(|root| self.roots.streams(&SCREEN.map(String::from), root).swap_remove(0));
+        let requests = Vec::from_iter(requests.map(|request| request.header("accept-encoding", "gzip")));
+        let read_all = async move {
+            let (bytes, client) = (AtomicU64::new(0), tiertrack::client::builder().no_gzip().build()?);
+            let read = async |request: RequestBuilder| -> Result<()> {
+                let mut reply = client.execute(request.build()?).await?.error_for_status()?;
+                loop {
+                    bytes.fetch_add(reply.chunk().await?.context("a stream ended")?.len() as u64, Relaxed);
+                }
+            };
+            let all = futures_util::future::try_join_all(requests.into_iter().map(read));
+            tokio::time::timeout(length, all).await.ok().transpose()?;
+            Ok(bytes.load(Relaxed))
+        };
+        let bytes = tokio::task::spawn_blocking(move || tiertrack::node::block_on(read_all)).await??;
+        figures["streams"] = count.into();
+        figures["stream_bytes_per_s"] = (bytes / count as u64 / length.as_secs()).into();
+        Ok(())
+    }
+}
