@@ -9,8 +9,8 @@ use tiertrack_query::Time;
 #[derive(Default)]
 pub(super) struct Application {
     need: Need,
-    /// When it last took back a request, until a place has been passed over for that.
-    withdrew_at: Option<Mono>,
+    /// It has taken back a request, and no place has been passed over for that.
+    withdrawal: Option<Withdrawal>,
     /// When it was called, if it has yet to answer.
     called_at: Option<Mono>,
     /// The cursor at which it last said that it has no values, and how often it has said so. If that has not helped, it is waiting
@@ -21,6 +21,13 @@ pub(super) struct Application {
     is_held: bool,
     /// It came seeking a hub, in this beat.
     has_just_arrived: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Withdrawal {
+    /// It waits at this hub, for credit or with a burst. The request may too.
+    Untold,
+    SentAt(Mono),
 }
 
 impl Application {
@@ -57,7 +64,7 @@ impl Application {
     pub fn hear_need(&mut self, clock: Mono, need: Need, is_welcomed: bool) {
         let is_prompt = self.called_at.take().is_some_and(|at| clock - at <= ANSWER) || is_welcomed;
         if need == Need::Standby && self.is_asking() {
-            self.withdrew_at = Some(clock);
+            self.withdrawal = Some(Withdrawal::Untold);
         }
         self.need = if matches!(need, Need::Called(_)) && !is_prompt { Need::Standby } else { need };
     }
@@ -77,9 +84,16 @@ impl Application {
         self.retry_at.is_none()
     }
 
-    /// Whether it has taken back a request so lately that a place may be the answer to that.
-    pub fn take_withdrawal(&mut self, clock: Mono) -> bool {
-        self.withdrew_at.take().is_some_and(|at| clock - at < LEADERLESS)
+    /// All that the hub has to say of its links has left.
+    pub fn note_told(&mut self, clock: Mono) {
+        if self.withdrawal == Some(Withdrawal::Untold) {
+            self.withdrawal = Some(Withdrawal::SentAt(clock));
+        }
+    }
+
+    /// Whether a place that the root sent at this time may answer a request that has been taken back.
+    pub fn take_withdrawal(&mut self, placed_at: Mono) -> bool {
+        self.withdrawal.take().is_some_and(|it| !matches!(it, Withdrawal::SentAt(at) if placed_at - at >= LEADERLESS))
     }
 
     pub fn note_welcome(&mut self) {
@@ -121,5 +135,23 @@ impl Application {
     /// Returns whether its wait has just ended.
     pub fn end_wait(&mut self, clock: Mono) -> bool {
         self.retry_at.take_if(|at| *at <= clock).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_withdrawal_stands_until_the_root_has_had_time_to_hear_it_however_long_it_waited_to_be_sent() {
+        let is_passed_over = |sent_at: Option<i64>, placed_at: i64| {
+            let mut application = Application::default();
+            [Need::Seeking(None), Need::Standby]
+                .into_iter()
+                .for_each(|need| application.hear_need(Mono::ZERO, need, false));
+            sent_at.into_iter().for_each(|at| application.note_told(Mono::from_millis(at)));
+            application.take_withdrawal(Mono::from_millis(placed_at))
+        };
+        assert!(is_passed_over(None, 9000) && is_passed_over(Some(8000), 9000) && !is_passed_over(Some(0), 9000));
     }
 }

@@ -43,7 +43,11 @@ impl Hub {
     /// Returns when to call again.
     pub(crate) fn announce_if_due(&mut self) -> Mono {
         let mut due = Mono::NEVER;
+        let is_told = self.uplink.is_free() && self.announcer.requests.due_at(true, false).is_none();
         for link in self.links.values_mut() {
+            if is_told {
+                link.application.note_told(self.clock);
+            }
             if link.application.end_wait(self.clock) {
                 self.announcer.requests.note(self.clock);
             }
@@ -227,7 +231,7 @@ impl Hub {
         };
         link.config = place.config.take().or(link.config.take()).filter(|config| config.digest == place.digest);
         // It has found another hub since it asked here. Or it may have, if the move is so old that the root has given up on it.
-        let has_withdrawn = link.application.take_withdrawal(self.clock);
+        let has_withdrawn = link.application.take_withdrawal(self.clock - self.root_delay);
         if (has_withdrawn || self.root_delay >= LEADERLESS)
             && !link.application.is_asking()
             && link.stage() == Stage::Idle
