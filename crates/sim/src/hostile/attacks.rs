@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use tiertrack_protocol::history::{Act, Block, Entry};
-use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome};
+use tiertrack_protocol::message::{
+    DepotToHub, Fetch, HubHeartbeat, HubToDepot, HubToRoot, Need, Presence, Usage, Welcome,
+};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Cursor, DepotConfig, Role, Token};
-use tiertrack_query::{ExcursionEvent, Extremes, Key, Layout, Sensor, Span, Stage};
+use tiertrack_query::{Batch, ExcursionEvent, Extremes, Key, Layout, Mark, Sensor, Span, Stage};
+use tiertrack_records::fetch::Ask;
 
 use super::forger::Lies;
 use super::*;
@@ -171,6 +174,37 @@ fn a_depot_that_makes_up_events_at_every_beat_makes_no_other_stale() {
         println!("{events} at each beat");
         makes_no_other_stale(ToHub(lie));
     }
+}
+
+#[test]
+fn a_depot_that_fetches_without_end_makes_no_other_stale() {
+    let fetch = Fetch { id: 0, ask: Ask::Ends { archived_after: Some(-1) }, bytes: u16::MAX };
+    makes_no_other_stale(Follows(move |_: &DepotToHub| Some(DepotToHub::Fetch(fetch))));
+}
+
+#[test]
+fn a_hub_that_rebases_a_depot_onto_an_empty_log_erases_none_of_its_readings() {
+    let mut world = network(THIEF_HUB, 1, false).unwrap();
+    world.run_for(30_000).unwrap();
+    let readings = |world: &mut World| {
+        let mut all = Vec::new();
+        let mut note = |_, batch: &Batch| {
+            all.extend(tiertrack_series::readings_in(batch));
+            std::ops::ControlFlow::Continue(())
+        };
+        world.sites[0].disk().batches(-1, i64::MAX, &mut note).unwrap();
+        all
+    };
+    // No hub has these last ones.
+    world.act(Action::cut(THIEF_DEPOT, None)).and_then(|()| world.run_for(30_000)).unwrap();
+    let logged = readings(&mut world);
+    world.forger().lies =
+        Some(Box::new(Welcomes(|welcome: &mut Welcome| welcome.cursor.mark = Mark::default().into())));
+    world.act(Action::Mend { node: THIEF_DEPOT }).and_then(|()| world.run_for(30_000)).unwrap();
+    assert!(world.sites[0].disk().tip().facts.reset_at.is_some(), "it was not rebased");
+    recover(&mut world).unwrap();
+    let kept = readings(&mut world);
+    assert!(logged.len() > 100 && logged.iter().all(|reading| kept.contains(reading)));
 }
 
 fn makes_no_other_stale(lies: impl Lies + 'static) {

@@ -47,7 +47,13 @@ impl Lies for Inventions {
                 self.inventor.graft(&mut report.behind);
                 self.graft_on(&mut report.cursor);
             }
-            DepotToHub::Piece { .. } | DepotToHub::ForArchive(_) | DepotToHub::Legend(_) if is_rare_due => {
+            DepotToHub::Piece { .. }
+            | DepotToHub::ForArchive(_)
+            | DepotToHub::Fetch(_)
+            | DepotToHub::Totals(_)
+            | DepotToHub::Legend(_)
+                if is_rare_due =>
+            {
                 self.mutate(message)
             }
             _ => {}
@@ -77,7 +83,9 @@ impl Lies for Inventions {
                 self.inventor.graft(&mut welcome.restore_id);
                 self.graft_on(&mut welcome.cursor);
             }
-            HubToDepot::Drain { .. } | HubToDepot::Taken(_) if is_rare_due => self.mutate(message),
+            HubToDepot::Drain { .. } | HubToDepot::Fetched { .. } | HubToDepot::Taken(_) if is_rare_due => {
+                self.mutate(message)
+            }
             _ => {}
         }
     }

@@ -268,6 +268,5 @@ fn it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_agai
     network.kill("d3");
     applied(&network, DEPOTS, SENSORS);
     retire(&network);
-    // To bring it back is a reset, which covers one more millisecond.
-    assert_eq!(lost(&network), json!([[listed[0][0].as_i64().unwrap() + 1, listed[0][1]]]));
+    assert_eq!(lost(&network), listed);
 }
