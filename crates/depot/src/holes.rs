@@ -162,6 +162,9 @@ impl<L: Log> Depot<L> {
         let Cursor { time, newest, .. } = cursor;
         let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
         let shared = base.as_ref().map_or(Ok(-1), |base| self.shared_with(&base.tip))?.min(time);
+        // What the log lacks of that mark needs a log time to be in, even if a stolen key has made it up.
+        let lacks_some = shared == time && !self.log.tip_at(time).is_ok_and(|tip| tip.mark == cursor.mark());
+        let shared = shared - i64::from(lacks_some && !self.log.gaps().iter().any(|gap| gap.holds(time)));
         let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
         records.push(Record::Inherited(self.facts_at_break(cursor).into()));

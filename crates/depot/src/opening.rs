@@ -17,7 +17,12 @@ use super::standing::Standing;
 pub(super) struct HeldWelcome {
     pub conn: Conn,
     pub welcome: Welcome,
+    /// How often the log has been rebased for it.
+    pub rebases: u8,
 }
+
+/// A rebuild, a loss and a move may each take one or two. No number brings a log to a false cursor, and each leaves a branch on the disk.
+const MOST_REBASES: u8 = 12;
 
 /// What comes of trying to bring the log to a cursor.
 enum Fit {
@@ -30,7 +35,11 @@ enum Fit {
 
 impl<L: Log> Depot<L> {
     pub(super) fn answer_welcome_if_able(&mut self, now: Now) -> io::Result<()> {
-        let Some(held) = self.held_welcome.take() else { return Ok(()) };
+        let Some(mut held) = self.held_welcome.take() else { return Ok(()) };
+        if held.rebases > MOST_REBASES {
+            return Err(io::Error::other("no rebase brings the log to the hub's cursor"));
+        }
+        let boot = self.boot;
         let is_answered = loop {
             self.follow_cuts(now);
             match self.try_to_answer(now, &held) {
@@ -38,6 +47,7 @@ impl<L: Log> Depot<L> {
                 outcome => break outcome?,
             }
         };
+        held.rebases += u8::from(self.boot != boot);
         self.held_welcome = (!is_answered).then_some(held);
         Ok(())
     }
@@ -56,7 +66,7 @@ impl<L: Log> Depot<L> {
                 outcome => return outcome.map(|()| true),
             },
         }
-        let HeldWelcome { conn, welcome } = held;
+        let HeldWelcome { conn, welcome, .. } = held;
         tracing::error!(covered_to = welcome.cursor.time, "nobody in reach has the log that the root's values rest on");
         self.enter(Standing::AwaitingBreak);
         self.seal_without_write(welcome.cursor.time);
@@ -116,7 +126,7 @@ impl<L: Log> Depot<L> {
         }
     }
 
-    fn open_session(&mut self, now: Now, HeldWelcome { conn, welcome }: &HeldWelcome) -> io::Result<()> {
+    fn open_session(&mut self, now: Now, HeldWelcome { conn, welcome, .. }: &HeldWelcome) -> io::Result<()> {
         let (conn, cursor) = (*conn, welcome.cursor);
         let Some((hub, is_timely)) = self.parents.clock(conn) else { return Ok(()) };
         if !self.known_cuts.is_empty() {

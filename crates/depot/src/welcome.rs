@@ -82,7 +82,7 @@ impl<L: Log> Depot<L> {
         self.hurry_clock_for_open_cut(now, welcome.heartbeat);
         self.save_note(config, numbering, welcome.restore_id)?;
         self.offer_any_branches(now.mono);
-        self.held_welcome = Some(HeldWelcome { conn, welcome });
+        self.held_welcome = Some(HeldWelcome { conn, welcome, rebases: 0 });
         Ok(())
     }
 

@@ -163,6 +163,7 @@ impl Cursor {
             && self.has_faults_in_its_past()
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)
+ && self.mark().is_possible()
             && self.mark.is_some()
     }
 }

@@ -114,6 +114,11 @@ pub struct Heard {
 }
 
 impl Mark {
+    /// No boot has logged the last of no records.
+    pub fn is_possible(self) -> bool {
+        self.count > 0 || self.boot == 0
+    }
+
     /// The mark of the log that goes on from this one with `batch`.
     pub fn after(self, batch: &Batch) -> Mark {
         if batch.is_empty() {

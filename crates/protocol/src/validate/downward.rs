@@ -41,6 +41,7 @@ fn check_cursor(cursor: &Cursor, horizon: Horizon) -> Result<(), Fault> {
     let is_logged = |time| time >= -1 && horizon.admits_log_time(time);
     require([cursor.time, cursor.newest].into_iter().all(is_logged), "its cursor is at no time")?;
     require(cursor.has_faults_in_its_past(), "its faults are past its cursor")?;
+    require(cursor.mark().is_possible(), "its cursor is in no log")?;
     require(cursor.archival.fits(cursor.time), "its archive is past its cursor")
 }
 

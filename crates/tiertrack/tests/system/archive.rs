@@ -104,16 +104,17 @@ fn only_the_root_shows_that_the_newest_objects_are_missing() {
 }
 
 #[test]
-fn with_no_archive_a_lost_disk_says_that_everything_is_gone() {
+fn with_no_archive_a_lost_disks_covered_readings_come_back_from_its_hub() {
     let mut network = Network::start_with(write_fleet, &["--no-sensors", "--no-archive"]);
     let time = now();
     await_past(&network, "d1", "covered_to", log_noise(&network, "t1", time, 1, 1).0);
     network.wipe("d1");
     network.restart("d1");
-    assert!(await_alarm(&network, "readings_lost").contains("there is no archive"));
+    assert!(await_alarm(&network, "readings_lost").contains("its disk was lost"));
     assert_eq!(await_past(&network, "d1", "covered_to", now()).get("archived_to"), Some(&Value::Null));
     let history = || network.api("r1").get(&format!("/api/v1/history?sensor=t1&from={time}")).unwrap_or_default();
     until("its history is said to be incomplete", || history()["incomplete"] == true);
+    assert_eq!(history()["samples"].as_array().map(Vec::len), Some(1), "{}", history());
     assert!(!network.path("network/archive").exists());
 }
 
