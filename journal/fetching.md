@@ -65,6 +65,11 @@ Three things went with the old code that were still needed, and tests found each
 
 A hub may hold such a stretch and lack the way back to it, if what lies between is only in the archive. So it traces through all holders before it calls anything lost.
 
+## A false cursor
+
+The simulator's thieves found two ways in which one false cursor outlasted the key. A mark of no records that names a boot is in no log, so the depot rebased every millisecond, and each time left a branch on its disk. Such a mark is now refused,
+and one welcome causes twelve rebases at most, whatever the reason. And a made-up count at a break left no log time for its hole, so the depot could never open. The hole now takes the last one.
+
 ## Not done
 
 - Any hub's key may watch any hub, and is then sent its readings. The root could keep who watches whom, and limit that.
