@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::recording::ALL;
-use super::{copy, includes, migrate_backup, only, samples, samples_folder, sources};
+use super::{copy, includes, migrate_backup, only, samples, samples_folder, sources, wipe_for_sample};
 use crate::common::{Network, eventually, now, succeeded, until};
 
 const HUBS: [&str; 2] = ["h1", "h2"];
@@ -82,7 +82,7 @@ fn depots_that_an_earlier_release_had_reset_or_mended_carry_on_and_count_nothing
         let Expected { time, token, answers: old, sent } =
             serde_json::from_slice(&fs::read(sample.join("expected.json")).unwrap()).unwrap();
         let mut network = Network::start_with(|fleet| write_fleet(fleet, &DEPOTS), &["--no-sensors"]);
-        HUBS.into_iter().chain(DEPOTS).chain(["r1"]).for_each(|node| network.wipe(node));
+        HUBS.into_iter().chain(DEPOTS).chain(["r1"]).for_each(|node| wipe_for_sample(&mut network, node));
         migrate_backup(&network, &sample);
         DEPOTS.into_iter().for_each(|depot| copy(&sample.join(depot), &network.node(depot).data));
         network.token = token;

@@ -230,3 +230,9 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
         }
     }
 }
+
+/// The network that made a node's keys left its history beside them, which no earlier release's node has.
+fn wipe_for_sample(network: &mut Network, node: &str) {
+    network.wipe(node);
+    fs::remove_file(network.node(node).tls.join("history")).ok();
+}

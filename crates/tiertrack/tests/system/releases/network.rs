@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tiertrack::daemon::root::kept_time;
 
 use super::recording::ALL;
-use super::{DEPOTS, Expected, HUBS, ROOTS, copy, log_one_more, migrate_backup, samples, sources};
+use super::{DEPOTS, Expected, HUBS, ROOTS, copy, log_one_more, migrate_backup, samples, sources, wipe_for_sample};
 use crate::common::{Network, eventually, now, succeeded, tiertrack, write_fleet, wrong_clock};
 
 const OPTIONS: [&str; 3] = ["--no-sensors", "--roots", "3"];
@@ -32,7 +32,7 @@ impl Upgrade {
         network.down(Signal::TERM);
         for node in ROOTS.into_iter().chain(HUBS).chain(DEPOTS) {
             network.node_mut(node).pid = None;
-            network.wipe(node);
+            wipe_for_sample(&mut network, node);
             // The hubs of 0.2.0 kept no files.
             if sample.join(node).exists() {
                 copy(&sample.join(node), &network.node(node).data);

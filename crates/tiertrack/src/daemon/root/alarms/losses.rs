@@ -99,3 +99,21 @@ pub(super) fn stranding(source: &Source, now: Time) -> Option<Sign> {
         format!("it was retired, and what it logged {from}up to {} is not known to be in the archive", rfc3339(to));
     Some(Sign::Several { reason, causes: [(cause(to), 0)].into() })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holes_alarm_stands_until_it_is_filled_and_for_a_day_after_a_break() {
+        let stands = |hole: Option<(Time, Time)>, broke_at: Option<Time>, covered_to: Time| {
+            let source = serde_json::json!({"depot": "d", "hub": "h", "home": "h", "covered_to": covered_to, "readings": 0,
+                "stale": false, "silent": {}, "reset_at": null, "hole": hole, "broke_at": broke_at});
+            matches!(super::hole(&serde_json::from_value(source).unwrap()), Sign::Several { .. })
+        };
+        let later = 10 + LOSS_STANDS_FOR;
+        assert!(stands(Some((1, 9)), None, later) && stands(Some((1, 9)), Some(10), later));
+        assert!(stands(None, Some(10), later - 1));
+        assert!(!stands(None, None, 20) && !stands(None, Some(10), later));
+    }
+}
