@@ -69,7 +69,7 @@ fn save_totals(log: &mut DiskLog, time: Time, totals: &[u8]) -> io::Result<()> {
 
 fn rewrite(mut log: DiskLog, mut note: Value, totals: Option<Value>, eras: &Eras) -> io::Result<()> {
     tracing::info!(
-        "rewriting the log, since it was reset or has lost readings; that takes a minute for each month of it"
+        "rewriting the log, since it was reset or has lost readings; a million readings take about a second"
     );
     // A fleet ends where its last readings count.
     for end in note.get_mut("fleets")?.items_mut().filter_map(|fleet| fleet.items_mut().nth(1)) {
