@@ -17,7 +17,7 @@ The hub that stores it replays the whole history to find the changes. That is on
 | Option | Against |
 |---|---|
 | Those in force at its own time | A depot that is cut off goes on under the old limits, and lists excursions by them. The report would contradict those |
-| Those of the version in force at its log time | A rebase logs a reading later, and it keeps its labels |
+| Those of the version in force at its log time | A moved sensor's old depot logs for it after that version has taken it away |
 | **Those of the sensor's number that it was logged under** | Back-fill that is sent after a relabel has the new labels, as it has in every query |
 
 A column that is added later describes earlier readings too, since adding one relabels nothing. Otherwise `--max max_c` would say nothing of the time before someone thought of that column.
