@@ -114,7 +114,7 @@ fn with_no_archive_a_lost_disks_covered_readings_come_back_from_its_hub() {
     assert_eq!(await_past(&network, "d1", "covered_to", now()).get("archived_to"), Some(&Value::Null));
     let history = || network.api("r1").get(&format!("/api/v1/history?sensor=t1&from={time}")).unwrap_or_default();
     until("its history is said to be incomplete", || history()["incomplete"] == true);
-    assert_eq!(history()["samples"].as_array().map(Vec::len), Some(1), "{}", history());
+    assert_eq!(history()["points"].as_array().map(Vec::len), Some(1), "{}", history());
     assert!(!network.path("network/archive").exists());
 }
 
