@@ -35,8 +35,11 @@ Nothing about a parcel is saved, since its readings stay pending until they are 
 - **A reading went round for ever** (seeds 294 and 397). The new depot acknowledged a reading only once it counted there. One that had counted at an earlier depot was checked, forgotten, and passed on again.
   It is now acknowledged once it is pending there. Two depots cannot both let go of it, since a reply is void if the fleet has changed since the question.
 - **Bringing a sensor back where it was** dated its last move again (seed 861).
+- **A depot rebased without end** (seed 70100). Intake took a sensor's return from retirement for the start of a stay, so it left a reading in the stay that had ended.
 - A hub sent questions down a link that had died and not yet timed out. It now answers from its copy once the depot is overdue.
 
 ## What is left
 
 A message without a time is dated by each depot that takes it, so on a shared broker it counts twice while only the new depot has heard. Only the message's content could tell, and equal messages are common.
+
+A release is final only while the roots keep it. If they are restored from before one that a clone logged, the original's log fits their cursor again, and a reading that the new depot has counted since counts there too (seed 1200).

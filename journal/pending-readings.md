@@ -14,4 +14,4 @@ A wait is ended by a record that names a range, and is logged after the reading 
 
 What a reading waits for is worked out afresh each time. One that a hole held back may meet a move next, so a stored reason would go out of date.
 
-**What went wrong.** Merging two spans could bring back readings whose wait had ended between them. And the spool's timer had also retried dead letters that could not be written, so deleting it stopped that until a test failed.
+**What went wrong.** Merging two spans could bring back readings whose wait had ended between them. A rebuilt depot did not fetch those that were older than its retention, so they stayed pending for good (seed 864). And the spool's timer had also retried dead letters that could not be written, so deleting it stopped that until a test failed.

@@ -145,7 +145,7 @@ impl<'a, L: Log> Judge<'a, L> {
     fn number(&self, incoming: Incoming, own: Option<SensorNo>) -> Result<(SensorNo, Option<Doubt>), Verdict> {
         let numbering = &self.depot.numbering;
         let stay_of = |no: SensorNo| numbering.relabels.stay(&no)[0];
-        let has_left = |no| numbering.layout.stays.get(&stay_of(no)).is_some_and(|stay| stay.left.is_some());
+        let has_left = |no| self.depot.has_left(no);
         match self.depot.place(incoming.sensor, incoming.time, self.origin) {
             Place::Here => {
                 let number = own.filter(|&own| !has_left(own)).or_else(|| numbering.working(incoming.sensor)).or(own);

@@ -69,6 +69,11 @@ impl<L: Log> Depot<L> {
         self.release_if_due(now).min(self.answer_if_due(now.mono)).min(self.tend_pending(now))
     }
 
+    /// Whether a move has ended the stay that this number is of. A retirement in between does not begin another.
+    pub(crate) fn has_left(&self, no: SensorNo) -> bool {
+        stays_of(&self.numbering, self.name_of(no)).any(|(numbers, stay)| numbers.contains(&no) && stay.left.is_some())
+    }
+
     pub(crate) fn latest_stay(&self, name: &str) -> Option<&Stay> {
         stays_of(&self.numbering, name).next().map(|it| it.1)
     }

@@ -242,3 +242,17 @@ fn a_sensor_that_is_retired_after_its_move_has_no_earlier_readings_kept() {
     after(&mut world, Action::RetireSensor { depot: 1, sensor }, 5000);
     assert_eq!(send(&mut world, 1, &dump).rejected.len(), 10);
 }
+
+/// The reading kept its number in a rebase, and so called for another, without end.
+#[test]
+fn a_sensor_that_was_once_retired_can_be_lent_while_its_depot_is_cut_off() {
+    let mut world = hushed(plan());
+    after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 5000);
+    play(&mut world, &[(Action::BringBackSensor { depot: 0, sensor: 0 }, 5000), (Action::cut(OLD, None), 1000)]);
+    let sensor = number_at(&world, 0) as SensorNo;
+    move_truck(&mut world, (0, 1), 5000);
+    move_truck(&mut world, (1, 0), 5000);
+    world.send_to(OLD, &[Reading { sensor, time: now(&world), value: COLD }]).unwrap();
+    after(&mut world, Action::Mend { node: OLD }, 30_000);
+    assert_eq!(at_rest(&mut world), [(1, 0), (0, 0), (0, 0)]);
+}
