@@ -55,4 +55,6 @@ I first measured 4.4 s on the slow link. The simulator limits what a node sends,
 - **A gap can hold a `Heard`,** and its rule then ended at the wrong place (seed 110). The checkpoint after the gap knows, and is logged again. That is done only for the first gap.
 - **Damage can take a `Lost` record** before it is reported (seed 11). The facts still have it, so each rebase carries those over.
 - **Fetched readings passed for fresh ones** in a log that was ahead (seed 62). They now vouch for nothing, like those from before a start.
+- **The seal from before a rebase was never put back,** so a rule's end was dated by the last reading (seed 712).
+- **An empty disk had no readings waiting,** so it never got a turn from an idle clone, and could take none until it had (seed 982).
 - **Whether the disk is another is still a judgement.** Damage to covered log needs no `reset_at`, but an old image that is also damaged at its end looks the same. No count depends on it.

@@ -169,9 +169,9 @@ impl<L: Log> Depot<L> {
             return Ok(true);
         }
         let promised = offering.promised;
-        self.seal_without_write(promised);
         self.numbering = self.with_periods(self.numbering.clone());
         self.enter(Standing::Unchecked);
+        self.seal_without_write(promised);
         Ok(false)
     }
 

@@ -141,3 +141,10 @@ fn a_revived_sensor_moves_no_rows_coverage_back() {
     after(&mut world, MEND, 60_000);
     crate::trial::come_to_rest(&mut world).unwrap();
 }
+
+#[test]
+fn an_empty_depot_comes_to_take_readings_though_an_idle_copy_has_its_place() {
+    let mut world = running(plan());
+    play(&mut world, &[(Action::StartCopy { depot: 1 }, 10_000), (WIPE, 40_000), (START, 120_000)]);
+    assert!(world.sites[1].process.as_ref().unwrap().check_ready().is_ok());
+}
