@@ -53,7 +53,7 @@ Seeds are drawn anew by any change of timing, so these numbers are only a record
 | 26 | A clone never said that it had readings waiting, so they never counted |
 | 11 | Damage, a rebase, and then damage earlier in the log: the first loss was left on a branch, and was never listed |
 | 441 | A report reached only a hub that the depot then left. The disk was lost, and those readings never counted |
-| 1200 | A clone released a move, the roots were restored, and the original then counted a reading that the new depot had counted too |
+| 1200 | A clone released a move, the roots were restored, and the original then counted a reading that the new depot had counted too. **This is still open** |
 | 861 | A depot that was brought back passed for a second move, which changed `moved_at` |
 | 294 | Readings that had been passed on stayed pending at the old depot, if its log was trimmed |
 | 519 | An image's last covered batch was left out of the line before a hole, and never archived |
@@ -62,10 +62,14 @@ Seeds are drawn anew by any change of timing, so these numbers are only a record
 | 472, 180 | A new rule looked back over late readings, and listed one run twice, or widened its extremes and not its start |
 | 110, 712 | After a rebase a rule ended before readings that had been logged under it |
 | 62 | A rebase onto a log that was ahead made sensors that had been quiet for 16 s look lively |
+| 500177 | A sensor was retired, brought back and lent while its depot was cut off. Its readings kept a number that they could not count under, and the depot rebased for ever |
 | 375 | A depot never got past its break |
 | 1013 | A clone took its turn at a hub that lacked the log, and the depot was stale |
 
 In about 4,000 runs of seeds, no row's value was ever outside its interval. The bugs were in what is kept beside the readings, in rules' look-backs and in time taken.
+
+Of four older planted bugs that we tried again from seed 2,000, three were caught within 21 seeds: `fresh-by-log-time-alone`, `trim-unarchived` and `mark-ignores-boot`. The hunt for
+`no-lease-after-restart` stopped after 60, at a seed that fails without it too.
 
 ## Where the judge was wrong
 

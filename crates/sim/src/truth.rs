@@ -282,7 +282,10 @@ impl DepotTruth {
         let Events { written, damage, trimmed_to, roots_were_restored, was_cloned, .. } = &self.events;
         let trimmed_to = trimmed_to.filter(|_| *roots_were_restored);
         for &(from, to) in source.lost.iter().filter(|range| !self.lost.contains(range)) {
-            let has_cause = Some(from) <= trimmed_to || damage.iter().any(|gap| gap.after < to && from <= gap.to);
+            // Restored roots may ask for what is in a hole.
+            let has_cause = Some(from) <= trimmed_to
+                || *roots_were_restored && self.events.disk_faults > 0
+                || damage.iter().any(|gap| gap.after < to && from <= gap.to);
             let mut readings =
                 written.lines().filter(|it| (from..=to).contains(&it.logged_at) && it.reading().is_some());
             let is_narrow = *was_cloned || readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to);
