@@ -103,6 +103,7 @@ impl Run<'_> {
     async fn go_through(&mut self, phase: Phase, figures: &mut Value) -> Result<()> {
         match phase {
             Phase::Start => {
+                sleep(Duration::from_secs(self.args.stagger.into())).await;
                 self.recover(&self.depots(|_| true), figures).await?;
                 sleep(Duration::from_secs(self.args.warm_up.into())).await;
                 Ok(())
@@ -269,8 +270,13 @@ impl Run<'_> {
     /// A refusal is a figure, and does not stop the run.
     async fn time_edit(&self, request: RequestBuilder) -> Value {
         let asked = now();
-        if let Err(error) = request.timeout(self.patience()).send().await.and_then(|it| it.error_for_status()) {
-            return json!({"refused": format!("{:#}", anyhow::Error::from(error.without_url()))});
+        let edit = async {
+            let reply = request.timeout(self.patience()).send().await?;
+            ensure!(reply.status().is_success(), "{}: {}", reply.status(), reply.text().await?);
+            Ok(())
+        };
+        if let Err(error) = edit.await {
+            return json!({"refused": format!("{error:#}")});
         }
         let answered = now();
         // Depots that were covered just before they heard of it may yet be held up by it.
