@@ -214,7 +214,9 @@ impl<L: Log> Depot<L> {
         let added = (self.log.tip().mark.count - before) as usize;
         let facts = &self.log.tip().facts;
         // A disk that fits the cursor, and yet never had what its depot went on to report, is an old image.
-        let was_never_here = added > 0 && !facts.lost.iter().any(|it| (it.0..=it.1).contains(&batch.logged_at));
+        let was_never_here = added > 0
+            && !self.earlier_boots.contains(&batch.boot)
+            && !facts.lost.iter().any(|it| (it.0..=it.1).contains(&batch.logged_at));
         if let Some(at) = queue.parted_at.take_if(|_| was_never_here).filter(|&at| facts.reset_at < Some(at)) {
             let others = vec![Record::Reset { at: at.min(logged_at - 1), noticed_at: self.clock.at(now) }];
             self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })?;
