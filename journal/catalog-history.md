@@ -66,3 +66,4 @@ That trusts a clock, but only to make roots wait. If all are put back, the hubs 
 - A root with no history wrote a new file at once. A second restore took that for proof that it knew of every revocation. It now writes none until the hubs have been heard.
 - The oracle expected a rule to hold from its `since` although the one hub that had it was down (seed 162), and took a rule's end from a report that no root had entered (seed 231).
   Since answers do not wait, it now demands a rule's runs once the roots have the rule and cover the depot further. It demands the same runs.
+- A stolen hub's false first welcome held a depot for good (hostile seed 58). The same roots have only one first fleet, so there a depot now takes the other config if its readings keep their names.

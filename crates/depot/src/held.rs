@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tiertrack_protocol::message::{DepotToHub, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, DepotConfig};
-use tiertrack_query::{Log, SensorNo};
+use tiertrack_query::{Layout, Log, SensorNo};
 
 use super::Depot;
 
@@ -32,14 +32,23 @@ impl<L: Log> Depot<L> {
     }
 
     /// The same roots never go back, so sensors that they lack were made up by a hub. Those are given up if nothing was logged for them.
+    /// And they have only one first fleet, even if their disks are rolled back. So there it is enough that the readings keep their names.
     fn was_lied_to(&self, welcome: &Welcome, config: &DepotConfig) -> bool {
         let lasts = (0..=SensorNo::MAX).zip(self.log.tip().last.iter());
         let read = lasts.filter(|(_, last)| last.is_some()).filter_map(|(no, _)| self.numbering.at_root(no));
-        let in_use = read.max().map_or(0, |last| usize::from(last) + 1);
+        let read = Vec::from_iter(read.map(usize::from));
+        let in_use = read.iter().max().map_or(0, |last| last + 1);
+        let first_names = |layout: &Layout| {
+            let names = read.iter().map(|&no| Some(layout.sensors.get(no)?.name.clone()));
+            names.collect::<Option<Vec<_>>>().filter(|_| layout.fleet == 0)
+        };
         let own = self
             .config()
             .filter(|_| self.restore_id() == welcome.restore_id && self.log.tip().facts.pending == Default::default());
-        own.is_some_and(|own| config.layout.begins_like(&own.layout, in_use))
+        own.is_some_and(|own| {
+            config.layout.begins_like(&own.layout, in_use)
+                || first_names(&own.layout).is_some_and(|names| Some(names) == first_names(&config.layout))
+        })
     }
 
     /// A hub or a root that is behind may know of fewer branches than this depot. Its versions mean the same for all that.

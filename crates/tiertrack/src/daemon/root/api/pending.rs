@@ -56,10 +56,10 @@ pub(super) async fn list(
     responses((status = 200, body = PendingList), (status = "default", body = Refusal)))]
 pub(super) async fn accept(
     State(root): State<Root>,
-    viewer: Viewer,
+    admin: Admin,
     Query(choice): Query<Choice>,
 ) -> Result<Response, ApiError> {
-    settle(root, viewer, PendingAction::Accept, choice).await
+    settle(root, admin, PendingAction::Accept, choice).await
 }
 
 /// Give up pending readings, so that they never count.
@@ -67,15 +67,14 @@ pub(super) async fn accept(
     responses((status = 200, body = PendingList), (status = "default", body = Refusal)))]
 pub(super) async fn discard(
     State(root): State<Root>,
-    viewer: Viewer,
+    admin: Admin,
     Query(choice): Query<Choice>,
 ) -> Result<Response, ApiError> {
-    settle(root, viewer, PendingAction::Discard, choice).await
+    settle(root, admin, PendingAction::Discard, choice).await
 }
 
 /// The audit log comes first, so that no depot ever acts on an order that is not on it.
-async fn settle(root: Root, viewer: Viewer, action: PendingAction, choice: Choice) -> Result<Response, ApiError> {
-    let Admin(who) = viewer.try_into()?;
+async fn settle(root: Root, Admin(who): Admin, action: PendingAction, choice: Choice) -> Result<Response, ApiError> {
     let (depot, chosen) = choice.split()?;
     root.change(&who, Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() }).await?;
     let outcome = root.inquire(Inquiry::Pending { depot, action, chosen }, std::time::Instant::now()).await;
