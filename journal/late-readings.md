@@ -41,7 +41,7 @@ A query's `for` judges the whole stay by the present labels. To judge each readi
 - A reading in order was judged before the late ones of its log time, so a rebase that offered both confirmed a run that one of them broke (seed 149). They are now judged together.
 - A run that was held as a repeat of a replaced rule's took a late reading's value, but not its start (seed 180).
 - After a break, readings older than a listed excursion come in order again. One opened that excursion, and then ended it sooner (seed 1218). Excursions now merge only between the same two breaks.
-- A depot with no link took back-fill just after a part that it had trimmed, and reported before it had fetched that, so the run seemed short (seed 1822). The report now waits for the fetch.
+- A depot with no link took back-fill just after a part that it had trimmed, and reported before it had fetched that, so the run seemed short (seed 176). The report now waits for the fetch. In seed 1822 the trim came between the logging and the report, so trimming waits too.
 - I rejected readings that were older than the log's retention. Hubs or the archive may still have that part, so now only those over 400 days old are.
 - A month at one a second, shuffled, never finished. Every segment then spans the month, the cache held half a million readings, and past that each search decoded all of them. It now holds four million, and beyond that a part of each segment.
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tiertrack_query::{Evaluator, Log, Time};
+use tiertrack_query::{Evaluator, Log, Record, Time};
 
 use super::Depot;
 use super::full_disk::is_full;
@@ -105,6 +105,7 @@ impl<L: Log> Depot<L> {
         };
         // Every clock must agree that a reading is old, and so must the calendar, since they can all be wrong together.
         let expired = self.earliest_clock(now).min(self.ageing.calendar.passed()).saturating_sub(self.retention);
+        let expired = if is_full { expired } else { expired.min(self.before_late_runs(cursor.time)?) };
         // A query that is yet to be added may start with a window that a reading from the future is already in.
         let log = &self.log;
         // A gap's newest reading is all that is known of it, so trimming past one would make more of the log look as new.
@@ -148,6 +149,26 @@ impl<L: Log> Depot<L> {
         {
             self.note_failure(&error, "cannot trim the log");
         }
+    }
+
+    /// How far back the rules may have to read for the late readings that were logged after `confirmed`. A depot that is behind could
+    /// have too many to go through, so it keeps everything.
+    fn before_late_runs(&self, confirmed: Time) -> io::Result<Time> {
+        if self.log.tip().facts.late.values().all(|&logged_at| logged_at <= confirmed) {
+            return Ok(Time::MAX);
+        } else if !self.session.as_ref().is_some_and(|session| session.is_current()) {
+            return Ok(-1);
+        }
+        let mut oldest = Time::MAX;
+        self.log.batches(confirmed, Time::MAX, &mut |_, batch| {
+            for record in &batch.others {
+                if let Record::Late { reading, before, .. } = record {
+                    oldest = oldest.min(before.unwrap_or(*reading).time - self.longest_for);
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(oldest)
     }
 
     /// The log is the only list of pending readings.
