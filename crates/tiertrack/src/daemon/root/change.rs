@@ -132,7 +132,7 @@ mod tests {
 
     fn source(depot: &str, readings: u64) -> Value {
         json!({"depot": depot, "hub": "h", "home": "h", "covered_to": 5, "fleet": 0, "readings": readings, "stale": false,
-               "silent": {}, "reset_at": null, "lost": [], "log": null, "copied_to": null, "archived_to": null})
+               "silent": {}, "pending": 0, "reset_at": null, "lost": [], "log": null, "copied_to": null, "archived_to": null})
     }
 
     fn answer(query: &str, id: u32, rows: &[Value]) -> Value {
