@@ -14,7 +14,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 4. [One judge](one-judge.md): why the root decides when a depot moves.
 5. [One budget](one-budget.md): why the traffic limit is kept in one place.
 6. [Dividing allowances](dividing-allowances.md): where filtering pays, and why rebalancing hardly does.
-7. [A depot that loses its disk](replaced/lost-disks.md): what happens when the only copy of the readings is gone.
+7. [Rebasing a log](rebase.md): what happens when a depot's disk is lost, old or cloned.
 8. [Time, when any clock may be wrong](clocks.md): how the root proves that a depot is fresh.
 9. [The simulation](simulation.md): how we look for bugs, and how we know that it can find them.
 10. [Against Prometheus federation](prometheus.md): what all this gains over the usual tool, and where it loses.
@@ -47,7 +47,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Rankings, percentiles and sliding rows are made from ordinary cells](richer-queries.md)
 - [What a change of queries costs a depot](changing-queries.md)
 - [Fleet files as spreadsheets save them](fleet-files.md)
-- [Evaluating readings that come late](late-readings.md)
+- [Readings that come late](late-readings.md)
 - [Looking back without stopping](looking-back.md)
 - [A rule starts at the root's cursor, and ends where the depot hears](rule-times.md)
 - [Loggers that upload in batches](uploads-every.md)
@@ -65,6 +65,9 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Telling a broker's copies from messages](mqtt-copies.md)
 - [What Telegraf and Mosquitto really do](telegraf-and-mosquitto.md)
 - [What a mapping passes over, and what it rejects](what-a-mapping-passes-over.md)
+- [Moving a sensor between depots](moved-sensors.md)
+- [Readings that cannot be judged yet](pending-readings.md)
+- [Finding a reading by its own time](searching-by-own-time.md)
 
 **Copies of the logs**
 - [One form for a depot's records](records.md)
@@ -72,11 +75,16 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [The archive keeps the log's order, without keeping the readings twice](archive-log-order.md)
 - [How a hub waits for its disk, and finds what it lacks](hub-copy.md)
 - [A hub's store: our own files, or redb](hub-store.md)
+- [Clones take turns](clones-take-turns.md)
+- [Taking one depot's values out of a sum](departures.md)
+- [Fetching a log back](fetching.md)
+- [Which labels a report goes by](fleet-in-the-archive.md)
+- [Covered log that nobody holds](holes.md)
+- [A log that can change its line](rebasing-a-log.md)
 
 **Roots and their disks**
 - [A root whose disk went back in time](old-disks.md)
 - [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
-- [Sensors that a restored root has forgotten](forgotten-sensors.md)
 - [Elections on a slow disk](slow-disks-and-elections.md)
 - [A root with a full disk](full-disk.md)
 - [Snapshots by replay time](timed-snapshots.md)
@@ -85,6 +93,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Migrating a root's folder](migrating-a-folder.md)
 - [Only the roots' clocks decide the time](network-time.md)
 - [Reading old formats by recorded shapes](reading-old-formats.md)
+- [The catalog never goes back](catalog-history.md)
+- [Rewriting a log that an earlier release had reset](rewriting-old-logs.md)
 
 **The control room**
 - [Serving answers to many screens](serving-answers.md)
@@ -101,7 +111,6 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 
 **Security**
 - [Connection caps that strangers cannot turn against us](strangers-and-caps.md)
-- [A copy of a depot is switched on](copied-depots.md)
 - [Messages from a stolen key](hostile-messages.md)
 - [Revoking a parent](revoked-parents.md)
 - [Joining and renewal](joining-and-renewal.md)
@@ -113,6 +122,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A busy root must not make work for itself](overload.md)
 - [What will stop the root next](next-limit.md): a design that is not built
 - [Why faults made hubs and roots grow](hub-and-root-memory.md)
+- [A rig for the national fleet](national-rig.md)
+- [A workload for a national fleet](national-workload.md)
 
 **Checking and tools**
 - [A checker that shares nothing with the system](checker.md)
@@ -124,6 +135,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [One library for each job](libraries.md)
 - [A crate for each role, and where a seed's time goes](crates-and-the-test-loop.md)
 - [A judge that knows only the set of distinct readings](distinct-readings.md)
+- [How a black box can know when a reading counted](checker-in-any-order.md)
 
 ## Bugs
 
@@ -159,6 +171,61 @@ These went with the redesign of clocks and rules in 0.4, and were last present a
 - [A small correction of the root's clock made a depot stale](replaced/small-correction-of-the-roots-clock.md)
 - [A new leader and one hub took the network three years back](replaced/two-wrong-clocks-after-an-election.md)
 - [Putting a root's clock to a vote](replaced/votes-on-the-time.md)
+
+These went when rebases and the catalog's history replaced floors, tallies and matching, and were last present at 78d9b6e1.
+
+- [A backup does not bring back readings that were damaged between a reset and its report](replaced/backup-after-a-second-reset.md)
+- [A backup that was put back after damage did not make that good](replaced/backup-after-damage.md)
+- [A backup that fitted the root's cursor brought nothing back](replaced/backup-that-fits-the-cursor.md)
+- [A window loses readings if a column comes back while their depot is off](replaced/column-comes-back-while-a-depot-is-off.md)
+- [A sensor counted under an empty label, if a column was dropped before its depot's upgrade](replaced/column-dropped-before-a-depots-upgrade.md)
+- [A copy of a depot is switched on](replaced/copied-depots.md)
+- [A refused copy was let in after its depot had been reset with the same disk](replaced/copy-let-in-after-a-reset.md)
+- [Damage just after a reset cost sound readings](replaced/damage-after-a-settlement.md)
+- [What a displaced depot had logged never counted, and was not archived](replaced/displaced-depot.md)
+- [A message that a fast depot had dated stalled its MQTT](replaced/fast-depot-stalled-mqtt.md)
+- [A source's fleet was too old after a restore](replaced/fleet-lagged-after-a-restore.md)
+- [Sensors that a restored root has forgotten](replaced/forgotten-sensors.md)
+- [Roots that were founded anew from an older folder dropped a later mapping](replaced/founding-anew-dropped-a-mapping.md)
+- [MQTT readings that were held for a queue were lost if their sensor was moved](replaced/held-mqtt-readings-lost-in-a-move.md)
+- [An image archived readings that damage had kept from counting](replaced/image-archives-what-damage-took.md)
+- [An old copy from between several starts listed readings as lost that had counted](replaced/image-from-between-starts.md)
+- [An image that starts at once in a depot's place keeps no tally](replaced/image-taken-for-a-restart.md)
+- [A floor that release 0.2.0 made left out a reading without a word](replaced/image-under-an-older-floor.md)
+- [`latest` went back to a reading that a backup had brought back](replaced/latest-went-back-after-a-backup.md)
+- [A depot that loses its disk](replaced/lost-disks.md)
+- [On a shared broker, a moved sensor's readings counted again at its new depot](replaced/move-on-a-shared-broker.md)
+- [Another sensor's fast clock cost a moved sensor its next readings](replaced/moved-sensor-shut-out-by-a-fast-clock.md)
+- [A flipped bit in the MQTT spool dropped acknowledged readings](replaced/mqtt-spool-damage.md)
+- [A new query resets a depot that has lost a covered reading which it needs](replaced/new-query-needs-a-destroyed-reading.md)
+- [A note without labels took a restored root's sensor for its own](replaced/note-without-labels.md)
+- [A stolen key could do harm through offers of forgotten sensors](replaced/offers-from-a-stolen-key.md)
+- [A later query missed what an old copy logged under old labels](replaced/old-copy-logs-under-old-labels.md)
+- [An old copy's excursion under old labels was never listed](replaced/old-copys-excursions-under-old-labels.md)
+- [A mapping from before a restore overruled one that was applied since](replaced/old-mapping-overrules-a-new-one.md)
+- [After a restore, a run that was cut under 0.2.0 lasted until its depot's upgrade](replaced/older-retirement-dated-at-the-upgrade.md)
+- [A reset dropped acknowledged readings that had never counted](replaced/one-floor-for-a-depot.md)
+- [A depot's queue was rejected if its sensor had been lent to another depot](replaced/queue-of-a-sensor-that-came-back.md)
+- [An old copy did not archive readings that had counted, though it was sent them again](replaced/resent-readings-not-archived.md)
+- [A backup was reset for lost readings that it then did not bring back](replaced/reset-that-brought-nothing-back.md)
+- [A depot that needed a reset waited for absent depots, although its disk was only damaged](replaced/reset-waits-for-absent-depots.md)
+- [After a restore, a forgotten sensor's MQTT readings were dropped in silence](replaced/restore-dropped-mapped-readings.md)
+- [Restored roots forgot a reset](replaced/restore-forgets-reset.md)
+- [A restore hid a lost disk](replaced/restore-hides-a-lost-disk.md)
+- [After a restore, a retired sensor was not known again, or its excursion was not listed](replaced/restore-mistakes-a-retired-sensor.md)
+- [After a restore, sensors were matched by position](replaced/restore-relabels.md)
+- [A quiet sensor left `latest` when a restore undid its relabel](replaced/restore-undoes-a-quiet-sensors-relabel.md)
+- [A depot that was retired cleanly cast doubt on its former sensors for ever](replaced/retired-depot-doubted-for-ever.md)
+- [A retired depot's last window does not settle](replaced/retired-depots-last-window.md)
+- [Retiring a depot did nothing while another of its hub's was away](replaced/retirement-waits-for-absent-depots.md)
+- [Readings that a backup had brought back stopped counting at a restore of the roots](replaced/revived-readings-lost-at-a-restore.md)
+- [While a depot caught up after a restore, windows settled without its relabelled sensor](replaced/settled-without-a-sensor-taken-back.md)
+- [A backup counted readings twice after damage to covered readings under release 0.2.0](replaced/short-marks-after-an-older-reset.md)
+- [A backup could count a reading twice after damage under release 0.2.0](replaced/short-marks-of-the-last-release.md)
+- [The MQTT spool logged readings before their time, and shut out true ones](replaced/spool-logged-ahead.md)
+- [The MQTT spool overtook the rest of its message](replaced/spool-overtook-its-message.md)
+- [A reading on a shared broker counted twice if a restore undid its sensor's move](replaced/undone-move-on-a-shared-broker.md)
+- [A depot that is upgraded amid a restore lists readings as lost](replaced/upgraded-amid-a-restore.md)
 
 ## Logs of runs
 

@@ -9,7 +9,7 @@ named the new version, while its `fleet` was still the old one.
 present, as a step of a catch-up does, or an old copy's last before its reset.
 
 **Fix.** If the roots have the very fleet that the depot has, by its version, its sensors and when it was applied, the depot keeps the time at which it took that up
-([`reclaiming.rs`](../../crates/depot/src/reclaiming.rs)).
+(`reclaiming.rs`).
 
 **Test.** `restored_roots_are_told_when_a_fleet_that_they_know_came_into_force`.
 

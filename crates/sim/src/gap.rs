@@ -19,8 +19,8 @@ pub enum Gap {
     /// "It may turn true from 6 s", but over a link that is always slow the root cannot prove how recent a report is:
     /// a limit that docs/api.md states, and that `a_link_that_is_always_slow_errs_towards_stale` shows
     StaleEarlyOnSlowLink,
-    /// A depot with a path is stale because its disk has no room for its first note, or for that of a reset, a restore or a new period:
-    /// `known_issue_a_depot_that_has_no_room_for_a_reset_is_stale`
+    /// A depot with a path is stale because its disk has no room for its first note, or for a rebase, a restore or a new period:
+    /// `known_issue_a_depot_that_has_no_room_for_a_rebase_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
     /// `a_new_querys_window_that_was_on_a_lost_disk_is_answered`

@@ -137,3 +137,10 @@ fn a_record_is_divided_at_the_first_reading_under_new_labels_or_in_a_gap_at_the_
     assert_eq!(eras(&[(0, 1, 20), (1, 22, 30)]), [(0, 0..22), (1, 22..100)], "they were uploaded afterwards");
     assert_eq!(eras(&[(0, 1, 99)]), [(0, 0..100)], "the depot has yet to hear");
 }
+
+#[test]
+#[should_panic(expected = "one section for each set of labels")]
+fn known_issue_back_fill_under_new_labels_divides_a_record_at_every_reading() {
+    let runs = [(0, 1, 1), (1, 2, 9), (0, 10, 10), (1, 11, 19)];
+    assert_eq!(divide(&(0..100), &runs, &[(-5, 0), (50, 1)], |_| 10).len(), 2, "one section for each set of labels");
+}
