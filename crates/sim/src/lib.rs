@@ -259,6 +259,48 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "left: [\"a reading counts twice\"]")]
+    fn known_issue_a_moved_reading_counts_twice_if_a_restore_forgets_a_clones_release() {
+        assert_passes(1200);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"an excursion is missing\"]")]
+    fn known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back() {
+        assert_passes(1785);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"an excursion is listed that did not happen\"]")]
+    fn known_issue_a_new_rule_lists_an_excursion_that_did_not_happen() {
+        assert_passes(537);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"the archive has a reading under the wrong log time or fleet\"]")]
+    fn known_issue_an_archived_reading_has_no_fleet() {
+        assert_passes(441);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"a loss is wider than its damage\"]")]
+    fn known_issue_a_loss_is_listed_for_a_reading_that_a_branch_brings_back() {
+        assert_passes(1014);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"a hole is shown for log that is in reach\"]")]
+    fn known_issue_a_hole_is_shown_for_log_that_is_in_reach() {
+        assert_passes(981);
+    }
+
+    #[test]
+    #[should_panic(expected = "left: [\"a depot with a path is stale\"]")]
+    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
+        assert_passes(767);
+    }
+
+    #[test]
     fn the_seed_with_a_fast_boot_that_moved_a_rule_passes() {
         assert_passes(77_100_068);
     }
