@@ -120,6 +120,7 @@ fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to()
     network.wipe("r1");
     succeeded(restore(&network, &[]));
     network.restart("r1");
+    network.await_ready("r1");
     let new = fs::read_to_string(network.path("new.token")).unwrap();
     assert_eq!([&leaver, &network.token, new.trim()].map(|token| status_for(&network, token)), [401, 401, 200]);
 }
