@@ -4,14 +4,14 @@ use tiertrack_query::{Log, Millis, Profile, Reading, Time};
 use tiertrack_root::{Change, Command};
 
 use super::calm;
-use super::fixtures::{self, WARM, change, have_excursion, hushed, plan, read};
+use super::fixtures::{self, COLD, WARM, WIPE, change, have_excursion, hushed, plan, read};
 use super::resets::{BACKUP, CUT, MEND, RESTORE, START, play};
 use crate::action::Action;
 use crate::clock::{DAY, EPOCH, YEAR};
 use crate::excursions::Rule;
 use crate::oracle::Edit;
 use crate::plan::Plan;
-use crate::question::{Column, Condition};
+use crate::question::{Column, Condition, Question};
 use crate::roster::Node;
 use crate::trial::come_to_rest;
 use crate::world::World;
@@ -360,4 +360,38 @@ fn an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_
     world.has_own_checker = true;
     play(&mut world, &[(MEND, 60_000)]);
     assert_eq!(listed(&world), [], "a run that was cut short is listed");
+}
+
+/// The roots are backed up. The first sensor then has an excursion, is relabelled, and reads on. A query counts each kind.
+fn relabelled_since_a_backup(plan: Plan) -> World {
+    let by_kind = Question { group_by: [Column::Kind].into(), ..fixtures::count(DAY) };
+    let mut world = hushed(Plan { questions: [("q0".into(), by_kind)].into(), ..plan });
+    put_rule(&mut world, 5000);
+    world.run_for(10_000).unwrap();
+    read(&mut world, 0, COLD, 10_000);
+    play(&mut world, &[(Action::BackupRoots, 5000)]);
+    have_excursion(&mut world);
+    play(&mut world, &[(RELABEL, 20_000)]);
+    (0..3).for_each(|_| read(&mut world, 0, COLD, 10_000));
+    world
+}
+
+/// Demands the same counts and excursions after these actions as before.
+fn demand_the_same_labels(world: &mut World, actions: &[(Action, Millis)]) {
+    let shown = |world: &mut World| {
+        let counts = fixtures::all_rows(world, 0).into_iter().map(|row| format!("{:?}: {:?}", row.group, row.value));
+        (Vec::from_iter(counts), listed(world))
+    };
+    let before = shown(world);
+    assert_eq!(before.1.len(), 1);
+    play(world, actions);
+    assert_eq!(shown(world), before, "readings count under other labels");
+    come_to_rest(world).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "readings count under other labels")]
+fn known_issue_readings_take_the_present_labels_after_a_restore_and_a_lost_disk() {
+    let mut world = relabelled_since_a_backup(plan());
+    demand_the_same_labels(&mut world, &[(WIPE, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
 }
