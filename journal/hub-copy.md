@@ -42,6 +42,7 @@ Its judge reads each depot's own disk whenever that reports, and notes each writ
 | A write failed on the hub's own disk, and waited for a watcher that was cut off. `copied_to` stood still for as long as that link stayed open. 2 of the second 1,000 seeds | After 5 s the records are asked for again |
 | A watcher asked while the hub's store could not be read, or before the hub had those records from a hub that it watches. It took "none" for final. 2 more | The hub tells it the mark again |
 | A reset moves the cursor on by 1 ms with no report, which left `copied_to` behind | It moves with it |
+| A watcher that started a moment before its hub was refused, and dialled again after 2.5 s. Until then `copied_to` went on with one copy. Not the judge but a system test found it, on a busy machine | A hub that is not listening is dialled every 100 ms, which costs a SYN. One that answers and then closes is still left for 2.5 s |
 
 Two bugs are planted in `crates/sim/planted`. A journal that is not synced is caught by the first seed, and a failed write that is taken for a copy by the second.
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::copy::{Ack, Push};
 use crate::fetch::Between;
 use tiertrack_protocol::io::Outbox;
-use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{GIVE_UP, REDIAL_EVERY, WATCH_EVERY, WATCH_SILENCE, WIRED_LOSS};
 use tiertrack_protocol::{Conn, Event, Route};
 
@@ -23,6 +23,8 @@ use tiertrack_protocol::{Conn, Event, Route};
 const MOST_WATCHERS: usize = 16;
 /// It holds the largest extract, at 100 bytes a record, or the largest totals.
 const LONGEST_FRAME: usize = 16 << 20;
+/// How often a hub that is not listening is dialled. Its reports wait only for watchers that have a link, so they must come before its depots do.
+const KNOCK_EVERY: Duration = Duration::from_millis(100);
 
 /// A watched hub's `T` is a [`Push`], and a watcher's an [`Ack`].
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,8 @@ struct Target {
     route: Route,
     conn: Option<Conn>,
     state: State,
+    /// Something has answered this dial, and has yet to echo. If it closes the link now, it is turning this hub away.
+    is_on_trial: bool,
     partial: Partial,
 }
 
@@ -132,8 +136,13 @@ pub(super) struct Watch {
 
 impl Watch {
     pub fn new(routes: Vec<Route>, clock: Mono) -> Watch {
-        let target =
-            |route| Target { route, conn: None, state: State::Unheard { until: clock }, partial: Partial::default() };
+        let target = |route| Target {
+            route,
+            conn: None,
+            state: State::Unheard { until: clock },
+            is_on_trial: false,
+            partial: Partial::default(),
+        };
         let (watchers, heard) = Default::default();
         Watch { targets: routes.into_iter().map(target).collect(), watchers, heard, due_at: clock }
     }
@@ -178,21 +187,24 @@ impl Watch {
         };
         let is_ours = self.has(conn);
         match (self.targets.iter_mut().find(|target| target.conn == Some(conn)), event) {
+            (Some(target), Event::Reached(_)) => target.is_on_trial = true,
             (Some(target), Event::Connected(_)) => {
+                target.is_on_trial = true;
                 out.send(conn, vec![0]);
                 target.partial = Partial::default();
                 self.heard.push(Heard::Watching(conn, target.route.name.clone()));
                 target.state = State::Unheard { until: clock + GIVE_UP };
             }
             (Some(target), Event::Received(_, bytes)) => {
-                target.state = State::Well { ask_at: clock + WATCH_EVERY };
+                (target.state, target.is_on_trial) = (State::Well { ask_at: clock + WATCH_EVERY }, false);
                 self.heard.extend(
                     target.partial.read(conn, bytes, |push| Heard::Push(conn, target.route.name.clone(), push)),
                 );
             }
             // If the hub has died, the root has seen its own links close.
             (Some(target), Event::Closed(_)) => {
-                (target.conn, target.state) = (None, State::Unheard { until: clock + REDIAL_EVERY / 2 });
+                let pause = if std::mem::take(&mut target.is_on_trial) { REDIAL_EVERY / 2 } else { KNOCK_EVERY };
+                (target.conn, target.state) = (None, State::Unheard { until: clock + pause });
             }
             (None, Event::Received(_, bytes)) => {
                 if let Some(Watcher { partial, .. }) = self.watchers.get_mut(&conn) {

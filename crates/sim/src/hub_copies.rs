@@ -186,7 +186,7 @@ impl World {
         self.forger.is_none() && !self.has_own_checker
     }
 
-    fn cursor_of(&self, depot: usize) -> Option<Cursor> {
+    pub fn cursor_of(&self, depot: usize) -> Option<Cursor> {
         let state = &self.control.state;
         (depot < state.catalog().depots.len()).then(|| state.cursor(depot as DepotId))
     }

@@ -76,3 +76,20 @@ fn a_backlog_that_a_report_overtakes_is_copied_after_it() {
     assert!(lags.iter().any(|&lag| lag > 3_600_000) && lags.ends_with(&[0]), "{lags:?}");
     crate::trial::come_to_rest(&mut world).unwrap();
 }
+
+#[test]
+fn a_watcher_that_started_before_its_hub_has_the_first_records_that_are_said_to_be_copied() {
+    for head_start in (50..3000).step_by(250) {
+        let mut world = World::new(calm(2, 1), false).unwrap();
+        after(&mut world, Action::Kill { node: HOME }, head_start);
+        after(&mut world, Action::Start { node: HOME }, 0);
+        let copied = (0..3000).find_map(|_| {
+            world.run_for(10).unwrap();
+            let cursor = world.cursor_of(0)?;
+            cursor.mark.filter(|mark| mark.count > 0 && cursor.copied_to == Some(cursor.time))
+        });
+        let mark = copied.expect("some records are copied");
+        let is_at_watcher = world.hub_copies.spared(1).any(|(_, boot, (_, to))| boot == mark.boot && to >= mark.count);
+        assert!(is_at_watcher, "with a head start of {head_start} ms");
+    }
+}
