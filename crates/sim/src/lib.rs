@@ -238,7 +238,11 @@ mod tests {
     fn assert_passes(first: u64) {
         let (trace, shrink, forbid, without, tune, cores) = Default::default();
         let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, tune, cores }, first);
-        assert_eq!(Vec::from_iter(outcome.violations.into_iter().map(|it| it.1.kind)), [""; 0], "seed {first}");
+        let is_met =
+            |it: &&expected::ExpectedFailure| it.seed == first && outcome.expected_failures.contains_key(it.issue);
+        let set_aside = expected::EXPECTED_FAILURES.iter().filter(is_met).map(|it| it.kind.to_owned());
+        let kinds = outcome.violations.iter().map(|it| it.1.kind.clone()).chain(set_aside);
+        assert_eq!(Vec::from_iter(kinds), [""; 0], "seed {first}");
     }
 
     #[test]
