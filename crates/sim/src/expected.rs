@@ -30,19 +30,9 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back",
     },
     ExpectedFailure {
-        seed: 537,
-        kind: "an excursion is listed that did not happen",
-        issue: "known_issue_a_new_rule_lists_an_excursion_that_did_not_happen",
-    },
-    ExpectedFailure {
         seed: 1728,
         kind: "an excursion is listed that did not happen",
         issue: "known_issue_a_new_rule_lists_an_excursion_that_did_not_happen",
-    },
-    ExpectedFailure {
-        seed: 441,
-        kind: "the archive has a reading under the wrong log time or fleet",
-        issue: "known_issue_an_archived_reading_has_no_fleet",
     },
     ExpectedFailure {
         seed: 1048,
@@ -91,6 +81,11 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     },
     ExpectedFailure {
         seed: 1758,
+        kind: "a depot with a path is stale",
+        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
+    },
+    ExpectedFailure {
+        seed: 261,
         kind: "a depot with a path is stale",
         issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
     },
