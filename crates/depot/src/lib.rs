@@ -31,6 +31,7 @@ mod rejection_log;
 mod reporting;
 mod retirement;
 mod sealing;
+mod sequel;
 mod session;
 mod silence;
 mod snapshots;

@@ -19,8 +19,8 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{CHUNK_EVERY, DIAL_EVERY, FETCH_ELSEWHERE, HOLE_AFTER, REDIAL_EVERY};
 use tiertrack_protocol::validate::{Fault, check_answer};
 use tiertrack_query::{Log, Stretch, Time};
-use tiertrack_records::fetch::Answer;
 pub use tiertrack_records::fetch::Totals;
+use tiertrack_records::fetch::{Answer, End};
 
 use self::strays::Strays;
 use self::tries::Tries;
@@ -40,6 +40,8 @@ pub struct Fetcher {
     running: BTreeMap<FetchId, (Walk, Tries)>,
     done: BTreeMap<FetchId, Fetched>,
     strays: Strays,
+    /// Ends are wanted, though the log does not fit yet.
+    for_ends: Option<FetchId>,
     /// The latest ask and when it left, until it is answered.
     awaited: Option<(u32, Mono)>,
     next_at: Mono,
@@ -54,6 +56,13 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn start(&mut self, want: Want) -> FetchId {
         self.run(Walk::new(want))
+    }
+
+    /// For what is not worth waiting for. It does without a piece as soon as every hub in reach lacks it.
+    pub(super) fn start_within_reach(&mut self, want: Want) -> FetchId {
+        let id = FetchId(self.next_id());
+        self.running.insert(id, (Walk::new(want), Tries::new(true)));
+        id
     }
 
     fn run(&mut self, walk: Walk) -> FetchId {
@@ -72,7 +81,20 @@ impl Fetcher {
         self.done.remove(&id)
     }
 
+    /// Asks every link where the logs in its reach end. The archive is asked for those after this log time.
+    pub(super) fn seek_ends(&mut self, after: Time) -> FetchId {
+        self.rebased(after);
+        let id = FetchId(self.next_id());
+        *self.for_ends.insert(id)
+    }
+
+    /// Oldest first. `None` until these links have answered, or have had their time.
+    pub(super) fn take_ends(&mut self, mono: Mono, links: &[Conn]) -> Option<Vec<End>> {
+        self.strays.all_ends(mono, links).inspect(|_| self.for_ends = None)
+    }
+
     pub fn cancel(&mut self, id: FetchId) {
+        self.for_ends.take_if(|it| *it == id);
         self.running.remove(&id);
         self.done.remove(&id);
     }
@@ -164,22 +186,24 @@ impl Fetcher {
         self.finish(log);
         let has_results = self.done.len() > was_done;
         let has_strays = fits && self.follow_strays(log);
-        let ask_at = self.ask_if_due(mono, (&links, fits), parents, out);
-        let check_at = if self.running.is_empty() || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
+        let ask_at = self.ask_if_due(mono, (&links, fits || self.for_ends.is_some()), parents, out);
+        let is_idle = self.running.is_empty() && self.for_ends.is_none();
+        let check_at = if is_idle || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
         if has_results || has_strays { mono } else { ask_at.min(check_at) }
     }
 
     fn ask_if_due(
         &mut self,
         mono: Mono,
-        (links, fits): (&[Conn], bool),
+        (links, wants_ends): (&[Conn], bool),
         parents: &mut Parents,
         out: &mut Outbox,
     ) -> Mono {
         let free_at = self.awaited.map_or(self.next_at, |awaited| awaited.1 + FETCH_ELSEWHERE);
         let due = self.running.iter().filter_map(|(&fetch, it)| Some((Some(fetch), it.1.due(mono, links)?)));
         let due = due.min_by_key(|it| it.0 == self.strays.fetch());
-        let Some((fetch, (conn, ask))) = due.or_else(|| Some((None, self.strays.due(mono, links).filter(|_| fits)?)))
+        let Some((fetch, (conn, ask))) =
+            due.or_else(|| Some((None, self.strays.due(mono, links).filter(|_| wants_ends)?)))
         else {
             return Mono::NEVER;
         };

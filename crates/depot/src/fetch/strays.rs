@@ -91,6 +91,15 @@ impl Strays {
         }
     }
 
+    /// The ends that have been named, oldest first, once some link has answered and every other has too or has had its time.
+    pub fn all_ends(&self, mono: Mono, links: &[Conn]) -> Option<Vec<End>> {
+        let is_over = |asked: &Option<(u32, Mono)>| asked.is_none_or(|(_, at)| mono >= at + FETCH_ELSEWHERE);
+        let are_in = self.asked.values().any(Option::is_none)
+            && links.iter().all(|conn| self.asked.get(conn).is_some_and(is_over));
+        let end = |&(time, count, boot): &_| End { mark: tiertrack_query::Mark { count, boot }, time };
+        are_in.then(|| self.ends.iter().map(end).collect())
+    }
+
     fn add(&mut self, End { mark, time }: End) {
         self.ends.extend((self.ends.len() < MOST_ENDS).then_some((time, mark.count, mark.boot)));
     }

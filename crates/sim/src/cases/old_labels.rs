@@ -362,7 +362,7 @@ fn an_old_copy_that_reads_another_sensor_confirms_no_run_that_a_relabel_has_cut_
     assert_eq!(listed(&world), [], "a run that was cut short is listed");
 }
 
-/// The roots are backed up. The first sensor then has an excursion, is relabelled, and reads on. A query counts each kind.
+/// The roots are backed up, and then the depot. The first sensor then has an excursion, is relabelled, and reads on. A query counts each kind.
 fn relabelled_since_a_backup(plan: Plan) -> World {
     let by_kind = Question { group_by: [Column::Kind].into(), ..fixtures::count(DAY) };
     let mut world = hushed(Plan { questions: [("q0".into(), by_kind)].into(), ..plan });
@@ -370,6 +370,7 @@ fn relabelled_since_a_backup(plan: Plan) -> World {
     world.run_for(10_000).unwrap();
     read(&mut world, 0, COLD, 10_000);
     play(&mut world, &[(Action::BackupRoots, 5000)]);
+    play(&mut world, &[(BACKUP, 0)]);
     have_excursion(&mut world);
     play(&mut world, &[(RELABEL, 20_000)]);
     (0..3).for_each(|_| read(&mut world, 0, COLD, 10_000));
@@ -390,8 +391,21 @@ fn demand_the_same_labels(world: &mut World, actions: &[(Action, Millis)]) {
 }
 
 #[test]
-#[should_panic(expected = "readings count under other labels")]
-fn known_issue_readings_take_the_present_labels_after_a_restore_and_a_lost_disk() {
+fn readings_keep_their_labels_after_a_restore_and_a_lost_disk() {
     let mut world = relabelled_since_a_backup(plan());
     demand_the_same_labels(&mut world, &[(WIPE, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
+}
+
+#[test]
+fn readings_keep_their_labels_after_a_restore_between_lost_disks() {
+    let mut world = relabelled_since_a_backup(plan());
+    let both = [(WIPE, 0), (Action::RestoreRoots, 0), (START, 60_000)];
+    demand_the_same_labels(&mut world, &[&[(WIPE, 0), (START, 40_000)][..], &both, &both].concat());
+}
+
+#[test]
+#[should_panic(expected = "readings count under other labels")]
+fn known_issue_readings_take_the_present_labels_after_a_restore_and_an_image_that_fits_it() {
+    let mut world = relabelled_since_a_backup(plan());
+    demand_the_same_labels(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
 }
