@@ -8,7 +8,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::{Cursor, LostRange, Now};
-use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip};
+use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip, is_gone};
 
 use super::rebase::Switch;
 use super::{Depot, IntakeError};
@@ -42,7 +42,7 @@ impl<L: Log> Depot<L> {
     pub(super) fn losses_after(&self, now: Now, time: Time) -> io::Result<Vec<Record>> {
         let mut ranges = Vec::from_iter(self.log.gaps().iter().map(|gap| (gap.after + 1, gap.to)));
         for cut in self.log.cuts() {
-            ranges.push((cut.after + 1, self.end_of(now, cut)?));
+            ranges.extend(self.still_missing(cut.after.max(time), self.end_of(now, cut)?)?);
         }
         ranges.sort_unstable();
         ranges.retain(|range| range.0.max(time + 1) <= range.1);
@@ -51,6 +51,19 @@ impl<L: Log> Depot<L> {
             ranges[MOST_AT_ONCE - 1].1 = end;
         }
         Ok(ranges.into_iter().map(|(from, to)| Record::Lost { from: from.max(time + 1), to }).collect())
+    }
+
+    /// The parts of a cut that have no reading. An older branch may have given some back, at the log times that they had.
+    fn still_missing(&self, after: Time, to: Time) -> io::Result<Vec<LostRange>> {
+        let (mut parts, mut from) = (Vec::new(), after + 1);
+        let read = self.log.batches(after, to.max(after), &mut |_, batch| {
+            if has_readings(batch) {
+                parts.push((std::mem::replace(&mut from, batch.logged_at + 1), batch.logged_at - 1));
+            }
+            ControlFlow::Continue(())
+        });
+        parts.push((from, to));
+        read.or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) }).map(|()| parts)
     }
 
     /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.
@@ -81,8 +94,7 @@ impl<L: Log> Depot<L> {
         let mut end = if cut.is_open { self.clock.at(now).max(self.sealed) } else { cut.to };
         if cut.is_open && !self.was_slow_at_cut {
             self.log.batches(cut.to, end, &mut |_, batch| {
-                let is_reading = |record: &Record| matches!(record, Record::Late { .. } | Record::Pending { .. });
-                if batch.readings.is_empty() && !batch.others.iter().any(is_reading) {
+                if !has_readings(batch) {
                     return ControlFlow::Continue(());
                 }
                 end = batch.logged_at - 1;
@@ -118,6 +130,11 @@ impl<L: Log> Depot<L> {
         self.sealed = time;
         Ok(())
     }
+}
+
+fn has_readings(batch: &Batch) -> bool {
+    let is_reading = |record: &Record| matches!(record, Record::Late { .. } | Record::Pending { .. });
+    !batch.readings.is_empty() || batch.others.iter().any(is_reading)
 }
 
 /// The parts of the lost ranges with `after < logged_at <= to`.

@@ -75,6 +75,13 @@ pub fn offer_again(disk: &dyn Disk, switch: &mut Switch) -> io::Result<Vec<u64>>
     Ok(again.collect())
 }
 
+/// Has all of them offered again, since a cut may have taken their readings. Returns the last log time among those that had been offered.
+pub fn reopen_offered(disk: &dyn Disk) -> io::Result<Option<Time>> {
+    let offered = offered(disk)?;
+    offered.iter().try_for_each(|(id, _, file)| disk.rename(file, &name(*id)).and_then(|()| disk.sync()))?;
+    Ok(offered.iter().map(|it| it.1).max())
+}
+
 /// Removes those that have been offered, and were logged before `time`.
 pub fn trim(disk: &dyn Disk, time: Time) -> io::Result<()> {
     offered(disk)?.iter().filter(|it| it.1 < time).try_for_each(|(.., name)| disk.remove(name))

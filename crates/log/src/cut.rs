@@ -7,7 +7,7 @@ use std::io;
 
 use tiertrack_query::{Cut, Time};
 
-use crate::{Disk, folder, length};
+use crate::{Disk, branches, folder, length};
 
 pub const OPEN: &str = "cut";
 const CLOSED: &str = "cut-to";
@@ -38,7 +38,7 @@ pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Vec<Cut>> {
     let mut cuts = Vec::new();
     for file in disk.list()? {
         let mut words = file.split('.');
-        let cut = match (words.next(), &Vec::from_iter(words.map(str::parse::<Time>))[..]) {
+        let mut cut = match (words.next(), &Vec::from_iter(words.map(str::parse::<Time>))[..]) {
             (Some(OPEN), []) => open(last_time)?,
             (Some(OPEN), &[Ok(after)]) if after >= last_time => open(after)?,
             (Some(CLOSED), &[Ok(to)]) => Cut { after: last_time.min(to), to, is_open: false },
@@ -50,6 +50,9 @@ pub fn find(disk: &dyn Disk, last_time: Time) -> io::Result<Vec<Cut>> {
             continue;
         }
         if file != name(cut) {
+            // What they give back says nothing of where an open cut ends.
+            let given_back_to = branches::reopen_offered(disk)?.filter(|_| cut.is_open);
+            cut.to = cut.to.max(given_back_to.unwrap_or(cut.to));
             disk.rename(&file, &name(cut)).and_then(|()| disk.sync())?;
         }
         cuts.push(cut);

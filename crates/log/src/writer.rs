@@ -82,6 +82,7 @@ impl DiskLog {
         recovery::prepare(&*disk)?;
         let mut log = DiskLog::unsurveyed(disk.clone(), segment_bytes)?;
         log.cuts = cut::find(&*disk, log.last_time().unwrap_or(-1))?;
+        log.branches = branches::unoffered(&*disk)?;
         log.survey()?;
         // This comes last, since a cut begins where the segment ends. With no segment it is left from a log that is gone.
         log.sealed = sealed::find(&*disk)?;

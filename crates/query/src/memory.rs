@@ -126,8 +126,10 @@ impl MemoryLog {
         }
         let gap = self.damage(after, to)?;
         let is_open = self.between(gap.to, Time::MAX).next().is_none();
+        let offered = self.branches.values().filter(|it| it.1 && is_open).filter_map(|it| it.0.last());
+        let to = offered.map(|last| last.logged_at).fold(gap.to, Time::max);
         self.rebase(after, None, &[]).expect("a line can always be cut back");
-        self.cuts.push(Cut { after, to: gap.to, is_open });
+        self.cuts.push(Cut { after, to, is_open });
         self.cuts.sort_unstable();
         Some(gap)
     }

@@ -204,6 +204,9 @@ impl<L: Log> Depot<L> {
         }
         let free = self.first_free_time();
         let logged_at = if own_time >= free { own_time } else { queue.time_to_move_to(free, &readings) };
+        // A log time in a cut is listed as lost unless it has readings again, so only its own may take it.
+        let cuts = self.known_cuts.iter().filter(|_| logged_at != own_time);
+        let logged_at = cuts.fold(logged_at, |at, cut| if cut.after < at { at.max(cut.to + 1) } else { at });
         // Nothing that counts may be in a range that is listed as lost.
         let lost = self.log.tip().facts.lost.iter().filter(|it| it.1 <= self.clock.at(now).max(own_time));
         let logged_at = lost.fold(logged_at, |at, it| if it.0 <= at { at.max(it.1 + 1) } else { at });

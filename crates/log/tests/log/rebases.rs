@@ -220,3 +220,22 @@ fn appends_whose_syncs_are_deferred_are_kept_in_order_or_offered_again_and_never
         }
     }
 }
+
+#[test]
+fn a_branch_comes_again_once_if_a_cut_takes_what_was_logged_from_it() {
+    let disk = FaultyDisk::default();
+    let mut log = sample(&disk, 10);
+    log.rebase(5, None, &[]).unwrap();
+    let branches = log.branches();
+    guarded::offer_as_they_were(&mut log);
+    let mut files = disk.files();
+    files.retain(|name, _| !name.ends_with(".mirror"));
+    let last = files.get_mut(&named(&disk.files(), ".log").pop().unwrap()).unwrap();
+    let middle = last.len() / 2;
+    last[middle..].fill(0x55);
+    let disk = FaultyDisk::holding(files);
+    let mut log = guarded::open(&disk).unwrap();
+    assert_eq!((log.branches(), log.cuts().last().map(|cut| cut.to)), (branches.clone(), Some(10)));
+    branches.into_iter().for_each(|id| log.mark_offered(id).unwrap());
+    assert!(guarded::open(&disk).unwrap().branches().is_empty());
+}

@@ -344,3 +344,20 @@ fn counted_after_both_backups() -> u64 {
 fn readings_that_a_backup_brought_back_still_count_after_the_roots_are_restored() {
     assert_eq!(counted_after_both_backups(), 4);
 }
+
+/// The first cut leaves the later readings in a branch, and they are logged again. The second takes one of those.
+#[test]
+fn a_reading_that_a_branch_gives_back_keeps_its_log_time_and_is_not_listed_as_lost() {
+    let (mut world, start) = unjudged();
+    play(&mut world, &[(CUT, 0)]);
+    let logged = [1, 2, 3, 4, 5].map(|number| send(&mut world, start + number).unwrap());
+    for time in [logged[1], logged[2]] {
+        world.stop(DEPOT, Host::Off);
+        world.sites[1].disk().damage_at_end(time - 1, time).unwrap();
+        play(&mut world, &[(START, 2000)]);
+    }
+    play(&mut world, &[(MEND, 40_000)]);
+    let shown = source(&mut world);
+    assert_eq!((shown.readings, shown.lost), (4, vec![(logged[1], logged[1])]));
+    assert_eq!(world.sites[1].disk().tip_at(logged[2]).unwrap().readings(), 2);
+}

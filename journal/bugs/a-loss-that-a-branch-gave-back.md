@@ -1,0 +1,12 @@
+# A loss was listed for a reading that a branch gave back
+
+**How it showed.** Seed 1014. Damage cuts a log, and the readings after it are logged again from a branch. More damage takes one of those. The branch is offered again and gives it back, at its own log time.
+At the next welcome the whole cut was listed as lost all the same, and the reading was pushed a millisecond later.
+
+**Fix.** A cut is listed less the log times that have readings again. So that this is sound, a reading that has lost its own log time is never given one inside a cut.
+We did not treat all between two such readings as safe, though that would list fewer ranges: a branch can come from another disk, and then says nothing of what this one had there.
+
+**The same kind, found by reading.** The log in memory offered old branches again after a cut, but the one on disk did not, so there the reading was really lost. Now both do.
+An open cut ends at the next reading, so it must first reach past whatever those branches give back.
+
+**Test.** `a_reading_that_a_branch_gives_back_keeps_its_log_time_and_is_not_listed_as_lost`.
