@@ -42,4 +42,4 @@ Nothing about a parcel is saved, since its readings stay pending until they are 
 
 A message without a time is dated by each depot that takes it, so on a shared broker it counts twice while only the new depot has heard. Only the message's content could tell, and equal messages are common.
 
-A release is final only while the roots keep it. If they are restored from before one that a clone logged, the original's log fits their cursor again, and a reading that the new depot has counted since counts there too (seed 1200).
+A release was at first final only while the roots kept it. [It is now in the catalog's history.](bugs/a-release-that-a-restore-forgot.md)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, Welcome};
 use tiertrack_protocol::timing::SEAL_LEASE;
 use tiertrack_protocol::{Conn, Cursor, Now};
-use tiertrack_query::{Evaluator, Floor, Gap, Log, MemoryLog, gap_in, gone, is_gone};
+use tiertrack_query::{Evaluator, Floor, Gap, Log, MemoryLog, Record, gap_in, gone, is_gone};
 
 use super::Depot;
 use super::numbering::Numbering;
@@ -54,7 +54,7 @@ impl<L: Log> Depot<L> {
 
     /// Returns whether it did.
     fn try_to_answer(&mut self, now: Now, held: &HeldWelcome) -> io::Result<bool> {
-        match self.bring_log_to(now, held.welcome.cursor)? {
+        match self.bring_log_to(now, &held.welcome)? {
             Fit::NotYet => return Ok(false),
             Fit::Hole => {}
             Fit::Fits => match self.open_session(now, held) {
@@ -74,7 +74,9 @@ impl<L: Log> Depot<L> {
         Ok(true)
     }
 
-    fn bring_log_to(&mut self, now: Now, cursor: Cursor) -> io::Result<Fit> {
+    fn bring_log_to(&mut self, now: Now, welcome: &Welcome) -> io::Result<Fit> {
+        let (cursor, release) = (welcome.cursor, self.missing_release(welcome)?);
+        let released = release.map(|it| Record::Release(it.version));
         if self.standing.is_offering() {
             return Ok(Fit::NotYet);
         }
@@ -88,10 +90,15 @@ impl<L: Log> Depot<L> {
         let break_ahead = self.log.tip().facts.broke.map(|it| it.logged_at).filter(|&at| at > cursor.time);
         let switch = if cursor.is_at_break() {
             let has_break = has_place && break_ahead == Some(cursor.time + 1);
-            if has_break && self.switch_past_losses(now, cursor.time)?.is_none() && !self.outruns_a_move(cursor)? {
+            if has_break
+                && self.switch_past_losses(now, cursor.time)?.is_none()
+                && !self.outruns_a_move(cursor, release)?
+            {
                 return Ok(Fit::Fits);
             }
-            self.switch_to_break(now, cursor)?
+            let mut switch = self.switch_to_break(now, cursor)?;
+            switch.records.extend(released);
+            switch
         } else if !has_place {
             return Ok(if matches!(self.rebuild(now, cursor)?, Rebuilding::Impossible) {
                 Fit::Hole
@@ -103,8 +110,10 @@ impl<L: Log> Depot<L> {
             Switch { records: self.losses_after(now, cursor.time)?, ..Switch::at(cursor.time) }
         } else if let Some(switch) = self.switch_past_losses(now, cursor.time)? {
             switch
-        } else if self.outruns_a_move(cursor)? {
-            Switch::at(cursor.time)
+        } else if release.map_or(Ok(false), |release| self.rebuild_to_release(now, cursor, release))? {
+            return Ok(Fit::NotYet);
+        } else if self.outruns_a_move(cursor, release)? {
+            Switch { records: Vec::from_iter(released), ..Switch::at(cursor.time) }
         } else {
             return Ok(Fit::Fits);
         };

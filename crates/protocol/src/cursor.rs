@@ -157,6 +157,7 @@ impl Cursor {
             && self.version >= earlier.version
             && self.looking_back.is_none_or(|to| (earlier.looked_back()..self.version).contains(&to))
             && self.fleet >= earlier.fleet
+            && self.released >= earlier.released
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.
             && (self.readings >= earlier.readings || earlier.readings > u64::MAX / 2)
             && self.broke_at == earlier.broke_at
@@ -166,6 +167,17 @@ impl Cursor {
  && self.mark().is_possible()
             && self.mark.is_some()
     }
+}
+
+/// The cursor by which the roots first covered a release. Other depots have since been told what that log lacks, so no other log may
+/// count a reading in the stays that it ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoveredRelease {
+    /// As in [`Cursor::released`].
+    pub version: Version,
+    pub time: Time,
+    pub mark: Mark,
+    pub broke_at: Option<Time>,
 }
 
 /// Names one unbroken run of a depot's log, in receipts and in sources. A log time alone cannot tell a gateway that its batch has counted,

@@ -241,6 +241,8 @@ pub struct Welcome {
     pub came_through: Option<String>,
     /// As in the [`Place`].
     pub until: Option<Time>,
+    /// As in the [`Place`].
+    pub release: Option<crate::CoveredRelease>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
     pub staged_through: Option<Time>,
 }
@@ -668,6 +670,8 @@ pub struct Place {
     pub came_through: Option<String>,
     /// It is retired, and is only to report again what had been covered up to this time before a restore.
     pub until: Option<Time>,
+    /// One that had been covered before a restore, and that `cursor` is short of.
+    pub release: Option<crate::CoveredRelease>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.
     pub staged_through: Option<Time>,
 }

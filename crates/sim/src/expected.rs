@@ -20,11 +20,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment",
     },
     ExpectedFailure {
-        seed: 1200,
-        kind: "a reading counts twice",
-        issue: "known_issue_a_moved_reading_counts_twice_if_a_restore_forgets_a_clones_release",
-    },
-    ExpectedFailure {
         seed: 1785,
         kind: "an excursion is missing",
         issue: "known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back",
@@ -53,11 +48,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         seed: 1218,
         kind: "the archive has a reading under the wrong log time or fleet",
         issue: "known_issue_an_archived_reading_has_no_fleet",
-    },
-    ExpectedFailure {
-        seed: 1014,
-        kind: "a loss is wider than its damage",
-        issue: "known_issue_a_loss_is_listed_for_a_reading_that_a_branch_brings_back",
     },
     ExpectedFailure {
         seed: 981,

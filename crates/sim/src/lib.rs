@@ -263,12 +263,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"a reading counts twice\"]")]
-    fn known_issue_a_moved_reading_counts_twice_if_a_restore_forgets_a_clones_release() {
-        assert_passes(1200);
-    }
-
-    #[test]
     #[should_panic(expected = "left: [\"an excursion is missing\"]")]
     fn known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back() {
         assert_passes(1785);
@@ -284,12 +278,6 @@ mod tests {
     #[should_panic(expected = "left: [\"the archive has a reading under the wrong log time or fleet\"]")]
     fn known_issue_an_archived_reading_has_no_fleet() {
         assert_passes(1179);
-    }
-
-    #[test]
-    #[should_panic(expected = "left: [\"a loss is wider than its damage\"]")]
-    fn known_issue_a_loss_is_listed_for_a_reading_that_a_branch_brings_back() {
-        assert_passes(1014);
     }
 
     #[test]

@@ -3,18 +3,23 @@
 //! A depot that hears of a move late may have logged readings that are dated after it. The root has covered none of those. So the
 //! depot rebases at the root's cursor, and intake keeps them as pending this time. A covered log then never holds a reading that does
 //! not count, and nothing that reads a log has to know of moves.
+//!
+//! After a restore, a release that had been covered may be in another disk's log. The depot rebases onto that, as it would have without
+//! the restore. If nobody has it, the depot releases at the cursor, so that all that follows is passed on and checked.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
 
+use tiertrack_protocol::message::Welcome;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{REDIAL_EVERY, RELEASE_WAIT};
-use tiertrack_protocol::{Cursor, Now};
-use tiertrack_query::{Log, Record, SensorNo, Time, Version};
+use tiertrack_protocol::{CoveredRelease, Cursor, Now};
+use tiertrack_query::{Departure, Log, Record, SensorNo, Time, Version};
 
 use super::stays_of;
 use crate::Depot;
+use crate::rebase::Rebuilding;
 
 #[derive(Default)]
 pub struct Releasing {
@@ -24,6 +29,8 @@ pub struct Releasing {
     until: Option<Mono>,
     /// After a failure.
     retry_at: Mono,
+    /// It has sought this one's log. If that was not found, or had to be left again, another try would end the same way.
+    sought: Option<CoveredRelease>,
 }
 
 impl<L: Log> Depot<L> {
@@ -51,8 +58,36 @@ impl<L: Log> Depot<L> {
         now.mono + REDIAL_EVERY
     }
 
-    /// Whether the log goes on from `cursor` with a reading that must not count here.
-    pub(crate) fn outruns_a_move(&self, cursor: Cursor) -> io::Result<bool> {
+    /// The release that a welcome names, unless it is in this log.
+    pub(crate) fn missing_release(
+        &self,
+        Welcome { cursor, release, .. }: &Welcome,
+    ) -> io::Result<Option<CoveredRelease>> {
+        match release.filter(|it| cursor.released < it.version && it.version <= self.numbering.layout.fleet) {
+            Some(release) if !self.has_place(cursor_of(release, *cursor))? => Ok(Some(release)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Takes the next step towards the log that has a release. Returns whether there was one.
+    pub(crate) fn rebuild_to_release(&mut self, now: Now, cursor: Cursor, release: CoveredRelease) -> io::Result<bool> {
+        let may_follow = release.time > cursor.time && release.broke_at == cursor.broke_at;
+        if !may_follow || self.releasing.sought == Some(release) {
+            return Ok(false);
+        }
+        let step = self.rebuild(now, cursor_of(release, cursor))?;
+        if !matches!(step, Rebuilding::Fetching) {
+            self.releasing.sought = Some(release);
+        }
+        Ok(!matches!(step, Rebuilding::Impossible))
+    }
+
+    /// Whether the log goes on from `cursor` with a reading that must not count here, or might yet for lack of a `missing` release.
+    pub(crate) fn outruns_a_move(&self, cursor: Cursor, missing: Option<CoveredRelease>) -> io::Result<bool> {
+        let over_by = missing.map_or(0, |it| it.version);
+        if self.log.tip().facts.released < over_by {
+            return Ok(true);
+        }
         // The latest time that each number's readings may have.
         let (mut limits, numbering) = (BTreeMap::<SensorNo, Time>::new(), &self.numbering);
         let firsts = numbering
@@ -62,7 +97,8 @@ impl<L: Log> Depot<L> {
             .filter(|it| it.1.left.as_ref().is_some_and(|it| it.version > cursor.released));
         for sensor in firsts.filter_map(|(&no, _)| numbering.layout.sensors.get(usize::from(no))) {
             for (numbers, stay) in stays_of(numbering, &sensor.name) {
-                let limit = stay.left.as_ref().map(|left| if left.closed.is_some() { -1 } else { left.moved_at });
+                let is_over = |left: &Departure| left.closed.is_some() || left.version <= over_by;
+                let limit = stay.left.as_ref().map(|left| if is_over(left) { -1 } else { left.moved_at });
                 limits.extend(numbers.iter().filter_map(|&no| Some((no, limit?))));
             }
         }
@@ -85,4 +121,8 @@ impl<L: Log> Depot<L> {
         })?;
         Ok(outruns)
     }
+}
+
+fn cursor_of(release: CoveredRelease, earlier: Cursor) -> Cursor {
+    Cursor { time: release.time, mark: Some(release.mark), ..earlier }
 }

@@ -75,6 +75,7 @@ pub(crate) struct Member {
     pub staged_through: Option<Time>,
     /// As in its place.
     pub until: Option<Time>,
+    pub release: Option<tiertrack_protocol::CoveredRelease>,
     batches: VecDeque<Additions>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -120,6 +121,7 @@ impl Member {
             silent: Silent::default(),
             staged_through: place.staged_through,
             until: place.until,
+            release: place.release,
             batches: VecDeque::new(),
             backlog: None,
             published: None,

@@ -50,6 +50,7 @@ impl Hub {
         let member = depot.and_then(|it| self.members.get(&it));
         let came_through = link.session.place().and_then(|place| place.came_through.clone());
         let until = member.map(|it| it.until).or(link.session.place().map(|it| it.until)).flatten();
+        let release = member.map(|it| it.release).or(link.session.place().map(|it| it.release)).flatten();
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -73,6 +74,7 @@ impl Hub {
             came_through,
             staged_through,
             until,
+            release: release.filter(|it| it.version > cursor.released),
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));
     }

@@ -9,7 +9,7 @@ use tiertrack_query::{
     Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, Time, Version,
 };
 
-use crate::{Token, TokenHash};
+use crate::{CoveredRelease, Token, TokenHash};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -71,6 +71,11 @@ pub enum Act {
     Join {
         depot: String,
         serial: u64,
+    },
+    /// A depot's release of its moved sensors has been covered, and restored roots hold it to that.
+    Released {
+        depot: DepotId,
+        release: CoveredRelease,
     },
 }
 

@@ -31,6 +31,8 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     let is_span = |span: &Span| -Span::LIMIT <= span.low && span.low <= span.high && span.high <= Span::LIMIT;
     require(tuning.is_valid(), "its tuning is not one that a root can have")?;
     check_cursor(cursor, horizon)?;
+    let is_in_a_log = |it: crate::CoveredRelease| horizon.admits_log_time(it.time) && it.mark.is_possible();
+    require(welcome.release.is_none_or(is_in_a_log), "its release is in no log")?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;

@@ -54,8 +54,10 @@ impl State {
 
     /// Makes a change that other roots made first.
     pub(super) fn replay(&mut self, entry: Entry) {
-        if let Act::LetGo { depot, covered_to } = entry.act {
-            return self.owe(depot, covered_to, entry.time);
+        match entry.act {
+            Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
+            Act::Released { depot, release } => return self.recall_release(depot, release),
+            _ => {}
         }
         let before = self.catalog.clone();
         let diff = entry.apply_to(&mut self.catalog).expect("a change that has been made can be made again");
@@ -131,7 +133,7 @@ impl State {
         self.recall_joins(&revocations.joins);
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
-            Act::Begin(_) | Act::LetGo { .. } => unreachable!("nobody asks for it"),
+            Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } => unreachable!("nobody asks for it"),
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_addresses(&diff.hubs_readdressed);

@@ -17,7 +17,7 @@ use super::revisions::Revisions;
 use crate::{LinkId, State};
 use tiertrack_protocol::message::{CohortId, Membership, ReportedState, RootToHub, Sync};
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::{Cursor, Intervals, Shared};
+use tiertrack_protocol::{CoveredRelease, Cursor, Intervals, Shared};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Depot {
@@ -37,6 +37,8 @@ pub(crate) struct Depot {
     #[serde(default)]
     pub is_held: bool,
     pub arrears: Option<super::arrears::Arrears>,
+    /// The last that has come back with the history.
+    pub release: Option<Box<CoveredRelease>>,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
     /// The roots have been restored since its last report, so it may have sensors that they have yet to get back.
@@ -66,6 +68,7 @@ impl Default for Depot {
             released: false,
             is_held: false,
             arrears: None,
+            release: None,
             staged: None,
             is_unheard: false,
             uncounted: None,

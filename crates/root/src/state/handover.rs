@@ -59,6 +59,7 @@ impl State {
                 digest: self.index.digest(depot),
                 came_through: via.map(|via| self.catalog.hubs[via as usize].name.clone()),
                 until: self.arrears_of(depot),
+                release: self.forgotten_release(depot),
                 staged_through: self.staged_through(depot),
                 ..Place::default()
             };

@@ -5,7 +5,7 @@
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
 //! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
-//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears` |
+//! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears`, `releases` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
@@ -54,6 +54,7 @@ mod pending;
 mod placement;
 pub(super) mod registry;
 mod relay;
+mod releases;
 mod report;
 mod review_queue;
 pub(super) mod revisions;

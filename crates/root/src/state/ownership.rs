@@ -125,6 +125,11 @@ impl Ownership {
         self.placed_at.contains(&hub)
     }
 
+    /// No hub may adopt it until it has been placed again.
+    pub fn withdraw_places(&mut self) {
+        self.placed_at.clear();
+    }
+
     /// Whether a process is waiting for the place, or has had no time since it got it to report.
     pub fn is_changing_hands(&self, now: u64) -> bool {
         let mut times = self.rivals.iter().map(|rival| rival.last_asked).chain(self.turn.taken_at);

@@ -69,6 +69,9 @@ impl State {
             self.move_depot(member.depot, member.cursor, &member.per_depot);
             self.take_excursions(member.depot, before, &member.excursions);
             self.drop_staged(member.depot);
+            if member.cursor.released > before.released {
+                self.record_release(member.depot);
+            }
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);

@@ -36,6 +36,7 @@ mod old_labels;
 mod overloads;
 mod pending;
 mod rebuilds;
+mod releases;
 mod resets;
 mod restarts;
 mod restores;
