@@ -3,7 +3,7 @@
 **How it showed.** Seed 1014. Damage cuts a log, and the readings after it are logged again from a branch. More damage takes one of those. The branch is offered again and gives it back, at its own log time.
 At the next welcome the whole cut was listed as lost all the same, and the reading was pushed a millisecond later.
 
-**Fix.** A cut is listed less the log times that have readings again. So that this is sound, a reading that has lost its own log time is never given one inside a cut.
+**Fix.** A cut is listed less the log times at which a branch has given readings back. At first any reading would do, but a slow clock can date new ones there. So that this is sound, a reading that has lost its own log time is never given one inside a cut.
 We did not treat all between two such readings as safe, though that would list fewer ranges: a branch can come from another disk, and then says nothing of what this one had there.
 
 **The same kind, found by reading.** The log in memory offered old branches again after a cut, but the one on disk did not, so there the reading was really lost. Now both do.

@@ -4,6 +4,7 @@
 //! welcome. If it lies after that cursor and nobody has a copy, the depot rebases to just before it, and logs that it is lost. The
 //! covered log thus never has a stretch that is left out, and each reading's `previous` is one that counts.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
 
@@ -53,11 +54,12 @@ impl<L: Log> Depot<L> {
         Ok(ranges.into_iter().map(|(from, to)| Record::Lost { from: from.max(time + 1), to }).collect())
     }
 
-    /// The parts of a cut that have no reading. An older branch may have given some back, at the log times that they had.
+    /// The parts of a cut whose readings no older branch has given back, at the log times that they had.
     fn still_missing(&self, after: Time, to: Time) -> io::Result<Vec<LostRange>> {
         let (mut parts, mut from) = (Vec::new(), after + 1);
+        let offered = BTreeSet::from_iter(self.log.offered_times(after)?);
         let read = self.log.batches(after, to.max(after), &mut |_, batch| {
-            if has_readings(batch) {
+            if has_readings(batch) && offered.contains(&batch.logged_at) {
                 parts.push((std::mem::replace(&mut from, batch.logged_at + 1), batch.logged_at - 1));
             }
             ControlFlow::Continue(())

@@ -45,7 +45,19 @@ pub fn leave(disk: &dyn Disk, file: &str) -> io::Result<()> {
 
 /// Damage costs the rest of it, and raises the alarm. It was checked when it was left, so that is rare.
 pub fn read(disk: &dyn Disk, id: u64) -> io::Result<Vec<Batch>> {
-    let (name, mut batches) = (name(id), Vec::new());
+    read_file(disk, name(id))
+}
+
+pub fn offered_times(disk: &dyn Disk, after: Time) -> io::Result<Vec<Time>> {
+    let mut times = Vec::new();
+    for (.., file) in offered(disk)?.into_iter().filter(|it| it.1 > after) {
+        times.extend(read_file(disk, file)?.iter().map(|batch| batch.logged_at).filter(|&time| time > after));
+    }
+    Ok(times)
+}
+
+fn read_file(disk: &dyn Disk, name: String) -> io::Result<Vec<Batch>> {
+    let mut batches = Vec::new();
     let file = recovery::repaired(recovery::or_empty(folder::read_needed(disk, &name, MAX_FILE))?);
     let outcome = Segment::decode(&name, file).and_then(|mut segment| {
         while let Some(batch) = segment.next_records()? {

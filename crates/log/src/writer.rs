@@ -386,6 +386,10 @@ impl Log for DiskLog {
         Ok(())
     }
 
+    fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
+        branches::offered_times(&*self.files()?.disk, after)
+    }
+
     fn cuts(&self) -> Vec<Cut> {
         self.cuts.clone()
     }

@@ -287,6 +287,11 @@ pub trait Log {
     /// It stays on the disk, and is offered again if a rebase leaves behind a gap, in which its readings may have been.
     fn mark_offered(&mut self, id: u64) -> io::Result<()>;
 
+    /// The log times after `after` at which branches that have been offered have batches.
+    fn offered_times(&self, _after: Time) -> io::Result<Vec<Time>> {
+        Ok(Vec::new())
+    }
+
     /// In order. They stand until they are forgotten.
     fn cuts(&self) -> Vec<Cut>;
 

@@ -283,6 +283,11 @@ impl Log for MemoryLog {
         Ok(())
     }
 
+    fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
+        let batches = self.branches.values().filter(|(_, is_offered)| *is_offered).flat_map(|(batches, _)| batches);
+        Ok(batches.map(|batch| batch.logged_at).filter(|&time| time > after).collect())
+    }
+
     fn cuts(&self) -> Vec<Cut> {
         self.cuts.clone()
     }

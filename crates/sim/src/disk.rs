@@ -163,6 +163,10 @@ impl Log for Disk {
         self.log.branch(id)
     }
 
+    fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
+        self.log.offered_times(after)
+    }
+
     fn mark_offered(&mut self, id: u64) -> io::Result<()> {
         self.check_power().and_then(|()| self.log.mark_offered(id))
     }
