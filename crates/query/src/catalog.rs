@@ -23,6 +23,8 @@ pub type HubId = u32;
 
 /// The most groups that a query may have, counting those that only retired sensors were in.
 pub const MAX_GROUPS: usize = 5_000;
+/// The same for one that groups by `sensor`, or by `depot` and more. Each of its groups is at one depot, so only one hub reports it.
+pub const MAX_LOCAL_GROUPS: usize = 200_000;
 /// The most buckets that a percentile may have at one depot, over all its groups there. Each is a measure. With twice as
 /// many at every depot, depots went stale while the query was handed out.
 pub const MAX_BUCKETS: usize = 10_000;
@@ -279,8 +281,8 @@ impl Catalog {
 
 pub(crate) fn too_many_groups() -> Flaw {
     let message = format!(
-        "it would have over {MAX_GROUPS} groups, or as a percentile, over {MAX_BUCKETS} buckets at one depot; \
-         narrow its WHERE, group by fewer columns, or rank sensors with LIMIT"
+        "it would have over {MAX_GROUPS} groups ({MAX_LOCAL_GROUPS} by `sensor`, or by `depot` and more), or as a percentile, \
+         over {MAX_BUCKETS} buckets at one depot; narrow its WHERE, group by fewer columns, or rank sensors with LIMIT"
     );
     Flaw { key: "sql", message }
 }

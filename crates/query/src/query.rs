@@ -242,9 +242,17 @@ impl Query {
         (0..self.cells_per_group()).map(of_cell).collect()
     }
 
-    /// A ranking shows few of its groups, so it may have one for every sensor.
     pub(crate) fn max_groups(&self) -> usize {
-        if self.ranking.is_some() && self.group_by.contains(&Label::Sensor) { usize::MAX } else { MAX_GROUPS }
+        let is_by = |label| self.group_by.contains(&label);
+        let splits_depots = self.group_by.iter().any(|label| matches!(label, Label::Sensor | Label::OfSensor(_)));
+        // A ranking shows few of its groups, so it may have one for every sensor.
+        if is_by(Label::Sensor) && self.ranking.is_some() || is_by(Label::Depot) && !splits_depots {
+            usize::MAX
+        } else if is_by(Label::Sensor) || is_by(Label::Depot) {
+            crate::MAX_LOCAL_GROUPS
+        } else {
+            MAX_GROUPS
+        }
     }
 
     /// Whether nothing but the alarm differs.

@@ -1,6 +1,8 @@
 //! Groups, bounds, twins, and changes to queries and to the fleet.
 
-use tiertrack_query::{AlarmText, Catalog, Fleet, FleetDiff, MAX_GROUPS, Queries, QueryText, Scale, Within};
+use tiertrack_query::{
+    AlarmText, Catalog, Fleet, FleetDiff, MAX_GROUPS, MAX_LOCAL_GROUPS, Queries, QueryText, Scale, Within,
+};
 
 use crate::{DEPOTS, SENSORS, exact, fleet};
 
@@ -175,8 +177,8 @@ fn a_fleet_that_cannot_be_applied_is_refused_whole() {
 
 #[test]
 fn too_many_groups_are_refused_however_they_come() {
-    let sized = |n| fleet(&[DEPOTS[0].to_owned()], &(0..n).map(|s| format!("s{s} d1 door dairy")).collect::<Vec<_>>());
-    let (text, over) = (exact("SELECT count(*) FROM latest GROUP BY sensor"), sized(MAX_GROUPS + 1));
+    let sized = |n| fleet(&[DEPOTS[0].to_owned()], &(0..n).map(|s| format!("s{s} d1 k{s} dairy")).collect::<Vec<_>>());
+    let (text, over) = (exact("SELECT count(*) FROM latest GROUP BY kind"), sized(MAX_GROUPS + 1));
     let ranking = exact("SELECT max(value) FROM latest GROUP BY sensor ORDER BY 1 LIMIT 100");
     assert!(Catalog::found(&over, &[("q".into(), ranking)].into()).is_ok());
     let queries = Queries::from([("q".into(), text.clone())]);
@@ -186,6 +188,22 @@ fn too_many_groups_are_refused_however_they_come() {
         Catalog::found(&sized(MAX_GROUPS), &queries).unwrap().apply(&over, 0).unwrap_err(),
     ];
     assert!(refusals.iter().all(|problems| problems.to_string().contains("query `q`: it would have over 5000 groups")));
+}
+
+#[test]
+fn any_fleet_can_be_grouped_by_depot_and_up_to_a_higher_limit_by_sensor() {
+    let depots = Vec::from_iter((0..=MAX_LOCAL_GROUPS).map(|no| DEPOTS[0].replacen("d1", &format!("d{no}"), 1)));
+    let sensors = Vec::from_iter((0..=MAX_LOCAL_GROUPS).map(|no| format!("s{no} d{no} door dairy")));
+    let mut catalog = Catalog::found(&fleet(&depots, &sensors), &Queries::new()).unwrap();
+    let mut groups = |rest: &str| {
+        let text = QueryText { every: Some("1h".into()), ..exact(&format!("SELECT count(*) FROM readings {rest}")) };
+        catalog.put_query("q", &text, 0).map(|id| catalog.queries[&id].groups.len())
+    };
+    assert_eq!(groups("GROUP BY depot"), Ok(MAX_LOCAL_GROUPS + 1));
+    assert_eq!(groups("WHERE sensor <> 's0' GROUP BY sensor"), Ok(MAX_LOCAL_GROUPS));
+    for rest in ["GROUP BY sensor", "GROUP BY depot, kind"] {
+        assert!(groups(rest).unwrap_err().to_string().contains("(200000 by `sensor`"));
+    }
 }
 
 #[test]
