@@ -1,14 +1,25 @@
 # A restore and a lost disk relabelled readings
 
 **How it showed.** After a backup, a sensor had an excursion as one kind, was relabelled, and read on. The roots were restored and its depot was wiped. Counts of 11 and 10 became 1 and 20, and the excursion was gone.
+From outside, the runs of a rule that had since been deleted were also seen to vanish, with no relabel at all.
 
-**Cause.** The depot fetched its log only as far as the backup's cursor. The rest came back as strays, which get new log times, and so the present fleet.
+**Cause.** The depot had its log only as far as the backup's cursor. The rest came back as strays, which get new log times. Those are after the depot heard of the present fleet, and of the rule's end.
 
-**Fix.** If the fleet has changed since the cursor, a depot that is rebuilding its log asks where the logs under its name end. It takes the newest that carries on from the cursor's own mark as its line, with its log times and `Heard` records. It stops before a break, a fleet that the roots cannot account for, or a log time in the future. The rest are strays, as before.
+**The first fix guessed.** A depot could not tell that the roots had been restored, so it looked for the rest only if it had to fetch its log anyway, and the fleet had changed since the cursor.
+That missed a rule's end, an image that fits the cursor, a backup from before the first report, and damage. It also made every wiped depot wait after any edit.
+To look at every rebuild left a depot stale at 18 changes of hands in 2,000 seeds, and not 8. A wider form failed seeds 1541, 1804 and 1816. It was not kept, so they could not be traced.
 
-**Tests.** `readings_keep_their_labels_after_a_restore_and_a_lost_disk` and `readings_keep_their_labels_after_a_restore_between_lost_disks`.
+**Fix.** The roots know that they were restored, so their cursors now say so, until the depot's next report. At such a cursor, and at no other, a depot asks where the logs under its name end.
+If its own lacks the newest, it fetches that back to where they meet. What joins its line becomes its line, with its log times and `Heard` records.
+What follows a hole or a break is offered to intake before anything is sealed, and so keeps those too.
 
-**Cost.** An empty disk cannot tell whether the roots were restored, so it asks after any change of the fleet. That is a round trip for each link, or up to 8 s if the archive hangs. It then takes no readings until it has fetched all that followed the cursor.
-At first every rebuild asked. In 2,000 seeds that left a depot stale at 18 changes of hands and not 8, and in seed 772 it kept one stale for too long.
+The flag could have been the welcome's restore id, against the one in the depot's note. But an empty disk has no note, and a crash just after the note is saved would forget the search.
 
-**Left open.** [A depot that has no need to fetch](../../docs/known-issues/wrong/readings-take-the-present-labels-after-a-restore-if-they-come-back-as-strays.md) does not ask. Every depot would have to wait for the answer after every restore.
+**Found on the way.** Strays of a fleet that the roots had yet to get back were passed over and marked as settled. They then counted only after the depot's next restart. They are now sought again when its fleet changes.
+
+**Tests.** The last nine in `sim/src/cases/old_labels.rs`.
+
+**Cost.** After a restore, every depot waits a round trip on each link before it reports, or up to 8 s if the archive hangs. It takes readings meanwhile. With no restore, nobody waits any more.
+
+**Left open.** [Readings whose holders are all down](../../docs/known-issues/wrong/readings-take-the-present-labels-after-a-restore-if-they-come-back-as-strays.md) when the depot comes back. Log time only goes forward, so the one cure is to wait for them.
+An image cannot tell that it is one, so every depot of a dead hub would be stale until an operator gave up on that hub. That breaks promise 6 after one fault, to mend a label after four.

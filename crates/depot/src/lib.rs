@@ -134,6 +134,8 @@ pub struct Depot<L> {
     held_welcome: Option<HeldWelcome>,
     holes: Holes,
     strays: Queue,
+    /// While its cursor is that of restored roots.
+    sequel: Option<sequel::Search>,
     postponed_branches: BTreeSet<u64>,
     /// The log's, when this boot began.
     known_cuts: Vec<Cut>,
@@ -202,6 +204,7 @@ impl<L: Log> Depot<L> {
             held_welcome: None,
             holes: Holes::default(),
             strays: Queue::default(),
+            sequel: None,
             postponed_branches: BTreeSet::new(),
             known_cuts: log.cuts(),
             was_slow_at_cut: false,

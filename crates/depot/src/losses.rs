@@ -25,6 +25,7 @@ impl<L: Log> Depot<L> {
             return;
         }
         self.end_session(now.mono);
+        self.forget_other_sequel(None);
         self.start_boot();
         self.follow_new_line(self.known_cuts.iter().fold(self.sealed, |sealed, cut| sealed.max(cut.to)));
     }
@@ -42,8 +43,9 @@ impl<L: Log> Depot<L> {
     /// The records that a line which goes on from `time` needs, for what this one lacks after that.
     pub(super) fn losses_after(&self, now: Now, time: Time) -> io::Result<Vec<Record>> {
         let mut ranges = Vec::from_iter(self.log.gaps().iter().map(|gap| (gap.after + 1, gap.to)));
+        let put_back_to = self.sequel.as_ref().map_or(-1, |sequel| sequel.copied_to);
         for cut in self.log.cuts() {
-            ranges.extend(self.still_missing(cut.after.max(time), self.end_of(now, cut)?)?);
+            ranges.extend(self.still_missing(cut.after.max(time).max(put_back_to), self.end_of(now, cut)?)?);
         }
         ranges.sort_unstable();
         ranges.retain(|range| range.0.max(time + 1) <= range.1);

@@ -80,6 +80,7 @@ impl<L: Log> Depot<L> {
         if self.standing.is_offering() {
             return Ok(Fit::NotYet);
         }
+        self.forget_other_sequel(Some(cursor));
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
         // Copies are made in order, so only the first gap is waited for. Whatever is held past a hole comes back as a stray.
         let ahead = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time && !is_inside(gap));
@@ -88,8 +89,11 @@ impl<L: Log> Depot<L> {
         }
         let has_place = self.has_place(cursor)?;
         let break_ahead = self.log.tip().facts.broke.map(|it| it.logged_at).filter(|&at| at > cursor.time);
+        let has_break = has_place && break_ahead == Some(cursor.time + 1);
+        if (has_break || has_place && !cursor.is_at_break()) && self.awaits_sequel(now, cursor)? {
+            return Ok(Fit::NotYet);
+        }
         let switch = if cursor.is_at_break() {
-            let has_break = has_place && break_ahead == Some(cursor.time + 1);
             if has_break
                 && self.switch_past_losses(now, cursor.time)?.is_none()
                 && !self.outruns_a_move(cursor, release)?

@@ -18,7 +18,6 @@ use super::Depot;
 use super::fetch::{FetchId, Fetched, Want};
 use super::full_disk::is_full;
 use super::numbering::Numbering;
-use super::sequel::Search;
 use super::standing::Standing;
 
 /// A fetch of the log that ends at a cursor.
@@ -26,8 +25,6 @@ pub(super) struct Rebuild {
     pub fetch: FetchId,
     mark: Mark,
     time: Time,
-    /// Once that has come: the switch to it, which waits for its [sequel](super::sequel).
-    waiting: Option<Box<(Switch, Search)>>,
 }
 
 /// The line to switch to: this one up to `shared`, then any gap up to `base`, then `fetched`, and then `records` of this depot's own.
@@ -61,15 +58,12 @@ impl<L: Log> Depot<L> {
         // A late report moves the cursor only a little, so a long fetch is not begun again for it.
         let leads_there = |it: &Rebuild| it.mark.boot == mark.boot && it.mark.count <= mark.count && it.time <= time;
         let (fetch, mark, time) = match &self.standing {
-            Standing::Fetching(running) if leads_there(running) && running.waiting.is_some() => {
-                return self.rebase_with_sequel(now, cursor);
-            }
             Standing::Fetching(running) if leads_there(running) => (running.fetch, running.mark, running.time),
             _ if self.holes.has(mark) => return Ok(Rebuilding::Impossible),
             _ => {
                 tracing::warn!(covered_to = time, "the root's cursor is not in this log, so the log is being fetched");
                 let fetch = self.fetcher.start(Want::Rebuild { end: mark, time });
-                self.enter(Standing::Fetching(Rebuild { fetch, mark, time, waiting: None }));
+                self.enter(Standing::Fetching(Rebuild { fetch, mark, time }));
                 return Ok(Rebuilding::Fetching);
             }
         };
@@ -92,41 +86,8 @@ impl<L: Log> Depot<L> {
             _ => is_damaged(time),
         };
         let mut records = self.losses_after(now, time)?;
-        // Nothing that counts may be in a range that is listed as lost. And the same disk offers its own records at their log times.
-        let lists_a_loss = !records.is_empty() || self.log.tip().facts.lost.iter().any(|range| range.1 > time);
-        // The search keeps the depot stale for longer, and under an unchanged fleet strays get their own labels anyway.
-        let has_new_fleet = cursor.fleet != self.numbering.layout.fleet;
-        if has_new_fleet && !is_same_disk && !lists_a_loss {
-            let mut end = base.clone();
-            end.advance(&batches)?;
-            let switch = Switch { shared, base: Some(base), fetched: batches, sealed: time, records };
-            let (fetch, waiting) = (self.fetcher.seek_ends(time), Some(Box::new((switch, Search::new(end)))));
-            self.enter(Standing::Fetching(Rebuild { fetch, mark, time, waiting }));
-            return Ok(Rebuilding::Fetching);
-        }
         records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;
-        Ok(Rebuilding::Done)
-    }
-
-    /// The last step of a rebuild onto another disk.
-    fn rebase_with_sequel(&mut self, now: Now, cursor: Cursor) -> io::Result<Rebuilding> {
-        let Standing::Fetching(running) = &mut self.standing else { unreachable!("a rebuild is running") };
-        let Rebuild { mut fetch, mark, time, .. } = *running;
-        let mut waiting = running.waiting.take().expect("its switch is waiting");
-        let Some(sequel) = self.find_sequel(now, &mut waiting.1, &mut fetch, time) else {
-            self.standing = Standing::Fetching(Rebuild { fetch, mark, time, waiting: Some(waiting) });
-            return Ok(Rebuilding::Fetching);
-        };
-        self.enter(Standing::Unchecked);
-        // Damage may have been found meanwhile.
-        let mut switch = Switch { records: self.losses_after(now, time)?, ..waiting.0 };
-        if let Some(last) = sequel.last().filter(|_| switch.records.is_empty()) {
-            switch.sealed = last.logged_at;
-            switch.fetched.extend(sequel);
-        }
-        switch.records.push(Record::Reset { at: switch.sealed, noticed_at: self.clock.at(now) });
-        self.rebase(switch, cursor)?;
         Ok(Rebuilding::Done)
     }
 
@@ -143,7 +104,7 @@ impl<L: Log> Depot<L> {
         if keeps_last { self.log.shared_with(&[own.min(end)]) } else { self.log.shared_with(&marks) }
     }
 
-    fn has_batch_at(&self, time: Time) -> io::Result<bool> {
+    pub(super) fn has_batch_at(&self, time: Time) -> io::Result<bool> {
         let mut has_one = false;
         self.log.batches(time - 1, time, &mut |_, _| {
             has_one = true;

@@ -1,77 +1,176 @@
-//! The log that carries on from a cursor: its **sequel**.
+//! The log that carries on from a restored cursor: its **sequel**.
 //!
-//! After a restore, hubs and the archive hold what had counted since the backup. As strays, those readings would get new log times, and so the labels of
-//! the present fleet. So if that is not the cursor's, a depot that has to fetch its log anyway takes the sequel too.
+//! After a restore, hubs and the archive hold what had counted since the backup. As strays, those readings would get new log times, and so
+//! the present labels, and no rule that has ended since. So a depot first asks where the logs under its name end, and takes the newest if
+//! its own lacks that. What joins its line becomes its line. The rest is offered to intake before any log time is sealed.
 //!
 //! Only marks say what carries on from the cursor. Whatever is not taken here comes back as a stray, so no total rests on this.
 
-use tiertrack_protocol::Now;
-use tiertrack_query::{Base, Batch, Log, Mark, Record, Stretch, Time};
+use std::io;
+
+use tiertrack_protocol::{Cursor, Now};
+use tiertrack_query::{Base, Batch, Log, Record, Time};
 use tiertrack_records::fetch::End;
 
 use super::Depot;
-use super::fetch::{FetchId, Want};
+use super::fetch::{FetchId, Fetched, Want};
+use super::rebase::{Switch, replayable};
 
 /// Each takes a fetch while the depot is stale, and any hub can invent them.
 const MOST_ENDS_TRIED: usize = 4;
+/// A log is fetched in several parts if it has holes, or is too long to hold in memory.
+const MOST_PARTS: usize = 16;
 
-/// A search for one.
 pub(super) struct Search {
-    /// The log as it is at the cursor.
-    from: Base,
-    /// Those that are still to be tried, newest last. `None` until hubs have named them.
-    ends: Option<Vec<End>>,
+    /// The roots' restore id, and the time of their cursor.
+    of: (u64, Time),
+    fetch: Option<FetchId>,
+    /// Those that are still to be tried, the next last. `None` until hubs have named them.
+    ends: Option<Vec<Candidate>>,
+    parts: usize,
+    /// This log is the same as a hub's copy up to here.
+    pub copied_to: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    end: End,
+    /// It ends only an earlier part of the next one's log.
+    is_part: bool,
+    has_tried_earlier_part: bool,
 }
 
 impl Search {
-    pub fn new(from: Base) -> Search {
-        Search { from, ends: None }
+    fn reach(&mut self, time: Time, candidate: Candidate) {
+        self.copied_to = self.copied_to.max(time);
+        self.ends.iter_mut().filter(|_| !candidate.is_part).for_each(Vec::clear);
     }
 }
 
 impl<L: Log> Depot<L> {
-    /// Takes the next step, where `fetch` is the one that is running and `time` is the cursor's. Returns `None` until the search is over.
-    pub(super) fn find_sequel(
-        &mut self,
-        now: Now,
-        search: &mut Search,
-        fetch: &mut FetchId,
-        time: Time,
-    ) -> Option<Vec<Batch>> {
-        let mark = search.from.tip.mark;
-        if search.ends.is_none() {
-            let ends = self.fetcher.take_ends(now.mono, &self.parents.open())?;
-            let mut ends = Vec::from_iter(ends.into_iter().filter(|it| it.mark.count > mark.count && it.time > time));
-            search.ends = Some(ends.split_off(ends.len().saturating_sub(MOST_ENDS_TRIED)));
-        } else {
-            let mut batches = following(mark, self.fetcher.take(*fetch)?.stretches);
-            batches.truncate(self.usable(now, search.from.clone(), time, &batches));
-            if !batches.is_empty() {
-                return Some(batches);
-            }
+    /// Takes the next step, for a cursor that is in this log. Returns `false` once the log has all of its sequel that can be had.
+    pub(super) fn awaits_sequel(&mut self, now: Now, cursor: Cursor) -> io::Result<bool> {
+        if !cursor.is_restored {
+            return Ok(false);
         }
-        let Some(end) = search.ends.as_mut().and_then(Vec::pop) else { return Some(Vec::new()) };
-        let want = Want::Records { end: end.mark, after: time, to: end.time, own_times: None };
-        *fetch = self.fetcher.start_within_reach(want);
-        None
+        // After a failure it is begun again.
+        let mut search = self.sequel.take().unwrap_or_else(|| Search {
+            of: (self.restore_id(), cursor.time),
+            fetch: Some(self.fetcher.seek_ends(cursor.time)),
+            ends: None,
+            parts: 0,
+            copied_to: -1,
+        });
+        let awaits = self.search(now, cursor, &mut search)?;
+        self.sequel = Some(search);
+        Ok(awaits)
     }
 
-    /// How many of these batches can be reported to the present roots as they are. That is always whole log times.
-    fn usable(&self, now: Now, mut at: Base, after: Time, batches: &[Batch]) -> usize {
-        let Some(config) = self.config() else { return 0 };
-        let is_usable = |batches: &&[Batch]| {
-            // Another disk's clock must not carry this log into the future, and restored roots know of no later break.
-            (after + 1..self.clock.at(now)).contains(&batches[0].logged_at)
-                && !batches.iter().flat_map(|batch| &batch.others).any(|it| matches!(it, Record::Break { .. }))
-                && at.advance(batches).is_ok()
-                && at.tip.facts.last_heard().is_none_or(|heard| config.layout.accounts_for(heard.lineage))
+    /// Forgets any search but that from this cursor.
+    pub(super) fn forget_other_sequel(&mut self, cursor: Option<Cursor>) {
+        let wanted = cursor.filter(|it| it.is_restored).map(|it| (self.restore_id(), it.time));
+        if let Some(fetch) = self.sequel.take_if(|search| Some(search.of) != wanted).and_then(|search| search.fetch) {
+            self.fetcher.cancel(fetch);
+        }
+    }
+
+    fn search(&mut self, now: Now, cursor: Cursor, search: &mut Search) -> io::Result<bool> {
+        if search.ends.is_none() {
+            let Some(mut ends) = self.fetcher.take_ends(now.mono, &self.parents.open()) else {
+                return Ok(true);
+            };
+            ends.retain(|end| end.time > cursor.time);
+            let newest = ends[ends.len().saturating_sub(MOST_ENDS_TRIED)..].iter();
+            let candidates = newest.map(|&end| Candidate { end, is_part: false, has_tried_earlier_part: false });
+            (search.fetch, search.ends) = (None, Some(candidates.collect()));
+        }
+        while let Some(ends) = &mut search.ends
+            && let Some(candidate @ Candidate { end, .. }) = ends.last().copied()
+        {
+            if search.fetch.is_none() && self.log_holds(end) {
+                ends.pop();
+                search.reach(end.time, candidate);
+                continue;
+            }
+            let want = Want::Sequel { end: end.mark, time: end.time, after: cursor.time };
+            let fetch = *search.fetch.get_or_insert_with(|| self.fetcher.start_within_reach(want));
+            let Some(fetched) = self.fetcher.take(fetch) else { return Ok(true) };
+            search.fetch = None;
+            ends.pop();
+            let before_hole = |earlier: Option<End>| earlier.or(fetched.stretches.first().map(End::before));
+            if let Some(earlier) = fetched.holes.last().and_then(|hole| before_hole(hole.earlier))
+                && earlier.time > cursor.time
+                && !candidate.has_tried_earlier_part
+                && search.parts < MOST_PARTS
+            {
+                search.parts += 1;
+                ends.push(Candidate { has_tried_earlier_part: true, ..candidate });
+                ends.push(Candidate { end: earlier, is_part: true, has_tried_earlier_part: false });
+                continue;
+            }
+            if let Some(time) = self.take_sequel(now, cursor, fetched)? {
+                search.reach(time, candidate);
+            }
+            if self.standing.is_offering() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Its checkpoint knows the earlier boots, though their records be trimmed.
+    fn log_holds(&self, End { mark, time }: End) -> bool {
+        self.log.tip().facts.boot_ends.iter().any(|it| it.boot == mark.boot && it.count >= mark.count)
+            || self.log.holds(mark, time).unwrap_or(false)
+    }
+
+    fn is_foreign(&self, batch: &Batch) -> bool {
+        let is_known = |lineage| self.config().is_some_and(|config| config.layout.accounts_for(lineage));
+        batch.others.iter().any(|record| matches!(record, Record::Heard(heard) if !is_known(heard.lineage)))
+    }
+
+    /// Rebases, if any of it is of use. Returns the last log time of what has joined the line.
+    fn take_sequel(&mut self, now: Now, cursor: Cursor, fetched: Fetched) -> io::Result<Option<Time>> {
+        let (base, mut batches) = self.place_in_line(cursor, fetched)?;
+        // Another disk's clock must not carry this log into the future.
+        let times = cursor.time + 1..self.clock.at(now);
+        batches.truncate(before_first(&batches, |batch| !times.contains(&batch.logged_at) || self.is_foreign(batch)));
+        let Some((first, last)) = batches.first().zip(batches.last()) else { return Ok(None) };
+        let is_same_disk = self.earlier_boots.contains(&last.boot)
+            || self.damage().iter().any(|range| (range.0..=range.1).contains(&last.logged_at))
+            || self.has_batch_at(last.logged_at)?;
+        let gap = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time);
+        let parts_at = gap.map_or(Time::MAX, |gap| gap.after).min(first.logged_at - 1);
+
+        // Restored roots know of no later break.
+        let breaks = |batch: &Batch| batch.others.iter().any(|record| matches!(record, Record::Break { .. }));
+        let rest = batches.split_off(before_first(&batches, |batch| base.is_none() || breaks(batch)));
+        let joined_to = batches.last().map(|batch| batch.logged_at);
+        let mut switch = match base.zip(joined_to) {
+            Some((base, to)) => Switch { shared: base.time, base: Some(base), fetched: batches, ..Switch::at(to) },
+            None => Switch::at(parts_at.max(cursor.time + Time::from(cursor.is_at_break()))),
         };
-        batches.chunk_by(|one, next| one.logged_at == next.logged_at).take_while(is_usable).map(<[Batch]>::len).sum()
+        switch.records = self.losses_after(now, switch.sealed)?;
+        let at = if switch.shared < 0 { switch.sealed } else { switch.shared };
+        switch.records.extend((!is_same_disk).then_some(Record::Reset { at, noticed_at: times.end }));
+        self.rebase(switch, Cursor { time: joined_to.unwrap_or(cursor.time), ..cursor })?;
+        self.queue().add(rest);
+        Ok(joined_to)
+    }
+
+    /// The batches, and the place in this line that they follow, if that is not before the cursor.
+    fn place_in_line(&self, cursor: Cursor, mut fetched: Fetched) -> io::Result<(Option<Base>, Vec<Batch>)> {
+        if fetched.stretches.first().is_some_and(|first| first.parent == cursor.mark()) && !cursor.is_at_break() {
+            fetched.shared = cursor.covered_to();
+        } else if fetched.shared <= Some(cursor.time) {
+            return Ok((None, fetched.stretches.into_iter().flat_map(|stretch| stretch.batches).collect()));
+        }
+        Ok(replayable(&self.log, fetched)?.map_or((None, Vec::new()), |(base, batches)| (Some(base), batches)))
     }
 }
 
-/// The batches that follow `mark` with nothing missing.
-fn following(mut mark: Mark, stretches: Vec<Stretch>) -> Vec<Batch> {
-    let joined = stretches.into_iter().take_while(|it| std::mem::replace(&mut mark, it.end()) == it.parent);
-    joined.flat_map(|stretch| stretch.batches).collect()
+/// How many come before the log time of the first that `stops`.
+fn before_first(batches: &[Batch], stops: impl Fn(&Batch) -> bool) -> usize {
+    let by_time = batches.chunk_by(|one, next| one.logged_at == next.logged_at);
+    by_time.take_while(|batches| !batches.iter().any(&stops)).map(<[Batch]>::len).sum()
 }

@@ -366,6 +366,7 @@ impl Session {
             hole,
             reset_at: old.reset_at.max(tip.facts.reset_at.filter(|at| (0..time).contains(at))),
             damaged_files: log.damaged_files(),
+            is_restored: false,
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             ..old
         };

@@ -69,6 +69,9 @@ pub struct Cursor {
     /// The depot has released every stay that a fleet up to this version ended.
     #[serde(default)]
     pub released: Version,
+    /// The roots were restored to here, so more of its log may have counted. Only the root sets it, and the next cursor lacks it.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 impl Default for Cursor {
@@ -99,6 +102,7 @@ impl Cursor {
         damaged_files: 0,
         pending: 0,
         released: 0,
+        is_restored: false,
     };
 
     pub fn mark(self) -> Mark {

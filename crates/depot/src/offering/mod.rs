@@ -33,6 +33,8 @@ pub(super) struct Queue {
     not_before: Mono,
     /// The last were logged under a fleet that these roots cannot account for, so their numbers mean other sensors.
     is_foreign: bool,
+    /// The first log time of any that were passed over for that, and the fingerprint of the fleet that could not account for them.
+    passed_over: Option<(Time, u64)>,
     /// Where these strays parted from the log, until one of them has proved new to it.
     parted_at: Option<Time>,
 }
@@ -121,7 +123,7 @@ impl<L: Log> Depot<L> {
         due_at
     }
 
-    fn queue(&mut self) -> &mut Queue {
+    pub(super) fn queue(&mut self) -> &mut Queue {
         match &mut self.standing {
             Standing::Offering(offering) => &mut offering.queue,
             _ => &mut self.strays,
@@ -129,6 +131,9 @@ impl<L: Log> Depot<L> {
     }
 
     fn take_strays(&mut self) {
+        if let Some((from, _)) = self.strays.passed_over.take_if(|it| it.1 != self.numbering.fingerprint) {
+            self.fetcher.rebased(from - 1);
+        }
         let stretches = self.fetcher.take_stranded();
         self.strays.is_foreign = false;
         self.strays.parted_at = stretches.first().map(|first| first.after.max(0));
@@ -182,6 +187,7 @@ impl<L: Log> Depot<L> {
             }
         }
         if queue.is_foreign {
+            queue.passed_over.get_or_insert((batch.logged_at, self.numbering.fingerprint));
             return Ok(());
         }
         let pending = |were_ahead: bool| {

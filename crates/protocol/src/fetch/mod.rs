@@ -15,6 +15,8 @@ pub enum Want {
     Rebuild { end: Mark, time: Time },
     /// The same from the end of a gap in this disk's log, so any totals are from before `time`.
     Gap { end: Mark, time: Time },
+    /// As for a rebuild, but with no use for totals, nor for anything that was logged by `after`.
+    Sequel { end: Mark, time: Time, after: Time },
     /// Of the log that ends at a mark, the batches with `after < logged_at <= to`. With `own_times`, only those that have a reading
     /// from the first of those to the second. It goes on past a hole where it can.
     Records { end: Mark, after: Time, to: Time, own_times: Option<(Time, Time)> },

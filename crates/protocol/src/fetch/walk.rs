@@ -31,6 +31,8 @@ enum Goal {
     /// All that the filter admits.
     Range,
     OnePiece,
+    /// A place in this disk's log.
+    OwnLog,
     /// A place that a log can go on from.
     Base(Base),
     Reached,
@@ -76,6 +78,9 @@ impl Walk {
         let mut walk = match want {
             Want::Rebuild { end, time } => Walk::from(End { mark: end, time }, base(true, time)),
             Want::Gap { end, time } => Walk::from(End { mark: end, time }, base(false, time - 1)),
+            Want::Sequel { end, time, after } => {
+                Walk { filter: Filter::between(after, time), ..Walk::from(End { mark: end, time }, Goal::OwnLog) }
+            }
             Want::Records { end, after, to, own_times } => {
                 let filter = Filter { after, to: to.min(END_OF_TIME - 1), own_times };
                 Walk { filter, ..Walk::from(End { mark: end, time: END_OF_TIME - 1 }, Goal::Range) }
@@ -159,10 +164,11 @@ impl Walk {
     }
 
     fn take_records(&mut self, Traced { back_to, mut stretches }: Traced, log: Option<&dyn Log>) {
-        if let (Goal::Base(base), Some(log)) = (&self.goal, log) {
+        if let (Goal::Base(_) | Goal::OwnLog, Some(log)) = (&self.goal, log) {
+            let is_gap = matches!(&self.goal, Goal::Base(base) if base.is_gap);
             let to = stretches.last().map_or(back_to, End::of).time;
             let mut marks = marks_in_log(log, back_to.time, to);
-            marks.retain(|&time, _| !base.is_gap || time < self.filter.to);
+            marks.retain(|&time, _| !is_gap || time < self.filter.to);
             self.fetched.shared = drop_shared(&mut stretches, back_to, &marks);
         }
         let before = self.records;

@@ -91,6 +91,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
         reset_at: (time % 5 == 1).then_some(time),
         hole: (time % 7 == 1).then_some((newest, time)),
         damaged_files: version as u16,
+        is_restored: version % 3 == 1,
         pending: readings as u32,
         released: version / (1 + version % 3),
     });

@@ -64,6 +64,7 @@ impl State {
         assert_eq!(self.catalog.version, entry.version, "a change that is made again has the version that it had");
         let (what, outcome) = self.enact(&entry, diff);
         self.conclude(&before, &entry, what, &outcome);
+        self.mark_cursors_restored(before.depots.len());
     }
 
     /// Judges a change by the state, and gives it all that it takes from there. A fleet has to be applied for that, and comes with its diff.

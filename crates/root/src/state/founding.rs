@@ -84,6 +84,7 @@ impl State {
         (self.excursions.numbered_to, self.excursions.rule_numbers) = (numbered.0, numbered.1.into());
         let time = old.founded_at.unwrap_or(first.time);
         self.begin_with(catalog, time);
+        self.mark_cursors_restored(0);
         if let Some(founder) = old.access.tokens().get(FOUNDER).filter(|it| self.authorize(&it.token.hash).is_none()) {
             let change = Change::CreateToken { name: format!("founded-{time}"), token: founder.token.clone() };
             self.change_at_once("founding".to_owned(), time, change);

@@ -38,6 +38,11 @@ impl State {
         self.history.own.append(&Entry { version: self.catalog.version, ..entry });
     }
 
+    /// Tells the depots from this one on that other roots may have covered them further.
+    pub(super) fn mark_cursors_restored(&mut self, first: usize) {
+        self.depots.iter_mut().skip(first).for_each(|depot| depot.reported.cursor.is_restored = true);
+    }
+
     pub(super) fn record_deferred(&mut self) {
         std::mem::take(&mut self.history.deferred).into_iter().for_each(|entry| self.record(entry));
     }

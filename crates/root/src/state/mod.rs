@@ -288,6 +288,7 @@ impl State {
         self.registry.moves.note_restore();
         self.alarms.note_restore();
         self.depots.iter_mut().for_each(|depot| depot.is_unheard = true);
+        self.mark_cursors_restored(0);
     }
 
     /// Tells one network from another that was founded anew. A restore keeps it.

@@ -62,7 +62,10 @@ fn restore_roots(world: &mut World) {
     assert_eq!(world.control.state.catalog().version, version);
 }
 
-fn listed(world: &World) -> Vec<(Time, Option<Time>, bool)> {
+/// Each excursion's start and end, and whether it was cut.
+type Listed = Vec<(Time, Option<Time>, bool)>;
+
+fn listed(world: &World) -> Listed {
     let record = world.control.state.excursions();
     record.newest_first(None, false).map(|(id, it)| (id.start, it.end, it.is_cut)).collect()
 }
@@ -377,12 +380,13 @@ fn relabelled_since_a_backup(plan: Plan) -> World {
     world
 }
 
+fn shown(world: &mut World) -> (Vec<String>, Listed) {
+    let counts = fixtures::all_rows(world, 0).into_iter().map(|row| format!("{:?}: {:?}", row.group, row.value));
+    (Vec::from_iter(counts), listed(world))
+}
+
 /// Demands the same counts and excursions after these actions as before.
 fn demand_the_same_labels(world: &mut World, actions: &[(Action, Millis)]) {
-    let shown = |world: &mut World| {
-        let counts = fixtures::all_rows(world, 0).into_iter().map(|row| format!("{:?}: {:?}", row.group, row.value));
-        (Vec::from_iter(counts), listed(world))
-    };
     let before = shown(world);
     assert_eq!(before.1.len(), 1);
     play(world, actions);
@@ -404,8 +408,92 @@ fn readings_keep_their_labels_after_a_restore_between_lost_disks() {
 }
 
 #[test]
-#[should_panic(expected = "readings count under other labels")]
-fn known_issue_readings_take_the_present_labels_after_a_restore_and_an_image_that_fits_it() {
+fn readings_keep_their_labels_after_a_restore_and_an_image_that_fits_it() {
     let mut world = relabelled_since_a_backup(plan());
     demand_the_same_labels(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
+}
+
+#[test]
+fn readings_keep_their_labels_after_a_restore_and_an_image_whenever_the_depot_crashes() {
+    for millis in (0..6000).step_by(150) {
+        let mut world = relabelled_since_a_backup(plan());
+        let crash = (Action::Reboot { depot: 1, error: 0 }, 60_000);
+        demand_the_same_labels(&mut world, &[(RESTORE, 0), (Action::RestoreRoots, 0), (START, millis), crash]);
+    }
+}
+
+#[test]
+fn readings_keep_their_labels_after_a_restore_and_damage_to_the_end_of_an_image() {
+    let mut world = relabelled_since_a_backup(plan());
+    play(&mut world, &[(RESTORE, 0)]);
+    world.sites[1].disk().cut_at_end();
+    let before = shown(&mut world);
+    world.has_own_checker = true;
+    play(&mut world, &[(Action::RestoreRoots, 0), (START, 60_000)]);
+    assert_eq!(shown(&mut world), before);
+}
+
+#[test]
+fn readings_keep_their_labels_after_a_lost_disk_and_a_restore_to_before_the_first_report() {
+    let by_kind = Question { group_by: [Column::Kind].into(), ..fixtures::count(DAY) };
+    let mut world = World::new(Plan { questions: [("q0".into(), by_kind)].into(), ..plan() }, false).unwrap();
+    world.feeding = false;
+    play(&mut world, &[(CUT, 20_000)]);
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(Action::BackupRoots, 5000), (MEND, 30_000)]);
+    have_excursion(&mut world);
+    play(&mut world, &[(RELABEL, 20_000)]);
+    read(&mut world, 0, COLD, 10_000);
+    demand_the_same_labels(&mut world, &[(WIPE, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
+}
+
+#[test]
+fn the_runs_of_a_deleted_rule_are_listed_again_after_a_restore_and_a_lost_disk() {
+    for loss in [WIPE, RESTORE] {
+        let mut world = hushed(Plan { questions: [("q0".into(), fixtures::count(DAY))].into(), ..plan() });
+        put_rule(&mut world, 5000);
+        read(&mut world, 0, COLD, 10_000);
+        play(&mut world, &[(Action::BackupRoots, 5000), (BACKUP, 0)]);
+        have_excursion(&mut world);
+        fixtures::delete_rule(&mut world);
+        world.run_for(10_000).unwrap();
+        have_excursion(&mut world);
+        demand_the_same_labels(&mut world, &[(loss, 0), (Action::RestoreRoots, 0), (START, 60_000)]);
+    }
+}
+
+/// The readings between the two must take neither the first labels nor the last.
+#[test]
+fn readings_keep_their_labels_after_two_relabels_a_restore_and_a_lost_disk() {
+    for loss in [WIPE, RESTORE] {
+        let mut world = relabelled_since_a_backup(plan());
+        play(&mut world, &[(RELABEL, 20_000)]);
+        read(&mut world, 0, COLD, 10_000);
+        demand_the_same_labels(&mut world, &[(loss, 0), (Action::RestoreRoots, 0), (START, 90_000)]);
+    }
+}
+
+/// The hub that has the depot's log lacks the relabel, which the other brings back later.
+#[test]
+fn strays_of_a_fleet_that_restored_roots_lacked_count_once_it_is_back() {
+    let mut world = relabelled_since_a_backup(Plan { true_clocks: false, ..calm(2, 2) });
+    let (readings, [first, second]) = (world.control.state.cursor(1).readings, [0, 1].map(Node::Hub));
+    play(&mut world, &[(WIPE, 0), (Action::Kill { node: first }, 0), (Action::Kill { node: second }, 0)]);
+    world.histories.at_hubs.remove(&1);
+    world.has_own_checker = true;
+    play(&mut world, &[(Action::RestoreRoots, 0), (Action::Start { node: second }, 0), (START, 60_000)]);
+    assert_eq!(world.control.state.cursor(1).readings, readings - 3);
+    play(&mut world, &[(Action::Start { node: first }, 60_000)]);
+    assert_eq!(world.control.state.cursor(1).readings, readings);
+}
+
+#[test]
+#[should_panic(expected = "readings count under other labels")]
+fn known_issue_readings_take_the_present_labels_after_a_restore_if_their_hubs_are_down() {
+    let mut world = relabelled_since_a_backup(Plan { true_clocks: false, has_archive: false, ..calm(2, 2) });
+    let ([first, second], fault) = ([0, 1].map(Node::Hub), crate::hub_disks::DiskFault::Lost);
+    let down = [WIPE, Action::Kill { node: first }, Action::Kill { node: second }, Action::HubDisk { hub: 0, fault }];
+    let up = [(Action::RestoreRoots, 0), (Action::Start { node: first }, 0), (START, 60_000)];
+    let last = [(Action::Start { node: second }, 60_000)];
+    demand_the_same_labels(&mut world, &[&down.map(|action| (action, 0))[..], &up, &last].concat());
 }
