@@ -26,6 +26,8 @@ enum Command {
     Check(hosts::CheckArgs),
     /// Measure Prometheus federation, or tiertrack in the same way.
     Federation(tiertrack_lab::federation::Args),
+    /// Play a scenario of `bench` in virtual time, and count what it asks of the traffic limit.
+    Rehearse(tiertrack_lab::traffic::rehearsal::Args),
     /// Time the root's applying of the commands that `traffic --record` wrote.
     Replay(tiertrack_lab::traffic::tape::Args),
     /// Drive real roots with a large fleet of hubs and depots that all run in this process.
@@ -43,6 +45,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Watch(args) => hosts::watch(args).map(|()| true)?,
         Command::Check(args) => hosts::check(args)?,
         Command::Federation(args) => tiertrack_lab::federation::run(args).map(|()| true)?,
+        Command::Rehearse(args) => tiertrack_lab::traffic::rehearsal::run(args).map(|()| true)?,
         Command::Replay(args) => tiertrack_lab::traffic::tape::replay(args).map(|()| true)?,
         Command::Scale(args) => tiertrack_lab::scale::run(args)?,
         Command::Sim(args) => sim::run(args)?,

@@ -128,18 +128,32 @@ async fn overload(admin: &Admin, plan: &Plan, fleet: &check::fleet::Fleet) {
     }
 }
 
-async fn at_random(admin: &Admin, plan: &Plan, mut originals: Vec<String>) {
+async fn at_random(admin: &Admin, plan: &Plan, originals: Vec<String>) {
+    for (serial, edit) in random_edits(plan, originals).into_iter().enumerate() {
+        admin.watcher.clock.reach(edit.at).await;
+        admin.edit_query(edit.change, edit.name, edit.definition, serial).await;
+    }
+}
+
+pub struct PlannedEdit {
+    pub at: Ms,
+    change: Change,
+    pub name: String,
+    /// `None` deletes the query.
+    pub definition: Option<Definition>,
+}
+
+pub fn random_edits(plan: &Plan, mut originals: Vec<String>) -> Vec<PlannedEdit> {
     let mut rng = plan.dice(Dice::Queries, 0);
     originals.shuffle(&mut rng);
     let mut edited = VecDeque::new();
-    let mut at = 0;
+    let (mut at, mut edits) = (0, Vec::new());
     for serial in 0.. {
         let is_early = serial < plan.more_queries;
         at += if is_early { 100 } else { rng.random_range(10_000..30_000) };
         if at >= plan.restore_at() {
-            return;
+            break;
         }
-        admin.watcher.clock.reach(at).await;
         let old = match (!is_early).then(|| rng.random_range(0..4)) {
             Some(0) => originals.pop(),
             Some(1 | 2) if edited.len() > LEFT_ALONE => edited.pop_front(),
@@ -153,8 +167,9 @@ async fn at_random(admin: &Admin, plan: &Plan, mut originals: Vec<String>) {
         let name = old.unwrap_or_else(|| format!("added_{serial}"));
         let definition = (change != Change::DeleteQuery).then(|| invent(name.clone(), &mut rng));
         edited.extend(definition.as_ref().map(|_| name.clone()));
-        admin.edit_query(change, name, definition, serial).await;
+        edits.push(PlannedEdit { at, change, name, definition });
     }
+    edits
 }
 
 async fn correct(admin: &Admin, checked: &check::fleet::Fleet, mut fleet: Fleet) {

@@ -46,20 +46,25 @@ when = "kind = 'temperature' AND product_line = 'dairy' AND value > 6.5 AND NOT 
 for = "5s"
 "#;
 
+/// The least that a failing unit reads, in tenths of a degree.
+pub const FAILED_FROM: i64 = 250;
+
 /// What a failing unit reads in one second of the run, in place of what its model says.
 pub fn failure(plan: &Plan, fleet: &Fleet, sensor: usize, second: u32) -> Option<f64> {
-    let variant = plan.variant.filter(|variant| matches!(variant, Variant::Thaw | Variant::Chatter))?;
+    let variant =
+        plan.variant.filter(|variant| matches!(variant, Variant::Thaw | Variant::FullThaw | Variant::Chatter))?;
     let (second, number) = (Ms::from(second), sensor as Ms);
     // Seven sensors in ten are thermometers.
     let failed_for = match variant {
         Variant::Thaw => {
             Some(second - 30 - number / 4 % 60).filter(|_| number % 4 == 0 && second * 1000 < plan.restore_at())
         }
+        Variant::FullThaw => Some(second - 30 - number % 60).filter(|_| second * 1000 < plan.restore_at()),
         _ => Some((second + number / 140) % 10 - 4).filter(|_| number % 140 == 0),
     };
     let failed_for =
         failed_for.filter(|&seconds| seconds >= 0 && fleet.label(sensor, "kind") == Some("temperature"))?;
-    Some((250 + (number * 7 + second / 10) % 13 + failed_for / 4) as f64 / 10.0)
+    Some((FAILED_FROM + (number * 7 + second / 10) % 13 + failed_for / 4) as f64 / 10.0)
 }
 
 /// Takes alerts as Alertmanager does, and notes when each excursion's first came.

@@ -10,15 +10,15 @@ pub(crate) mod client;
 pub(crate) mod clock;
 mod copies;
 mod corrections;
-mod edits;
+pub(crate) mod edits;
 mod evidence;
-mod excursions;
+pub(crate) mod excursions;
 mod feed;
 mod feeder;
 pub(crate) mod firewall;
 mod gates;
-mod gateway;
-mod harsh;
+pub(crate) mod gateway;
+pub(crate) mod harsh;
 pub mod hosts;
 mod injector;
 pub(crate) mod load;
@@ -66,13 +66,13 @@ const LEAD: Ms = 500;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    plan: Plan,
+    pub(crate) plan: Plan,
     /// Coldway is 40.
     #[arg(long, default_value_t = 3)]
     hubs: usize,
     /// [default: 3 for failover, chaos and cascade, else 1]
     #[arg(long)]
-    roots: Option<usize>,
+    pub(crate) roots: Option<usize>,
     // Off but for `chaos`, because Coldway's hubs are alike. Turn it on to test how allowance follows load: in
     // `traffic`, thrashing took 0.385% of raw volume on uneven hubs, against 0.373%. See
     // journal/dividing-allowances.md.
@@ -122,12 +122,17 @@ pub struct Args {
     keep: Option<PathBuf>,
 }
 
+impl Args {
+    pub(crate) fn tune(&self) -> Vec<String> {
+        if self.workload == generate::Workload::National { national::tune(&self.tune) } else { self.tune.clone() }
+    }
+}
+
 /// Runs one benchmark, and returns whether it passed.
-pub fn run(mut args: Args) -> Result<bool> {
+pub fn run(args: Args) -> Result<bool> {
     args.plan.validate()?;
     if args.workload == generate::Workload::National {
         national::validate(&args.plan)?;
-        args.tune = national::tune(&args.tune);
     }
     // Other programs' namespaces would keep copies of shared mounts, and a disk that has a copy never comes back on.
     namespace::enter_with((args.plan.variant == Some(Variant::Harsh)).then_some("--mount"))?;
@@ -150,7 +155,7 @@ pub fn run(mut args: Args) -> Result<bool> {
     report::conclude(&fleet_dir, evidence, !args.no_gates, false, 0)
 }
 
-fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
+pub(crate) fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     let skew = args.skew.unwrap_or(if args.plan.scenario == Scenario::Chaos { 0.5 } else { 0.0 });
     ensure!(args.hubs > 0 && (0.0..=4.0).contains(&skew), "use at least one hub, and a skew from 0 to 4");
     let mut shape = Shape { skew, workload: args.workload, ..Shape::new(args.hubs, args.plan.seed) };
@@ -205,7 +210,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let (lister, sink) = (Lister::new(fleet_dir)?, AlertSink::start().await?);
     let launched = now();
     let mut network =
-        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune, Some(&sink.url), !args.no_archive)
+        Network::up(&program, dir, args.roots.unwrap_or(plan.roots()), &args.tune(), Some(&sink.url), !args.no_archive)
             .await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);

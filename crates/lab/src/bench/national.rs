@@ -17,7 +17,17 @@ pub(super) fn validate(plan: &Plan) -> Result<()> {
     let needs_pace = matches!(
         (plan.scenario, plan.variant),
         (Scenario::Storm, None)
-            | (_, Some(Variant::History | Variant::Harsh | Variant::Corrections | Variant::Thaw | Variant::Chatter))
+            | (
+                _,
+                Some(
+                    Variant::History
+                        | Variant::Harsh
+                        | Variant::Corrections
+                        | Variant::Thaw
+                        | Variant::FullThaw
+                        | Variant::Chatter
+                )
+            )
     );
     ensure!(
         !needs_pace,

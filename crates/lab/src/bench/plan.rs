@@ -75,6 +75,8 @@ pub enum Variant {
     Overload,
     /// chaos: many depots are wiped, put back and cloned, and their gateways then send everything again.
     Resend,
+    /// thrash: every unit fails within one minute.
+    FullThaw,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
@@ -128,7 +130,7 @@ impl Plan {
                 | (Reparent, Some(WithDepots))
                 | (Blackhole, Some(Paused | FromRoots | Barrage))
                 | (Failover, Some(Paused | Follower))
-                | (Thrash, Some(Hop | Flip | Thaw | Chatter))
+                | (Thrash, Some(Hop | Flip | Thaw | FullThaw | Chatter))
                 | (Chaos, Some(Harsh | Upgrade | Corrections | Resend))
         );
         ensure!(fits, "that variant belongs to another scenario; see --help");

@@ -4,12 +4,15 @@
 //! the kernel and TLS add is modelled. It checks no answers: it is for comparing designs in seconds, and `bench` has
 //! the last word.
 
+mod control_room;
 mod estimates;
 mod lags;
 mod network;
 mod node;
 mod parts;
+pub mod rehearsal;
 mod run;
+mod tally;
 pub mod tape;
 
 use rayon::prelude::*;

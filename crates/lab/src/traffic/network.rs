@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tiertrack_protocol::{Conn, Effect, Peer};
 use tiertrack_query::Millis;
 
-use super::node::{Arrival, Node};
+use super::node::{Arrival, Machine, Node};
 
 /// One way, on every link. Nothing sent can arrive sooner, so nodes can run this long side by side.
 pub const LATENCY: Millis = 50;
@@ -17,6 +17,9 @@ const SEGMENT_PAYLOAD: usize = 1448;
 const DELAYED_ACK: Millis = 40;
 /// Each way, for TCP and TLS together. See `journal/handshake-bytes.md`.
 const HANDSHAKE: i64 = 900;
+const SYN: i64 = 60;
+/// The kernel gives up on a link after this long without an acknowledgement.
+const USER_TIMEOUT: Millis = 2500;
 
 /// A node's number, and its name for a connection.
 type End = (usize, Conn);
@@ -27,30 +30,32 @@ struct TcpEnd {
     owes_ack: Option<Millis>,
 }
 
-/// IP bytes that a node has sent and received, towards the root and on all its links.
-#[derive(Clone, Copy, Default)]
-pub struct Bytes {
-    pub up: i64,
-    pub both_ways: i64,
-}
-
 pub struct Network {
     numbers: HashMap<String, usize>,
     links: HashMap<End, TcpEnd>,
     accepted: Conn,
     /// By node. Packets to or from a node are lost until this time.
     pub cut_until: Vec<Millis>,
-    pub bytes: Vec<Bytes>,
+    /// The same, for only those between it and the roots.
+    pub rootless_until: Vec<Millis>,
+    pub first_root: usize,
+    /// The IP bytes that each node has sent and received, and those sent to the roots.
+    pub bytes: Vec<i64>,
+    pub ingress: i64,
 }
 
 impl Network {
-    pub fn new(nodes: &[Node]) -> Network {
+    /// The `roots` are last.
+    pub fn new(nodes: &[Node], roots: usize) -> Network {
         Network {
             numbers: nodes.iter().map(|node| node.name.clone()).zip(0..).collect(),
             links: HashMap::new(),
             accepted: 0,
             cut_until: vec![0; nodes.len()],
-            bytes: vec![Bytes::default(); nodes.len()],
+            rootless_until: vec![0; nodes.len()],
+            first_root: nodes.len() - roots,
+            bytes: vec![0; nodes.len()],
+            ingress: 0,
         }
     }
 
@@ -77,10 +82,12 @@ impl Network {
 
     fn is_cut(&self, at: Millis, a: usize, b: usize) -> bool {
         at < self.cut_until[a].max(self.cut_until[b])
+            || (a.max(b) >= self.first_root && at < self.rootless_until[a.min(b)])
     }
 
     fn dial(&mut self, nodes: &mut [Node], at: Millis, end: End, to: usize) {
-        if self.is_cut(at, end.0, to) {
+        self.count(end, (to, 0), SYN);
+        if self.is_cut(at, end.0, to) || at < nodes[to].paused_until {
             return;
         }
         if nodes[to].is_dead {
@@ -92,19 +99,19 @@ impl Network {
             self.links.insert(from, TcpEnd { peer: to, owes_ack: None });
             self.count(from, to, HANDSHAKE);
         }
+        let is_hub = matches!(nodes[end.0].machine, Machine::Hub(_));
         nodes[end.0].expect(at + 4 * LATENCY, Arrival::Connected(end.1));
-        nodes[to]
-            .expect(at + 4 * LATENCY, Arrival::Accepted(peer.1, Peer { name, serial: end.0 as u64, is_hub: false }));
+        nodes[to].expect(at + 4 * LATENCY, Arrival::Accepted(peer.1, Peer { name, serial: end.0 as u64, is_hub }));
     }
 
     fn send(&mut self, nodes: &mut [Node], at: Millis, end: End, bytes: Vec<u8>) {
         let Some(link) = self.links.get_mut(&end) else { return };
         let (peer, carries_ack) = (link.peer, link.owes_ack.take().is_some_and(|since| at <= since + DELAYED_ACK));
-        if self.is_cut(at, end.0, peer.0) {
+        let is_cut = self.is_cut(at, end.0, peer.0);
+        if is_cut || !self.is_open(peer, end) {
             // Cuts outlast any node's patience, so the stream never resumes.
             self.links.remove(&end);
-            self.links.remove(&peer);
-            return;
+            return nodes[end.0].expect(at + if is_cut { USER_TIMEOUT } else { 2 * LATENCY }, Arrival::Closed(end.1));
         }
         let size = bytes.len() as i64 + RECORD * bytes.len().div_ceil(RECORD_PAYLOAD) as i64;
         let segments = (size as usize).div_ceil(SEGMENT_PAYLOAD);
@@ -116,17 +123,21 @@ impl Network {
 
     fn close(&mut self, nodes: &mut [Node], at: Millis, end: End) {
         let Some(TcpEnd { peer, .. }) = self.links.remove(&end) else { return };
-        self.links.remove(&peer);
-        if !self.is_cut(at, end.0, peer.0) {
+        if !self.is_cut(at, end.0, peer.0) && self.is_open(peer, end) {
+            self.links.remove(&peer);
             self.count(end, peer, PACKET);
             nodes[peer.0].expect(at + 4 * LATENCY, Arrival::Closed(peer.1));
         }
     }
 
-    /// A connection's number is odd at the end that dialled, which is the child.
+    /// A node that has restarted uses its numbers again, for other peers.
+    fn is_open(&self, end: End, peer: End) -> bool {
+        self.links.get(&end).is_some_and(|link| link.peer == peer)
+    }
+
     fn count(&mut self, from: End, to: End, bytes: i64) {
-        self.bytes[from.0].up += bytes * (from.1 % 2) as i64;
-        self.bytes[from.0].both_ways += bytes;
-        self.bytes[to.0].both_ways += bytes;
+        self.ingress += if to.0 >= self.first_root { bytes } else { 0 };
+        self.bytes[from.0] += bytes;
+        self.bytes[to.0] += bytes;
     }
 }

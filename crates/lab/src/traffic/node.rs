@@ -1,14 +1,16 @@
 //! One depot, hub or root, with the events that it is waiting for.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
 
 use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_depot::{Depot, Incoming};
 use tiertrack_hub::Hub;
-use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Traffic};
+use tiertrack_protocol::{Conn, Effect, Effects, Event, Now, Peer, Route, Traffic};
 use tiertrack_query::{Log, MemoryLog, Millis, Time};
 use tiertrack_root::{Change, Command, Solo, State};
 
+use super::control_room::ControlRoom;
 use super::parts::Taps;
 use super::tape::Tape;
 
@@ -22,6 +24,33 @@ pub fn now(mono: Millis) -> Now {
     Now::from_millis(mono, START + mono)
 }
 
+pub fn route(name: &str) -> Route {
+    Route { name: name.to_owned(), address: String::new() }
+}
+
+pub fn depot_config(hubs: &[String], home: usize, boot: u64) -> tiertrack_depot::Config {
+    let hubs = hubs[home..].iter().chain(&hubs[..home]).map(|hub| route(hub)).collect();
+    tiertrack_depot::Config { hubs, boot, retention: Millis::MAX, longest_for: 0, look_back: Default::default() }
+}
+
+/// Sends a depot its readings. It is called each second, with the time.
+pub type Feed = Box<dyn FnMut(&mut Depot<MemoryLog>, Millis) + Send>;
+
+pub fn feed_from(mut trace: DepotTrace) -> Feed {
+    Box::new(move |depot, at| {
+        let samples = trace.step(START + at);
+        let batch = samples.iter().map(|sample| {
+            Ok(Incoming { sensor: &sample.sensor, time: sample.time, value: (sample.value * 1000.0).round() as i64 })
+        });
+        // It refuses readings until it has reached the root.
+        if depot.ingest(now(at), batch).is_ok()
+            && let Some(confirmed) = depot.status(now(at)).confirmed
+        {
+            depot.log_mut().trim(confirmed - KEPT).expect("memory does not fail");
+        }
+    })
+}
+
 /// An [`Event`] that owns its bytes.
 pub enum Arrival {
     Accepted(Conn, Peer),
@@ -32,15 +61,17 @@ pub enum Arrival {
 
 pub enum Machine {
     /// With its sensors, and when they next read.
-    Depot(Box<Depot<MemoryLog>>, DepotTrace, Millis),
+    Depot(Box<Depot<MemoryLog>>, Feed, Millis),
     Hub(Box<Hub>),
     Root(Box<Solo>, Box<State>, Option<Tape>),
+    OneOfRoots(usize, Arc<Mutex<ControlRoom>>),
 }
 
 pub struct Node {
     pub name: String,
     pub machine: Machine,
     pub is_dead: bool,
+    pub paused_until: Millis,
     pub effects: Vec<(Millis, Effect)>,
     pub taps: Option<Taps>,
     /// In order of time.
@@ -51,16 +82,31 @@ pub struct Node {
 impl Node {
     pub fn new(name: &str, machine: Machine, is_tapped: bool) -> Node {
         let (name, taps) = (name.to_owned(), is_tapped.then(Taps::default));
-        Node { name, machine, is_dead: false, effects: Vec::new(), taps, inbox: VecDeque::new(), wake_at: 0 }
+        Node {
+            name,
+            machine,
+            is_dead: false,
+            paused_until: 0,
+            effects: Vec::new(),
+            taps,
+            inbox: VecDeque::new(),
+            wake_at: 0,
+        }
     }
 
     pub fn expect(&mut self, at: Millis, arrival: Arrival) {
         self.inbox.insert(self.inbox.partition_point(|other| other.0 <= at), (at, arrival));
     }
 
+    /// Call once its machine has been made anew.
+    pub fn revive(&mut self, at: Millis) {
+        (self.is_dead, self.wake_at) = (false, at);
+        self.inbox.clear();
+    }
+
     pub fn traffic(&self) -> Traffic {
         match &self.machine {
-            Machine::Depot(..) => Traffic::default(),
+            Machine::Depot(..) | Machine::OneOfRoots(..) => Traffic::default(),
             Machine::Hub(hub) => hub.traffic(),
             Machine::Root(root, ..) => root.traffic(),
         }
@@ -70,13 +116,13 @@ impl Node {
     pub fn due_at(&self) -> Millis {
         let read_at = if let Machine::Depot(_, _, at) = self.machine { at } else { Millis::MAX };
         let arrival = self.inbox.front().map_or(Millis::MAX, |first| first.0);
-        if self.is_dead { Millis::MAX } else { read_at.min(arrival).min(self.wake_at) }
+        if self.is_dead { Millis::MAX } else { read_at.min(arrival).min(self.wake_at).max(self.paused_until) }
     }
 
     pub fn run_until(&mut self, end: Millis) {
         while self.due_at() < end {
             let at = self.due_at();
-            match self.inbox.pop_front_if(|first| first.0 == at).map(|first| first.1) {
+            match self.inbox.pop_front_if(|first| first.0 <= at).map(|first| first.1) {
                 Some(Arrival::Accepted(conn, peer)) => self.step(at, Event::Accepted(conn, peer)),
                 Some(Arrival::Connected(conn)) => self.step(at, Event::Connected(conn)),
                 Some(Arrival::Closed(conn)) => self.step(at, Event::Closed(conn)),
@@ -84,7 +130,7 @@ impl Node {
                     self.taps.iter_mut().for_each(|taps| taps.hear(&self.machine, conn, &bytes));
                     self.step(at, Event::Received(conn, &bytes));
                 }
-                None if self.wake_at == at => self.step(at, Event::Tick),
+                None if self.wake_at <= at => self.step(at, Event::Tick),
                 None => self.read_sensors(at),
             }
         }
@@ -102,6 +148,7 @@ impl Node {
         let effects = match &mut self.machine {
             Machine::Depot(depot, ..) => depot.step(now(at), event),
             Machine::Hub(hub) => hub.step(now(at), event),
+            Machine::OneOfRoots(number, room) => room.lock().expect("no root has panicked").step(*number, at, event),
             Machine::Root(root, state, tape) => {
                 root.step(now(at), state, event, |command| tape.iter_mut().for_each(|tape| tape.note(at, command)))
             }
@@ -118,17 +165,8 @@ impl Node {
     }
 
     fn read_sensors(&mut self, at: Millis) {
-        let Machine::Depot(depot, trace, read_at) = &mut self.machine else { return };
+        let Machine::Depot(depot, feed, read_at) = &mut self.machine else { return };
         *read_at += 1000;
-        let samples = trace.step(START + at);
-        let batch = samples.iter().map(|sample| {
-            Ok(Incoming { sensor: &sample.sensor, time: sample.time, value: (sample.value * 1000.0).round() as i64 })
-        });
-        // It refuses readings until it has reached the root.
-        if depot.ingest(now(at), batch).is_ok()
-            && let Some(confirmed) = depot.status(now(at)).confirmed
-        {
-            depot.log_mut().trim(confirmed - KEPT).expect("memory does not fail");
-        }
+        feed(depot, at);
     }
 }

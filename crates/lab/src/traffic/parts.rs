@@ -124,7 +124,7 @@ impl Taps {
                 }
             }
             Machine::Hub(_) => drop(self.from_depots.entry(conn).or_default().hear(bytes, &mut self.parts)),
-            Machine::Root(..) => {}
+            Machine::Root(..) | Machine::OneOfRoots(..) => {}
         }
     }
 

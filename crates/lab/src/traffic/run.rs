@@ -9,13 +9,13 @@ use serde_json::json;
 use tiertrack::workload::sensors::Traces;
 use tiertrack_depot as depot;
 use tiertrack_hub as hub;
-use tiertrack_protocol::{Route, Tuning};
+use tiertrack_protocol::Tuning;
 use tiertrack_query::{Catalog, Fleet, FleetHub, MemoryLog, Millis, Queries, Within};
 use tiertrack_root::{Change, Command, Solo, State};
 
 use super::lags::Lags;
 use super::network::{LATENCY, Network};
-use super::node::{Machine, Node, START, now};
+use super::node::{Machine, Node, START, depot_config, feed_from, now, route};
 use super::parts::{self, Parts};
 use super::tape::Tape;
 use super::{Args, estimates};
@@ -139,7 +139,7 @@ pub fn run(args: &Args, tuning: Tuning) -> anyhow::Result<Outcome> {
         }
         if !at_healing.is_empty() && outcome.recovery.is_none() {
             let reachable = victims.iter().copied().filter(|&depot| world.network.cut_until[depot] <= healed_at);
-            let used = |depot: usize| world.network.bytes[depot].both_ways - at_healing[depot].both_ways;
+            let used = |depot: usize| world.network.bytes[depot] - at_healing[depot];
             let is_current = |depot: usize| {
                 let has_query = world.state().cursor(depot as u32).version == world.state().catalog().version;
                 has_query && world.covered_to(depot) > healed_at.max(at - CURRENT)
@@ -211,20 +211,15 @@ impl World {
         tape.iter_mut().for_each(|tape| tape.note(0, &found));
         state.apply(found);
 
-        let route = |name: &str| Route { name: name.to_owned(), address: String::new() };
-        let mut nodes = Vec::new();
+        let (mut nodes, hubs) = (Vec::new(), Vec::from_iter(fleet.hubs.iter().map(|hub| hub.name.clone())));
         for (depot, trace) in fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, args.profile).depots) {
-            let mut hubs: Vec<Route> = fleet.hubs.iter().map(|hub| route(&hub.name)).collect();
-            hubs.rotate_left(fleet.hubs.iter().position(|hub| hub.name == depot.hub).unwrap_or(0));
-            let config = depot::Config {
-                hubs,
-                boot: rng.random(),
-                retention: Millis::MAX,
-                longest_for: 0,
-                look_back: Default::default(),
-            };
+            let config = depot_config(&hubs, hubs.iter().position(|hub| *hub == depot.hub).unwrap_or(0), rng.random());
             let machine = Box::new(depot::Depot::new(config, MemoryLog::new(), now(0))?);
-            nodes.push(Node::new(&depot.name, Machine::Depot(machine, trace, rng.random_range(0..1000)), args.parts));
+            nodes.push(Node::new(
+                &depot.name,
+                Machine::Depot(machine, feed_from(trace), rng.random_range(0..1000)),
+                args.parts,
+            ));
         }
         for hub in &fleet.hubs {
             let machine = hub::Hub::new(
@@ -234,7 +229,7 @@ impl World {
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));
         }
         nodes.push(Node::new("root", Machine::Root(Box::new(Solo::new(1, now(0), &state)), state, tape), args.parts));
-        Ok(World { network: Network::new(&nodes), hubs: fleet.depots.len()..nodes.len() - 1, nodes })
+        Ok(World { network: Network::new(&nodes, 1), hubs: fleet.depots.len()..nodes.len() - 1, nodes })
     }
 
     fn state(&self) -> &State {
@@ -252,8 +247,8 @@ impl World {
     fn sample(&self, last: Sample) -> Sample {
         let traffic = || self.nodes[self.hubs.start..].iter().map(Node::traffic);
         Sample {
-            ingress: self.network.bytes[self.hubs.clone()].iter().map(|bytes| bytes.up).sum(),
-            uplink: self.network.bytes[..self.hubs.start].iter().map(|bytes| bytes.both_ways).sum(),
+            ingress: self.network.ingress,
+            uplink: self.network.bytes[..self.hubs.start].iter().sum(),
             report: traffic().map(|traffic| traffic.report).sum(),
             rebalance: traffic().map(|traffic| traffic.rebalance).sum(),
             throttled: last.throttled + self.state().status().hubs.iter().filter(|hub| hub.throttled).count(),

@@ -1,0 +1,235 @@
+//! `tiertrack-lab rehearse`: a scenario of `bench` in virtual time, to see what it asks of the traffic limit.
+//!
+//! The fleet, the readings, the changes of queries and the times of the faults are those of `bench` with the same seed. But a cut
+//! goes both ways, a depot keeps its disk through any kill, and there are no wrong clocks, clones or archive. No answer is checked.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use tiertrack_check::faults::{Fault, Faults, Outage};
+use tiertrack_depot::{Depot, Incoming};
+use tiertrack_hub::{self as hub, Hub};
+use tiertrack_protocol::time::Duration;
+use tiertrack_query::{Catalog, MemoryLog, Millis};
+use tiertrack_root::{Change, Command, State};
+
+use super::control_room::ControlRoom;
+use super::network::{LATENCY, Network};
+use super::node::{Feed, Machine, Node, START, depot_config, now, route};
+use super::tally::Tally;
+use crate::bench::edits::random_edits;
+use crate::bench::gateway::Gateway;
+use crate::bench::harsh::backup_time;
+use crate::bench::plan::{Dice, Scenario};
+use crate::bench::schedule::{Planned, Target};
+use crate::bench::workload::Workload;
+use crate::bench::{self, write_fleet};
+
+#[derive(clap::Args)]
+#[group(id = "rehearsal")]
+pub struct Args {
+    #[command(flatten)]
+    bench: bench::Args,
+    // Shows why a stretch was throttled. Off because it prints every message. Turn it on for one run. See journal/rations.md.
+    /// Print each fault, and each message that reaches a root.
+    #[arg(long)]
+    trace: bool,
+}
+
+/// Nodes are numbered depots first, then hubs, then roots.
+struct World {
+    workload: &'static Workload,
+    nodes: Vec<Node>,
+    network: Network,
+    room: Arc<Mutex<ControlRoom>>,
+    rng: ChaCha8Rng,
+    /// When each node that has been killed starts again, and for how long it will then have been down.
+    restarts: BTreeMap<usize, (Millis, Millis)>,
+    backup: Option<Vec<u8>>,
+    outages: Vec<Outage>,
+}
+
+pub fn run(Args { bench: args, trace }: Args) -> Result<()> {
+    let (dir, plan) = (tempfile::tempdir()?, &args.plan);
+    plan.validate()?;
+    write_fleet(&args, dir.path())?;
+    let (fleet, queries) = tiertrack_query::load(dir.path())?;
+    let rules = toml::from_str(&std::fs::read_to_string(dir.path().join("rules.toml")).unwrap_or_default())?;
+    let (catalog, mut state) = (Box::new(Catalog::found(&fleet, &queries)?.with_rules(&rules)?), State::default());
+    state.apply(Command::Found {
+        catalog,
+        tuning: super::tuning(&args.tune().join(","))?,
+        admin: [0; 32],
+        time: START,
+    });
+    let fleet = Arc::new(tiertrack_check::fleet::Fleet::load(dir.path())?);
+    let workload = Box::leak(Box::new(Workload::new(dir.path(), fleet.clone(), plan.clone(), START)?));
+    let mut world = World::new(workload, state, args.roots.unwrap_or(plan.roots()))?;
+
+    let mut edits = VecDeque::from(random_edits(plan, queries.into_keys().collect()));
+    edits.retain(|_| plan.scenario == Scenario::Chaos);
+    let mut tally = Tally::new(&fleet, trace);
+    for at in (0..plan.length()).step_by(LATENCY as usize) {
+        world.inject(at, trace)?;
+        world.run_until(at + LATENCY);
+        let room = &mut *world.room();
+        while let Some(edit) = edits.pop_front_if(|edit| edit.at <= at && room.has_leader()) {
+            let change = match edit.definition {
+                Some(query) => Change::PutQuery { name: edit.name, text: serde_json::from_value(query.body())? },
+                None => Change::DeleteQuery { name: edit.name },
+            };
+            room.commit(at, Command::Admin { who: "lab".to_owned(), time: START + at, change });
+        }
+        tally.note(at + LATENCY, room, world.network.ingress);
+    }
+    let roots = Vec::from_iter(world.nodes[world.network.first_root..].iter().map(|root| root.name.clone()));
+    tally.print(&Faults::new(&fleet, &roots, 0, world.outages.clone())?, &world.room().state);
+    Ok(())
+}
+
+impl World {
+    fn new(workload: &'static Workload, state: State, roots: usize) -> Result<World> {
+        let (fleet, mut rng, mut nodes) = (&workload.fleet, workload.plan.dice(Dice::Sample, 0), Vec::new());
+        for (number, depot) in fleet.depots.iter().enumerate() {
+            let machine = Depot::new(depot_config(&fleet.hubs, depot.home, rng.random()), MemoryLog::new(), now(0))?;
+            let machine = Machine::Depot(machine.into(), feed(workload, number), workload.time_of(number, 0) - START);
+            nodes.push(Node::new(&depot.name, machine, false));
+        }
+        for (number, name) in fleet.hubs.iter().enumerate() {
+            let machine = Hub::new(hub_config(&fleet.hubs, number, roots, rng.random()), now(0));
+            nodes.push(Node::new(name, Machine::Hub(machine.into()), false));
+        }
+        let room = Arc::new(Mutex::new(ControlRoom::new(state, roots)));
+        nodes.extend((0..roots).map(|no| Node::new(&format!("r{no}"), Machine::OneOfRoots(no, room.clone()), false)));
+        let (network, (restarts, backup, outages)) = (Network::new(&nodes, roots), Default::default());
+        Ok(World { workload, nodes, network, room, rng, restarts, backup, outages })
+    }
+
+    fn room(&self) -> std::sync::MutexGuard<'_, ControlRoom> {
+        self.room.lock().expect("no root has panicked")
+    }
+
+    fn run_until(&mut self, end: Millis) {
+        let (others, roots) = self.nodes.split_at_mut(self.network.first_root);
+        let due = Vec::from_iter(others.iter_mut().filter(|node| node.due_at() < end));
+        due.into_par_iter().for_each(|node| node.run_until(end));
+        while let Some(root) = roots.iter_mut().filter(|root| root.due_at() < end).min_by_key(|root| root.due_at()) {
+            root.run_until(root.due_at() + 1);
+        }
+        self.network.deliver(&mut self.nodes);
+    }
+
+    /// Begins and ends the faults that are due in this step.
+    fn inject(&mut self, at: Millis, is_traced: bool) -> Result<()> {
+        for Planned { target, fault, during } in &self.workload.schedule {
+            let is_due = |time: Millis| (at..at + LATENCY).contains(&time);
+            if *fault == Fault::Restore && is_due(backup_time(during.start)) {
+                let backup = self.room().state.snapshot();
+                self.backup = Some(backup);
+            }
+            if fault.takes_out() && is_due(during.start) {
+                let node = self.number_of(*target);
+                let outage = Outage { node: self.nodes[node].name.clone(), fault: *fault, from: at, to: during.end };
+                is_traced.then(|| println!("{at} {outage:?}"));
+                self.outages.push(outage);
+                self.strike(node, *fault, at, during.end)?;
+            }
+        }
+        for (node, (_, down_for)) in Vec::from_iter(self.restarts.extract_if(.., |_, restart| restart.0 <= at)) {
+            self.restart(node, at, Duration::from_millis(down_for))?;
+        }
+        Ok(())
+    }
+
+    fn number_of(&self, target: Target) -> usize {
+        let (first, leader) = (self.network.first_root, self.room().leader);
+        let root = |number: usize| first + number % (self.nodes.len() - first);
+        match target {
+            Target::Depot(depot) => depot,
+            Target::Hub(hub) => self.workload.fleet.depots.len() + hub,
+            Target::Root(number) => root(number),
+            Target::Leader => root(leader),
+            Target::Follower(places) => root(leader + places),
+        }
+    }
+
+    fn strike(&mut self, node: usize, fault: Fault, at: Millis, until: Millis) -> Result<()> {
+        match fault {
+            Fault::Pause => self.nodes[node].paused_until = until,
+            Fault::CutFromRoots => self.network.rootless_until[node] = until,
+            _ if fault.cuts() => self.network.cut_until[node] = self.network.cut_until[node].max(until),
+            _ => {
+                self.network.kill(&mut self.nodes, at, node);
+                self.restarts.insert(node, (until, until - at));
+            }
+        }
+        if let Some(root) = node.checked_sub(self.network.first_root) {
+            self.room().take_away(root, at, if fault.kills() { Millis::MAX } else { until });
+        }
+        if let Some(backup) = self.backup.take_if(|_| fault == Fault::Restore) {
+            let mut state = State::restore(&backup)?;
+            state.branch(self.rng.random());
+            self.room().state = state;
+        }
+        Ok(())
+    }
+
+    fn restart(&mut self, node: usize, at: Millis, down_for: Duration) -> Result<()> {
+        let (fleet, roots) = (&self.workload.fleet, self.nodes.len() - self.network.first_root);
+        match &mut self.nodes[node].machine {
+            Machine::Depot(depot, _, read_at) => {
+                let config = depot_config(&fleet.hubs, fleet.depots[node].home, self.rng.random());
+                **depot = Depot::new(config, std::mem::take(depot.log_mut()), now(at))?;
+                *read_at += (at + depot.warm_up(now(at)) - *read_at) / 1000 * 1000 + 1000;
+            }
+            Machine::Hub(hub) => {
+                let (minute, age) = hub.minute();
+                **hub = Hub::new(hub_config(&fleet.hubs, node - fleet.depots.len(), roots, self.rng.random()), now(at))
+                    .with_history(hub.history().clone())
+                    .with_dial_debt(hub.dial_debt(), down_for)
+                    .with_minute(Some((minute, age + down_for)));
+            }
+            _ => self.room().restart(node - self.network.first_root, at),
+        }
+        self.nodes[node].revive(at);
+        Ok(())
+    }
+}
+
+fn hub_config(hubs: &[String], number: usize, roots: usize, run: u64) -> hub::Config {
+    let watched = hub::to_watch(number, hubs.len()).map(|other| route(&hubs[other])).collect();
+    hub::Config { roots: (0..roots).map(|no| route(&format!("r{no}"))).collect(), watched, run, has_archive: false }
+}
+
+/// A gateway that sends again what its depot has refused.
+fn feed(workload: &'static Workload, number: usize) -> Feed {
+    let Workload { plan, fleet, .. } = workload;
+    let (mut trace, mut gateway, mut rng) =
+        (workload.trace(number), Gateway::default(), plan.dice(Dice::Feeder, number));
+    let (mut seconds, mut unsent) = (Vec::new(), Vec::new());
+    Box::new(move |depot, at| {
+        while workload.time_of(number, gateway.next_second) <= START + at {
+            seconds.push(trace.readings(gateway.next_second..gateway.next_second + 1));
+            if plan.scenario == Scenario::Chaos {
+                gateway.try_radio((plan.restore_at() / 1000) as u32, &mut rng);
+            }
+            for part in [Some(gateway.live(1, &mut rng)), gateway.older(&mut rng)].into_iter().flatten() {
+                for second in part.seconds.clone() {
+                    unsent.extend(seconds[second as usize].extract_if(.., |it| part.has(it.sensor)));
+                    seconds[second as usize].shrink_to_fit();
+                }
+            }
+        }
+        let batch = unsent.iter().map(|it| {
+            let value = (it.value * 1000.0).round() as i64;
+            Ok(Incoming { sensor: fleet.sensors[it.sensor].name(), time: it.time, value })
+        });
+        if depot.ingest(now(at), batch).is_ok() {
+            unsent = Vec::new();
+        }
+    })
+}

@@ -1,0 +1,142 @@
+//! The figures of a rehearsal: what was throttled and stale, and what the bytes were spent on.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use tiertrack_check::faults::Faults;
+use tiertrack_check::fleet::Fleet;
+use tiertrack_protocol::message::{HubReport, HubToRoot, MemberReport};
+use tiertrack_protocol::packets::HANDSHAKE_BYTES;
+use tiertrack_query::{DepotId, Millis, Stage};
+use tiertrack_root::{Command, LinkEvent, State};
+
+use super::control_room::ControlRoom;
+use super::node::START;
+use crate::bench::excursions::FAILED_FROM;
+
+/// How a depot was shown in one second.
+struct Sighting {
+    at: Millis,
+    depot: usize,
+    is_waived: bool,
+    is_stale: bool,
+    age: Millis,
+}
+
+pub struct Tally<'a> {
+    fleet: &'a Fleet,
+    is_traced: bool,
+    /// The total at each second.
+    ingress: Vec<i64>,
+    sightings: Vec<Sighting>,
+    /// By kind of message, their number and what the roots charged for them.
+    costs: BTreeMap<String, (u64, i64)>,
+    /// How long each depot's first failed unit took to be listed.
+    first_alerts: BTreeMap<DepotId, Millis>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(fleet: &'a Fleet, is_traced: bool) -> Self {
+        let (sightings, costs, first_alerts) = Default::default();
+        Tally { fleet, is_traced, ingress: vec![0], sightings, costs, first_alerts }
+    }
+
+    /// Call after every step.
+    pub fn note(&mut self, at: Millis, room: &mut ControlRoom, ingress: i64) {
+        room.commands.drain(..).for_each(|(at, command)| self.charge(at, &command));
+        if at % 1000 != 0 {
+            return;
+        }
+        self.ingress.push(ingress);
+        let Some(answers) = room.answers(at) else { return };
+        if self.is_traced {
+            let (minute, stale) = (
+                ingress - self.ingress[self.ingress.len().saturating_sub(61)],
+                answers.sources.iter().filter(|it| it.stale),
+            );
+            println!("{at} minute {minute}, stale {}, throttled {:?}", stale.count(), answers.throttled);
+        }
+        for source in &answers.sources {
+            let Some(depot) = self.fleet.depot(&source.depot) else { continue };
+            let home = &self.fleet.hubs[self.fleet.depots[depot].home];
+            let is_waived = answers.throttled.iter().any(|hub| source.hub == hub || hub == home);
+            let age = START + at - source.covered_to.unwrap_or(START);
+            self.sightings.push(Sighting { at, depot, is_waived, is_stale: source.stale, age });
+        }
+    }
+
+    fn charge(&mut self, at: Millis, command: &Command) {
+        let Command::Link { root, event, .. } = command else { return };
+        let text = match &event.event {
+            LinkEvent::Heard { message: HubToRoot::Report(report), .. } => {
+                report.members.iter().for_each(|member| self.time_alerts(at, member));
+                describe(report)
+            }
+            LinkEvent::Heard { message: HubToRoot::Presence(it), .. } => format!("Presence {} {it:?}", it.len()),
+            LinkEvent::Heard { message, .. } => format!("{message:?}"),
+            other => format!("{other:?}"),
+        };
+        self.is_traced.then(|| {
+            println!("{at} hub {} at {root}: {} + {} {text:.300}", event.hub, event.on_credit, event.overhead)
+        });
+        let kind: String = text.chars().take_while(char::is_ascii_alphabetic).collect();
+        let handshake = if kind == "Hello" { HANDSHAKE_BYTES as i64 } else { 0 };
+        let (own, rest) = (i64::from(event.on_credit) + handshake, i64::from(event.overhead) - handshake);
+        for (kind, bytes) in [(kind, own), ("Acknowledgements and pings".to_owned(), rest)] {
+            let sum = self.costs.entry(kind).or_default();
+            *sum = (sum.0 + u64::from(bytes > 0), sum.1 + bytes);
+        }
+    }
+
+    fn time_alerts(&mut self, at: Millis, member: &MemberReport) {
+        let failures = member.excursions.iter().filter(|it| it.extremes.is_some_and(|it| it.max >= FAILED_FROM * 100));
+        if let Some(first) = failures.filter(|it| matches!(it.stage, Stage::Confirmed(_))).map(|it| it.at).min() {
+            self.first_alerts.entry(member.depot).or_insert(START + at - first);
+        }
+    }
+
+    /// A Markdown table, and then one line of JSON. Ingress is given as a part of the limit.
+    pub fn print(&self, faults: &Faults, state: &State) {
+        let status = state.status();
+        let (limit, seconds) = (status.limit * status.raw_bytes_per_s, self.ingress.len() - 1);
+        println!("| message | count | bytes each | of the limit |\n|---|---|---|---|");
+        for (kind, &(count, bytes)) in self.costs.iter().filter(|(_, cost)| cost.0 > 0) {
+            let percent = 100.0 * bytes as f64 / limit / seconds as f64;
+            println!("| {kind} | {count} | {} | {percent:.1}% |", bytes / count as i64);
+        }
+        let owed = Vec::from_iter(self.sightings.iter().filter(|it| faults.is_owed(it.depot, it.at)));
+        let round = |part: f64| (part * 1000.0).round() / 1000.0;
+        let fraction =
+            |test: fn(&Sighting) -> bool| round(owed.iter().filter(|it| test(it)).count() as f64 / owed.len() as f64);
+        let worst_minute = self.ingress.windows(61).map(|minute| minute[60] - minute[0]).max().unwrap_or(0);
+        let figures = json!({
+            "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
+            "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
+            "waived_fraction": fraction(|it| it.is_waived),
+            "stale_fraction": fraction(|it| it.is_stale),
+            "coverage_age_p99_ms": p99(owed.iter().map(|it| it.age).collect()),
+            "first_alert_p99_ms": p99(self.first_alerts.values().copied().collect()),
+        });
+        println!("{figures}");
+    }
+}
+
+fn p99(mut times: Vec<Millis>) -> Option<Millis> {
+    times.sort_unstable();
+    times.get(times.len() * 99 / 100).copied()
+}
+
+fn describe(report: &HubReport) -> String {
+    let HubReport { seq, beats, members, changes, entries, parked, .. } = report;
+    let total = |count: fn(&MemberReport) -> usize| members.iter().map(count).sum::<usize>();
+    format!(
+        "Report seq {seq} beats {beats} members {} changes {} extremes {} entries {} events {} silent {} parked {}",
+        members.len(),
+        changes.len(),
+        total(|it| it.per_depot.len()),
+        entries.len(),
+        total(|it| it.excursions.len()),
+        total(|it| it.silent.len()),
+        parked.len()
+    )
+}
