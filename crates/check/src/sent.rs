@@ -31,6 +31,8 @@ pub struct Batch {
     /// Accepted, duplicate or pending.
     pub taken: Vec<Reading>,
     pub rejected: Vec<Reading>,
+    /// Some of those taken are pending, and count at a later log time.
+    pub has_pending: bool,
 }
 
 /// A depot's disk was emptied or replaced by an old copy.
@@ -65,8 +67,6 @@ pub struct Sent {
     /// Its whole log at the close. That is needed only where a reading can count at another time than its receipt gave: after a
     /// lost, copied or damaged disk, a move, or a receipt with pending readings.
     pub log: Option<Vec<Line>>,
-    /// When the first such receipt came.
-    pub pending_from: Option<Ms>,
     pub violations: Violations,
     /// When a reply came whose `logged_at` lay outside its request, and that `logged_at`.
     pub mistimed: Vec<(Ms, Ms)>,

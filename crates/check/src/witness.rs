@@ -59,7 +59,8 @@ impl Witness<'_> {
                 };
                 let given = |it: &(usize, Reading)| sent.batches[it.0].logged_at;
                 let own = all.iter().find(|it| given(it) == Some(logged_at));
-                if own != all.first() && given(&all[0]).is_some_and(|first| first <= stands_to) {
+                let stands = !sent.batches[all[0].0].has_pending && given(&all[0]).is_some_and(|at| at <= stands_to);
+                if own != all.first() && stands {
                     complain(Kind::Receipt, &format!("whose receipt said {:?}", given(&all[0])));
                 } else if own.is_none() && has_true_clock && logged_at < time - LOG_TIME_SLACK {
                     complain(Kind::Clock, "logged before it was read");
@@ -124,8 +125,7 @@ impl Witness<'_> {
             let covered = |seen: &Sighting| seen.source.covered_to.unwrap_or(Ms::MIN);
             after.map(covered).fold(before.map(covered).max().unwrap_or(Ms::MIN), Ms::min)
         });
-        let before_pending = self.sent.pending_from.map(|at| at - 1);
-        covered.into_iter().chain(before_pending).min().unwrap_or(Ms::MAX)
+        covered.unwrap_or(Ms::MAX)
     }
 
     fn may_be_gone(&self, receipts: &Receipts) -> bool {

@@ -140,6 +140,10 @@ impl MemoryLog {
         self.cuts.push(Cut { after, to: after, is_open: true });
     }
 
+    pub fn destroy_branches(&mut self) {
+        self.branches.clear();
+    }
+
     /// As if its note, and perhaps its totals, had been deleted.
     pub fn without_note(self, or_totals: bool) -> MemoryLog {
         MemoryLog { note: None, totals: self.totals.filter(|_| !or_totals), ..self }

@@ -55,6 +55,11 @@ impl Disk {
         self.log.cut_at_end();
     }
 
+    #[cfg(test)]
+    pub fn destroy_branches(&mut self) {
+        self.log.destroy_branches();
+    }
+
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
         self.check_power()?;
         if self.spared_writes > 0 {

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_depot::{Incoming, Receipt};
-use tiertrack_query::{Log, Mark, Millis, Reading, SensorNo, Version};
+use tiertrack_query::{Log, Mark, Millis, Reading, Record, SensorNo, Version};
 
 use super::clock::{DAY, EPOCH, HOUR, NEVER};
 use super::net::Host;
@@ -157,8 +157,12 @@ impl World {
         site.read_to = tip;
         let Oracle { roster, ledger, truths, .. } = &mut self.oracle;
         let written = &mut truths[depot].events.written;
-        let marks = written.read(site.log(), seen, self.now).context(node)?;
+        let machine = if node == Node::Copy(depot) { site.disk_number } else { 0 };
+        let (marks, mut losses) = (written.read(site.log(), seen, machine, self.now).context(node)?, Vec::new());
         for line in marks.iter().filter_map(|&mark| written.get(mark)) {
+            if let Err(Record::Lost { from, to }) = line.record {
+                losses.push((from, to));
+            }
             let Some(reading) = line.reading() else { continue };
             let sensor = roster.depots[depot].sensors.get(usize::from(reading.sensor));
             let key = (sensor.context("an unknown sensor was logged")?.id, reading.time);
@@ -176,6 +180,7 @@ impl World {
                 mark.boot, mark.count, line.logged_at, line.record
             ));
         }
+        losses.into_iter().try_for_each(|range| self.note_loss(node, range))?;
         Ok(marks)
     }
 }

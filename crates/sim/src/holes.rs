@@ -1,13 +1,12 @@
 //! "A *hole* is covered log that nobody in reach holds." The plan decides whether there can be one, and never the product's word.
 //!
-//! A holder is a hub whose disk took the record and has been spared since, or the archive. It is in reach if nothing has been wrong with it,
-//! with its links or with the depot's, for longer than a depot waits and tries again.
+//! A holder is a hub whose disk took the record and has been spared since, or the archive. A hub is in reach of a depot if their link
+//! has been clear for longer than a depot waits and tries again, or if both have had such a link to a hub between them.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use foldhash::HashSet;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Log, Mark, Millis, Time};
 
 use super::clock::{Instant, NEVER};
 use super::net::Host;
@@ -22,33 +21,51 @@ const CLOSED_WITHIN: Millis = 120_000;
 
 #[derive(Default)]
 pub struct Reach {
-    /// By node, until when it was last down or had trouble on a link.
-    hidden_until: BTreeMap<Node, Instant>,
+    /// By node and hub, until when either was last away or their link had trouble.
+    hidden_until: BTreeMap<(Node, usize), Instant>,
 }
 
 impl World {
     /// Call whenever a node or a link has changed.
     pub fn survey_reach(&mut self) {
         for node in self.nodes().into_iter().chain(self.copies.keys().copied().map(Node::Copy)) {
-            let is_troubled = self.net.troubles.iter().any(|it| [it.from, it.to].contains(&Some(node)));
-            let is_retired = matches!(node, Node::Hub(hub) if !self.oracle.roster.hubs[hub]);
+            // A depot that has been off begins its wait when it starts.
             let is_away = match node {
-                Node::Hub(_) => self.net.host(node) != Host::Up,
+                Node::Hub(hub) => self.net.host(node) != Host::Up || !self.oracle.roster.hubs[hub],
                 _ => self.net.host(node) == Host::Paused,
             };
-            let until = self.reach.hidden_until.entry(node).or_insert(Instant::MIN);
-            *until = if is_troubled || is_retired || is_away { NEVER } else { self.now.min(*until) };
+            for hub in 0..self.relays.len() {
+                let is_working = self.net.host(Node::Hub(hub)) == Host::Up && self.oracle.roster.hubs[hub];
+                let is_hidden = is_away || !is_working || self.net.is_troubled(node, Node::Hub(hub));
+                let until = self.reach.hidden_until.entry((node, hub)).or_insert(Instant::MIN);
+                *until = if is_hidden { NEVER } else { self.now.min(*until) };
+            }
         }
     }
 
-    /// Whether some covered record in these log times has no holder that has been in reach `since` then. `own` are not needed.
-    fn lacks_a_holder(&self, depot: usize, (from, to): (Time, Time), since: Instant, own: HashSet<(u64, u64)>) -> bool {
-        let is_in_reach = |&hub: &usize| self.reach.hidden_until.get(&Node::Hub(hub)) <= Some(&since);
-        let hubs = Vec::from_iter((0..self.relays.len()).filter(is_in_reach));
-        if !hubs.iter().any(|hub| self.sites[depot].hubs.contains(hub)) {
-            return true;
+    /// The hubs that a node has been able to ask `since` then, or to have asked.
+    fn hubs_in_reach(&self, node: Node, since: Instant) -> Vec<usize> {
+        let is_clear = |node, hub| self.reach.hidden_until.get(&(node, hub)) <= Some(&since);
+        let is_known = |hub| node.depot().is_none() || self.site(node).hubs.contains(&hub);
+        let near = Vec::from_iter((0..self.relays.len()).filter(|&hub| is_known(hub) && is_clear(node, hub)));
+        let watches = |hub: usize, other| self.relays[hub].watched.contains(&other);
+        let leads_to = |via, hub| is_clear(Node::Hub(via), hub) && (watches(via, hub) || watches(hub, via));
+        (0..self.relays.len()).filter(|&hub| near.iter().any(|&via| via == hub || leads_to(via, hub))).collect()
+    }
+
+    /// Whether any of these records of a depot has no holder that has been in reach of `node` for so long. It needs none for its own.
+    fn lacks_a_holder(
+        &self,
+        (node, depot): (Node, usize),
+        mut records: impl Iterator<Item = (Time, Mark)>,
+        within: Millis,
+    ) -> Result<bool> {
+        let since = self.now - within;
+        let hubs = self.hubs_in_reach(node, since);
+        if hubs.is_empty() {
+            return Ok(true);
         }
-        let mut held = own;
+        let mut held = node.depot().map(|_| Written::held_by(self.site(node).log())).transpose()?.unwrap_or_default();
         for &hub in hubs.iter().filter(|&&hub| self.relays[hub].disk.faulty_until <= since) {
             for (_, boot, (after, to)) in self.hub_copies.spared(hub).filter(|it| it.0 == depot) {
                 held.extend((after + 1..=to).map(|count| (boot, count)));
@@ -58,19 +75,40 @@ impl World {
         let source = self.shown.0.sources.iter().find(|it| it.depot.parse() == Ok(Node::Depot(depot)));
         let is_readable = self.store.down_until < since.max(0);
         let archived_to = source.filter(|it| it.unarchived.is_none() && is_readable).and_then(|it| it.archived_to);
-        let mut needed = self.oracle.truths[depot].log.iter().filter(|it| (from..=to).contains(&it.0));
-        needed.any(|&(logged_at, mark)| Some(logged_at) > archived_to && !held.contains(&(mark.boot, mark.count)))
+        Ok(records.any(|(logged_at, mark)| Some(logged_at) > archived_to && !held.contains(&(mark.boot, mark.count))))
     }
 
-    fn may_have_a_hole(&self, node: Node, times: (Time, Time), within: Millis) -> Result<bool> {
-        let (depot, since) = (node.depot().expect("only a depot has a log"), self.now - within);
-        Ok(self.reach.hidden_until.get(&node) > Some(&since)
-            || self.lacks_a_holder(depot, times, since, Written::held_by(self.site(node).log())?))
+    fn may_have_a_hole(&self, node: Node, (from, to): (Time, Time), within: Millis) -> Result<bool> {
+        let depot = node.depot().expect("only a depot has a log");
+        let covered = self.oracle.truths[depot].log.iter().copied().filter(|it| (from..=to).contains(&it.0));
+        self.lacks_a_holder((node, depot), covered, within)
     }
 
-    /// Whether the plan has destroyed every copy of some covered record.
-    pub fn has_lasting_hole(&self, depot: usize) -> Result<bool> {
-        self.may_have_a_hole(Node::Depot(depot), (0, Time::MAX), 0)
+    /// Whether the roots may find no hub that can work out a depot's values from a copy of its log.
+    pub fn may_lack_a_copy(&self, depot: usize) -> bool {
+        let covered = || self.oracle.truths[depot].log.iter().copied();
+        let lacks = |root| self.lacks_a_holder((Node::Root(root), depot), covered(), IN_REACH_AFTER);
+        self.control.leader.is_none_or(|root| lacks(root).expect("a root has no log to read"))
+    }
+
+    /// If the plan has destroyed every copy of some covered record: the depot's newest reading at the end of its last hole.
+    pub fn newest_in_lasting_hole(&self, depot: usize) -> Result<Option<Time>> {
+        let truth = &self.oracle.truths[depot];
+        let end = self.sites[depot].log().gaps().last().map(|gap| gap.to);
+        let before = truth.facts.iter().take_while(|it| Some(it.logged.logged_at) <= end);
+        let newest = before.map(|it| it.logged.reading.time).max();
+        Ok(if self.may_have_a_hole(Node::Depot(depot), (0, Time::MAX), 0)? { newest.or(Some(-1)) } else { None })
+    }
+
+    /// Call when a process logs that these log times are lost. Restored roots may have asked for what is in a hole.
+    pub fn note_loss(&mut self, node: Node, (from, to): (Time, Time)) -> Result<()> {
+        let depot = node.depot().expect("only a depot has a log");
+        let events = &self.oracle.truths[depot].events;
+        let records = events.written.all().map(|(mark, line)| (line.logged_at, mark)).filter(|it| it.0 <= to);
+        if events.roots_were_restored && self.lacks_a_holder((node, depot), records, IN_REACH_AFTER)? {
+            self.oracle.truths[depot].events.out_of_reach.push((from, to));
+        }
+        Ok(())
     }
 
     /// Call when a process says that it cannot know its values at the root's cursor. A hub's own cursor may be ahead of that.
@@ -86,6 +124,11 @@ impl World {
     pub fn check_holes(&mut self) -> Result<()> {
         for depot in 0..self.control.state.catalog().depots.len() {
             let (cursor, node) = (self.control.state.cursor(depot as u32), Node::Depot(depot));
+            // The values of a retired depot that no hub could work out are dropped, so it breaks if it is brought back.
+            let is_let_go = self.oracle.truths[depot].is_let_go;
+            if !std::mem::replace(&mut self.sites[depot].is_let_go, is_let_go) && is_let_go {
+                self.sites[depot].may_break |= self.may_lack_a_copy(depot);
+            }
             let site = &mut self.sites[depot];
             if std::mem::replace(&mut site.judged_to, cursor.time) >= cursor.time {
                 continue;
@@ -98,9 +141,7 @@ impl World {
                 ensure!(may(hole, CLOSED_WITHIN)?, "a hole is shown for log that is in reach: d{depot} {hole:?}");
             }
             if cursor.is_at_break() {
-                let is_excused = self.sites[depot].may_break
-                    || self.oracle.truths[depot].events.was_let_go
-                    || may((0, Time::MAX), IN_REACH_AFTER)?;
+                let is_excused = self.sites[depot].may_break || may((0, Time::MAX), IN_REACH_AFTER)?;
                 ensure!(is_excused, "stays were ended for log that is in reach: d{depot} {cursor:?}");
                 self.sites[depot].may_break = false;
             }

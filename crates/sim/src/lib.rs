@@ -112,7 +112,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<bool> {
     args.tune.iter().try_for_each(|setting| tiertrack_protocol::Tuning::default().set(setting))?;
     let cores = if args.trace { 1 } else { args.cores.unwrap_or(0) };
-    let seeds = (args.first..args.first.saturating_add(args.seeds)).into_par_iter();
+    // Seeds differ a hundredfold in cost, so each is a job of its own.
+    let seeds = (0..usize::try_from(args.seeds)?).into_par_iter().with_max_len(1);
+    let seeds = seeds.filter_map(|place| args.first.checked_add(place as u64));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build()?;
     let outcome = pool.install(|| seeds.map(|seed| run_seed(&args, seed)).reduce(Outcome::default, Outcome::and));
 
@@ -192,6 +194,8 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
+    // A long run shows its failures as they come.
+    outcome.violations.iter().for_each(|(_, violation)| eprintln!("seed {seed} fails: {}", violation.kind));
     outcome
 }
 

@@ -140,12 +140,16 @@ impl Net {
         self.hosts.get(&node).copied().unwrap_or_default()
     }
 
-    /// Whether both nodes run, and nothing troubles the path between them either way, but for a slight delay on a wide link.
+    /// Whether both nodes run, and nothing troubles the path between them.
     pub fn is_clear(&self, a: Node, b: Node) -> bool {
+        !self.is_troubled(a, b) && self.host(a) == Host::Up && self.host(b) == Host::Up
+    }
+
+    /// Either way. A slight delay on a wide link is no trouble.
+    pub fn is_troubled(&self, a: Node, b: Node) -> bool {
         let is_narrow = [a, b].iter().any(|node| self.speeds.contains_key(node));
         let mut troubles = self.troubles.iter().filter(|it| is_narrow || it.delay.is_none_or(|it| it > SLIGHT_DELAY));
-        let is_troubled = troubles.any(|trouble| trouble.applies(a, b) || trouble.applies(b, a));
-        !is_troubled && self.host(a) == Host::Up && self.host(b) == Host::Up
+        troubles.any(|trouble| trouble.applies(a, b) || trouble.applies(b, a))
     }
 
     /// Whether `node` thinks that it has a connection to `other`, or is dialling one.

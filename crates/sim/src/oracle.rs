@@ -26,6 +26,8 @@ pub struct Demands {
     /// Bits by depot: those that must not be stale.
     pub fresh: u64,
     pub current_rows: bool,
+    /// Bits by depot: those whose own rows need not be, since its clones have just changed places.
+    pub changing_hands: u64,
     /// Bits by depot: those that a row with a `for` need not cover yet.
     pub slow_to_look_back: u64,
     /// The root knows enough to say who is stale: it would not answer 503.
@@ -122,7 +124,6 @@ impl Oracle {
             let covered = source.lost.split_last().filter(|(last, _)| is_beyond(last));
             let covered = covered.map(|(_, rest)| Source { lost: rest.to_vec(), ..source.clone() });
             let (truth, entry) = (&mut self.truths[depot], &self.roster.depots[depot]);
-            truth.events.was_let_go |= released >> depot & 1 == 1;
             let cursor = state.cursor(depot as DepotId);
             let outcome = truth.follow(covered.as_ref().unwrap_or(source), cursor, entry, &mut self.ledger);
             outcome.with_context(|| format!("{source:?}"))?;
@@ -153,6 +154,7 @@ impl Oracle {
             released,
             retirements: &self.retirements,
             must_be_current: demands.current_rows,
+            changing_hands: demands.changing_hands,
             slow_to_look_back: demands.slow_to_look_back,
         };
         let names = || answers.answers.iter().map(|answer| &answer.query);

@@ -175,6 +175,10 @@ impl Plan {
         Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }
     }
 
+    pub fn has_poor_links(&self) -> bool {
+        self.slows_a_link() || self.weather.latency >= 100 || self.weather.loss_percent > 0
+    }
+
     pub fn slows_a_link(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.1, Action::Cut { delay: Some(_), .. }))
     }

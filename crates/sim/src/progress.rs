@@ -8,19 +8,22 @@ use anyhow::{Result, ensure};
 use tiertrack_depot::Pace;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::message::ProcessId;
-use tiertrack_query::{DepotId, Millis};
+use tiertrack_query::{DepotId, Log, Millis};
 
 use super::clock::Instant;
 use super::gap::Gap;
 use super::oracle::Demands;
 use super::plan::Ending;
 use super::roster::Node;
+use super::site::Site;
 use super::world::World;
 
 const PATIENCE: Millis = 30_000;
 /// The oldest that coverage may get in a double fault, and how long before that coverage the first fault may have come.
 const LONGEST_IN_DOUBLE_FAULT: Millis = 15_000;
 const JUST_BEFORE: Millis = 8000;
+/// The same, while clones change places.
+const LONGEST_AT_CHANGE_OF_HANDS: Millis = 20_000;
 const HOUR: Millis = 3_600_000;
 /// A move leaves a mean's width, or a maximum's ceilings, at the old hub until that has reported: a beat, and a resent packet.
 const AFTER_MOVE: Millis = 4000;
@@ -118,7 +121,14 @@ impl World {
         // "A depot whose fleet the roots cannot account for logs on, and is stale." A hub that is away may have the rest.
         let is_awaited = |hub| self.progress.paths.keys().all(|path| path.1 != hub);
         if self.oracle.is_rolling_forward() && self.oracle.roster.working_hubs().any(is_awaited) {
-            self.progress.interrupt(self.now, |_| true);
+            let version = self.control.state.catalog().version;
+            let has_heard_more = |site: &Site| {
+                let config = site.process.as_ref().and_then(|it| it.config());
+                let logged = site.log().tip().facts.last_heard().map(|heard| heard.version);
+                config.map(|it| it.layout.version.max(it.layout.fleet)).max(logged) > Some(version)
+            };
+            let clone_has = |depot| self.copies.get(&depot).is_some_and(|copy| has_heard_more(&copy.site));
+            self.progress.interrupt(self.now, |depot| has_heard_more(&self.sites[depot]) || clone_has(depot));
         }
         for (depot, site) in self.sites.iter_mut().enumerate() {
             let disk = site.disk();
@@ -132,8 +142,11 @@ impl World {
             }
         }
         for (name, neighbours) in self.control.state.awaited_depots() {
-            let has_path = |name: &&str| self.progress.paths.keys().any(|path| name.parse() == Ok(Node::Depot(path.0)));
-            if let (Ok(Node::Depot(depot)), false) = (name.parse(), neighbours.iter().all(has_path)) {
+            let is_out_of_reach = |name: &&str| {
+                matches!(name.parse(), Ok(Node::Depot(other))
+                    if self.progress.paths.keys().all(|path| path.0 != other) && self.may_lack_a_copy(other))
+            };
+            if let (Ok(Node::Depot(depot)), true) = (name.parse(), neighbours.iter().any(is_out_of_reach)) {
                 self.progress.waited_until.insert(depot, self.now);
             }
         }
@@ -168,7 +181,10 @@ impl World {
         self.oracle.gaps.extend((fresh & stale & was_stuck != 0).then_some(Gap::StaleWithFullDisk));
         let has_waited = lately(&self.progress.waited_until);
         self.oracle.gaps.extend((fresh & stale & has_waited != 0).then_some(Gap::BreakAwaitsNeighbour));
-        let has_changed_hands = lately(&self.progress.changed_hands_at);
+        let is_brief =
+            |depot| source(depot).is_some_and(|it| it.covered_to > Some(answers.time - LONGEST_AT_CHANGE_OF_HANDS));
+        let may_lag = bits(&|depot| self.plan.has_poor_links() && is_brief(depot));
+        let has_changed_hands = fresh & may_lag & lately(&self.progress.changed_hands_at);
         self.oracle.gaps.extend((fresh & stale & has_changed_hands != 0).then_some(Gap::StaleAtChangeOfHands));
         fresh &= !was_stuck & !has_waited & !has_changed_hands;
         let is_throttled = |depot| source(depot).is_some_and(|it| answers.throttled.iter().any(|hub| it.hub == hub));
@@ -188,12 +204,14 @@ impl World {
             self.oracle.gaps.insert(Gap::StaleInDoubleFault);
             fresh &= !in_double_fault;
         }
-        let current_rows = fresh & !was_full == working && self.now - self.progress.disturbed_at >= PATIENCE;
+        let current_rows = (fresh | has_changed_hands & !was_stuck & !has_waited) & !was_full == working
+            && self.now - self.progress.disturbed_at >= PATIENCE;
         // Lost packets are a fault too, if enough come together to make depots move.
         let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
         Demands {
             fresh,
             current_rows,
+            changing_hands: has_changed_hands,
             slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
             is_prompt: !self.plan.slows_a_link(),

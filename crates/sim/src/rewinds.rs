@@ -83,7 +83,8 @@ pub struct Rewinds {
     applied: Fleet,
     /// Every fleet that any roots have had.
     versions: Vec<(Version, Fleet)>,
-    backups: Vec<Vec<u8>>,
+    /// Each with its fleet's version.
+    backups: Vec<(Version, Vec<u8>)>,
     values: [i64; NAMES.len()],
     /// By depot, name and the first number of a spell with one kind.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
@@ -176,7 +177,7 @@ impl Rewinds {
         let (fleet, mut world) = (plan.roster.fleet(), World::new(plan, trace)?);
         (world.feeding, world.has_own_checker) = (false, true);
         let (applied, versions) = (fleet.clone(), vec![(0, fleet.clone())]);
-        let (backups, readings) = (vec![world.control.state.snapshot()], BTreeMap::new());
+        let (backups, readings) = (vec![(0, world.control.state.snapshot())], BTreeMap::new());
         let values = [1000; NAMES.len()];
         Ok(Rewinds {
             founding: world.control.state.history().head().first,
@@ -204,9 +205,12 @@ impl Rewinds {
             return self.run_for(millis);
         }
         match step {
-            Step::Backup => self.backups.push(self.world.control.state.snapshot()),
+            Step::Backup => {
+                let state = &self.world.control.state;
+                self.backups.push((state.catalog().fleet_version, state.snapshot()))
+            }
             Step::Restore(age) => {
-                self.restore(self.backups[self.backups.len().saturating_sub(age + 1)].clone(), true)?
+                self.restore(self.backups[self.backups.len().saturating_sub(age + 1)].1.clone(), true)?
             }
             Step::StartAnew => {
                 let plan = &self.world.plan;
@@ -237,6 +241,8 @@ impl Rewinds {
         let has_all = self.is_first_founding() && self.world.control.takes_changes();
         let version = self.world.control.state.catalog().fleet_version;
         self.versions.retain(|it| !has_all || it.0 <= version);
+        // One that has a lost change would bring it back, and so lead to other answers.
+        self.backups.retain(|it| !has_all || it.0 <= version);
         has_all
     }
 

@@ -31,10 +31,15 @@ pub struct Scene<'a> {
     pub retirements: &'a BTreeMap<(usize, usize), (Version, Time)>,
     /// Every depot has had a path for long enough that promise 6 applies to rows.
     pub must_be_current: bool,
+    pub changing_hands: u64,
     pub slow_to_look_back: u64,
 }
 
 impl Scene<'_> {
+    fn demands_current(&self, group: &Group) -> bool {
+        self.must_be_current && group.members.iter().all(|it| self.changing_hands >> it.0 & 1 == 0)
+    }
+
     /// When the last of some depots' sensors was retired, if all have been.
     fn last_retirement(&self, mut sensors: impl Iterator<Item = (usize, usize)>) -> Option<(Version, Time)> {
         sensors.try_fold(None, |last, sensor| Some(last.max(Some(*self.retirements.get(&sensor)?))))?
@@ -244,7 +249,7 @@ impl Watch {
         let seen = self.check_coverage(Some(group), row, scene)?;
         let truth = self.truth(group, row.window, &seen.coverage, seen.released, scene);
         if row.superseded {
-            return self.check_superseded(group, row, truth);
+            return self.check_superseded(group, row, truth, &seen);
         }
         let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
         self.check_value(row, truth, is_exact)?;
@@ -253,17 +258,34 @@ impl Watch {
 
     /// "A window's min or max cannot take back a term whose `previous` or `elapsed` a late reading has replaced. If that may have changed a
     /// row, the row says `superseded` and is not settled, and the end of its interval that is no longer proved is null."
-    fn check_superseded(&self, group: usize, row: &Row, truth: Option<f64>) -> Result<()> {
-        let depots = self.groups[group].members.iter().map(|member| member.0);
-        let mut totals = depots.flat_map(|depot| self.totals(group, depot, row.window.unwrap_or(0)));
+    fn check_superseded(&self, group: usize, row: &Row, truth: Option<f64>, seen: &Seen) -> Result<()> {
+        let own = |&(depot, time): &(usize, Time)| {
+            self.totals(group, depot, row.window.unwrap_or(0)).map(move |it| (it, time))
+        };
+        let totals = seen.coverage.iter().flat_map(own);
         let (unproved, is_proved) = match self.question.aggregate {
-            _ if !totals.any(Total::has_taken_back) => bail!("a row is superseded for nothing"),
+            _ if !totals.clone().any(|it| it.0.has_taken_back()) => bail!("a row is superseded for nothing"),
             Aggregate::Max => (row.low, truth.is_none_or(|truth| row.high.is_some_and(|high| truth <= high + 1e-6))),
             Aggregate::Min => (row.high, truth.is_none_or(|truth| row.low.is_some_and(|low| truth >= low - 1e-6))),
             _ => bail!("a row is superseded for nothing"),
         };
         ensure!(is_proved, "an interval misses the truth: {truth:?}");
         ensure!(unproved.is_none() && !row.settled, "a superseded row claims too much");
+        // Its value must still be within bound of some term that there has been, between the truth and the furthest of all.
+        let terms = || totals.clone().flat_map(|(total, time)| total.terms_given_by(time));
+        let furthest = self.question.result(terms().map(Tally::of).fold(Tally::EMPTY, Tally::and), terms());
+        let (Some(value), Some(furthest)) = (row.value, furthest) else {
+            ensure!(row.value.is_none(), "null and a number disagree: it has had no term");
+            return Ok(());
+        };
+        let bound = |of: f64| match self.question.bound {
+            Bound::Absolute(bound) => bound + 1e-6,
+            Bound::Percent(percent) => of.abs() * percent / 100.0 + 1e-6,
+        };
+        let sign = if self.question.aggregate == Aggregate::Max { 1.0 } else { -1.0 };
+        let is_between =
+            sign * (value - furthest) <= bound(furthest) && truth.is_none_or(|it| sign * (it - value) <= bound(it));
+        ensure!(is_between, "a row is out of bound: the truth is {truth:?}, and has been {furthest}");
         Ok(())
     }
 

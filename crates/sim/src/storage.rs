@@ -67,7 +67,9 @@ impl World {
         let (site, truth) = (&mut self.sites[depot], &mut self.oracle.truths[depot]);
         (*site.disk(), site.holdings) = image;
         let lacks_some = truth.events.written.between(truth.mark(), site.log().tip().mark).is_err();
-        truth.owes_reset = lacks_some.then_some(truth.covered_to);
+        // A break moves the cursor on by itself, so no disk has reported that millisecond.
+        let at_break = truth.breaks.last().map(|it| it.0).filter(|&time| time + 1 == truth.covered_to);
+        truth.owes_reset = lacks_some.then_some(at_break.unwrap_or(truth.covered_to));
         self.note_disk_fault(depot)
     }
 

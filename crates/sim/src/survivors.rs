@@ -102,22 +102,22 @@ impl World {
         if shown == 0 {
             return Ok(());
         }
-        let has_hole = Vec::from_iter((0..roster.depots.len()).map(|depot| self.has_lasting_hole(depot)));
-        let has_hole = has_hole.into_iter().collect::<Result<Vec<_>>>()?;
+        let holes = (0..roster.depots.len()).map(|depot| self.newest_in_lasting_hole(depot));
+        let holes = holes.collect::<Result<Vec<_>>>()?;
         for &((id, time), doubt) in &pending {
             let depots = Vec::from_iter(roster.places_of(id).map(|it| it.0));
             let is_homeless = roster.newest_of(id).is_some_and(|it| it.retired_in.is_some());
             let has_no_judge = depots.iter().any(|&depot| roster.depots[depot].retired)
                 || (depots.len() > 1 || doubt == Doubt::Retired) && is_homeless;
             let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
-            if !(depots.iter().any(|&depot| has_hole[depot]) || has_no_judge || is_ahead) {
+            if !(depots.iter().any(|&depot| holes[depot] >= Some(time)) || has_no_judge || is_ahead) {
                 bail!("a reading is pending for good: {:?} for {doubt:?}, and {} more", (id, time), pending.len() - 1);
             }
         }
         for source in self.shown.0.sources.iter().filter(|it| it.pending > 0) {
             let Ok(Node::Depot(depot)) = source.depot.parse() else { continue };
             let mut neighbours = roster.depots[depot].sensors.iter().flat_map(|it| roster.places_of(it.id));
-            let may_be = !pending.is_empty() || neighbours.any(|it| has_hole[it.0]);
+            let may_be = !pending.is_empty() || neighbours.any(|it| holes[it.0].is_some());
             ensure!(may_be, "a reading that counts is still pending: {source:?}");
         }
         Ok(())

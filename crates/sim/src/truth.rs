@@ -65,8 +65,8 @@ pub struct Events {
     pub roots_were_restored: bool,
     /// How many reports came before the last restore.
     reports_restored: usize,
-    /// The roots have stopped waiting for it, as a retired depot. They may have dropped its values, and its stays had ended anyway.
-    pub was_let_go: bool,
+    /// Log times that it listed as lost after a restore, while some record up to then had no holder in reach.
+    pub out_of_reach: Vec<(Time, Time)>,
 }
 
 #[derive(Clone, Default)]
@@ -250,6 +250,7 @@ impl DepotTruth {
                 ledger.keep((sensor.id, reading.time), (!line.is_from_the_future()).then_some(doubt));
                 continue;
             }
+            ensure!(!self.is_listed_as_lost(logged_at), "a reading counts in a range that is lost: {line:?}");
             ledger.count((sensor.id, reading.time), reading.value).with_context(|| format!("{line:?}"))?;
             ensure!(
                 sensor.moved_at.is_none_or(|at| reading.time <= at),
@@ -279,16 +280,19 @@ impl DepotTruth {
             "a loss was forgotten: {:?}",
             self.lost
         );
-        let Events { written, damage, trimmed_to, roots_were_restored, was_cloned, .. } = &self.events;
+        let Events { written, damage, trimmed_to, roots_were_restored, out_of_reach, .. } = &self.events;
         let trimmed_to = trimmed_to.filter(|_| *roots_were_restored);
         for &(from, to) in source.lost.iter().filter(|range| !self.lost.contains(range)) {
-            // Restored roots may ask for what is in a hole.
-            let has_cause = Some(from) <= trimmed_to
-                || *roots_were_restored && self.events.disk_faults > 0
+            let has_cause = out_of_reach.iter().any(|it| it.0 <= to && from <= it.1)
                 || damage.iter().any(|gap| gap.after < to && from <= gap.to);
-            let mut readings =
-                written.lines().filter(|it| (from..=to).contains(&it.logged_at) && it.reading().is_some());
-            let is_narrow = *was_cloned || readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to);
+            // A clone may have logged in the same times, and knows nothing of this.
+            let lists_it =
+                |it: &&Line| matches!(it.record, Err(Record::Lost { from: a, to: b }) if a <= to && from <= b);
+            let machines = Vec::from_iter(written.lines().filter(lists_it).map(|it| it.machine));
+            let is_meant = |it: &&Line| machines.is_empty() || machines.contains(&it.machine);
+            let lines = written.lines().filter(|it| (from..=to).contains(&it.logged_at)).filter(is_meant);
+            let mut readings = lines.filter(|it| it.reading().is_some());
+            let is_narrow = readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to);
             ensure!(has_cause && is_narrow, "a loss is wider than its damage: {damage:?}");
         }
         self.lost.clone_from(&source.lost);

@@ -51,3 +51,15 @@ fn only_a_reading_that_was_not_covered_before_the_loss_may_count_later() {
 fn rejects_a_loss_that_no_reset_shows() {
     assert_eq!(found(|run| run.frames.iter_mut().for_each(|frame| frame.sources[3].reset_at = None)), [Count]);
 }
+
+#[test]
+fn a_pending_reading_frees_only_its_own_batch_from_its_log_time() {
+    let count_later = |pending_in: usize| {
+        found_with(|sent, log| {
+            let own = sent.batches.iter().position(|it| it.logged_at == Some(log[100].logged_at)).unwrap();
+            sent.batches[own - pending_in].has_pending = true;
+            log[100].logged_at += 500;
+        })
+    };
+    assert_eq!([count_later(0), count_later(1)], [vec![], vec![Receipt]]);
+}

@@ -36,11 +36,10 @@ pub struct Feed {
     /// Each acknowledged reading's sensor and time, if the trace itself has repeats.
     #[serde(skip)]
     pub acknowledged: HashSet<(usize, Ms)>,
-    /// These four are as in [`Sent`].
+    /// These three are as in [`Sent`].
     pub damage: Option<Damage>,
     pub trimmed_to: Option<Ms>,
     pub log: Option<Vec<Line>>,
-    pub pending_from: Option<Ms>,
     pub last_logged_at: Option<Ms>,
     pub violations: Violations,
     pub mistimed: Vec<(Ms, Ms)>,
@@ -57,6 +56,7 @@ pub struct Post {
     pub rejected: Vec<(usize, Ms)>,
     /// The fleet that it was logged under.
     pub step: Step,
+    pub has_pending: bool,
 }
 
 impl Feed {
@@ -83,7 +83,7 @@ impl Feed {
         let seconds = Vec::from_iter((0..self.gateway.next_second).map(|second| trace.readings(second..second + 1)));
         let fill = |post: &Post| {
             let logged_at = post.logged_after.map(|after| workload.time_of(depot, post.part.seconds.start) + after);
-            let mut batch = Batch { logged_at, step: post.step, ..Batch::default() };
+            let mut batch = Batch { logged_at, step: post.step, has_pending: post.has_pending, ..Batch::default() };
             for second in post.part.seconds.clone().map(|second| second as usize) {
                 for reading in seconds[second].iter().filter(|it| post.part.has(it.sensor)) {
                     let [named, relabelled] =
@@ -104,7 +104,6 @@ impl Feed {
             damage: self.damage,
             trimmed_to: self.trimmed_to,
             log: self.log.clone(),
-            pending_from: self.pending_from,
             violations: self.violations.clone(),
             mistimed: self.mistimed.clone(),
             inferred: false,

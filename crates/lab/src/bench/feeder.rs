@@ -147,7 +147,13 @@ impl Feeder {
         if is_national {
             feed.acknowledged.extend(readings.iter().map(|it| (it.sensor, it.time)));
         }
-        feed.posts.push(Post { part, logged_after, rejected: rejected.collect(), step });
+        feed.posts.push(Post {
+            part,
+            logged_after,
+            rejected: rejected.collect(),
+            step,
+            has_pending: receipt.pending > 0,
+        });
         (feed.step, feed.last_logged_at) = (feed.step.max(step), receipt.through.or(logged_at).or(feed.last_logged_at));
         Ok(())
     }
@@ -171,9 +177,7 @@ impl Feeder {
             let count = readings.len();
             feed.violations.add(Kind::Receipt, now(), || format!("{} took {count} as {receipt:?}", self.name()));
         }
-        if pending > 0 {
-            feed.pending_from.get_or_insert(feed.last_logged_at.map_or(0, |at| at + 1));
-        } else if logged_at.is_none() && in_doubt && !feed.has_had_another_disk() {
+        if pending == 0 && logged_at.is_none() && in_doubt && !feed.has_had_another_disk() {
             let fleet = &self.workload.fleet;
             let reading = readings.iter().rfind(|it| !fleet.is_moved(it.sensor) && new.contains(&(it.sensor, it.time)));
             if let Some(reading) = reading.filter(|_| duplicate > 0) {
@@ -215,7 +219,7 @@ impl Feeder {
         let (mut feed, fleet) = (self.feed.lock().await, &self.workload.fleet);
         let is_needed = feed.has_had_another_disk()
             || feed.damage.is_some()
-            || feed.pending_from.is_some()
+            || feed.posts.iter().any(|post| post.has_pending)
             || fleet.depots[self.depot].sensors.iter().any(|&sensor| fleet.is_moved(sensor));
         while is_needed && feed.log.is_none() {
             match self.log("").await {

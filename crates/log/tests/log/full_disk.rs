@@ -58,11 +58,14 @@ fn a_segment_that_cannot_be_made_good_gets_its_gap_on_a_full_disk() {
         let disk = FaultyDisk::holding(files);
         fill(&disk);
         let mut log = open(&disk).unwrap();
-        read(&mut log);
+        // What follows a cut is in a branch, until there is room to log it again.
+        let in_line = read(&mut log).into_iter().map(|batch| batch.0);
+        let in_branches = log.branches().into_iter().flat_map(|id| log.branch(id).unwrap()).map(|it| it.logged_at);
+        let (end, losses) = (in_line.chain(in_branches).max(), log.gaps().len() + log.cuts().len());
+        assert_eq!((end, losses, log.damaged_files()), (Some(last), 1, 1));
         disk.state().capacity = None;
         offer_as_they_were(&mut log);
-        let (end, losses) = (read(&mut log).last().unwrap().0, log.gaps().len() + log.cuts().len());
-        assert_eq!((end, losses, log.damaged_files()), (last, 1, 1));
+        assert_eq!(read(&mut log).last().unwrap().0, last);
     }
 }
 

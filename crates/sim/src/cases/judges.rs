@@ -36,6 +36,16 @@ fn complaint<T>(verdict: anyhow::Result<T>) -> String {
     guard(|| verdict).err().map(|violation| violation.kind).unwrap_or_default()
 }
 
+#[test]
+fn trouble_on_another_link_of_a_hub_excuses_no_hole() {
+    let may_have_a_hole = |other| {
+        let mut world = network(1, 2);
+        play(&mut world, &[(Action::cut(HOME, Some(other)), 0), (WIPE, 0), (START, 0)]);
+        world.newest_in_lasting_hole(0).unwrap().is_some()
+    };
+    assert_eq!([Node::Depot(0), Node::Depot(1), Node::Root(0)].map(may_have_a_hole), [true, false, false]);
+}
+
 /// What the oracle says if the depot answers so to one reading, and logs nothing.
 fn answered(world: &World, reading: Reading, receipt: Receipt) -> String {
     let (entry, clock) = (&world.oracle.roster.depots[0], EPOCH + world.now);
@@ -100,7 +110,7 @@ fn a_hole_is_excused_only_once_the_plan_has_destroyed_or_hidden_every_copy() {
     let (stop, start) = ((Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 0));
     let lose = (Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0);
     let plans = [&[(WIPE, 0)][..], &[stop, lose, start], &[(WIPE, 0), stop], &[(WIPE, 0), stop, lose, start]];
-    assert_eq!(plans.map(|plan| played(plan).has_lasting_hole(0).unwrap()), [false, false, true, true]);
+    assert_eq!(plans.map(|plan| played(plan).newest_in_lasting_hole(0).unwrap().is_some()), [false, false, true, true]);
 }
 
 #[test]

@@ -631,10 +631,13 @@ fn a_backup_brings_back_readings_that_were_damaged_between_a_reset_and_its_repor
     while world.sites[1].disk().tip().mark == first_logged_to && world.now < HOUR {
         world.run_for(1).unwrap();
     }
-    play(&mut world, &[(Action::Unplug { node: Node::Hub(0) }, 1000)]);
-    play(&mut world, &[(Action::Damage { depot: 1, percent: 40, batches: 3 }, 0)]);
-    after(&mut world, Action::Start { node: Node::Hub(0) }, 60_000);
-    assert_eq!(world.shown.0.sources[1].readings, 10, "the disk still has them where they were first logged");
+    play(&mut world, &[(Action::Unplug { node: HOME }, 0), (Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 1000)]);
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 0)]);
+    world.sites[1].disk().destroy_branches();
+    play(&mut world, &[(Action::Damage { depot: 1, percent: 40, batches: 3 }, 0), (START, 0)]);
+    after(&mut world, Action::Start { node: HOME }, 60_000);
+    let source = &world.shown.0.sources[1];
+    assert!(source.readings < 10 && source.lost.len() == 1, "the backup has nothing to bring back: {source:?}");
     play(&mut world, &[(RESTORE, 0), (START, 60_000)]);
     assert!(world.shown.0.sources[1].readings == 10, "a reading on the disk does not count");
 }
@@ -668,14 +671,15 @@ fn a_depots_uncovered_readings_count_though_an_image_has_started_at_once_in_its_
 fn a_reading_that_is_owed_to_the_archive_is_stored_though_the_roots_are_restored() {
     let mut world = network(false);
     send(&mut world, 0, [0]);
+    play(&mut world, &[(MEND, 5000), (CUT, 0), (Action::Kill { node: HOME }, 0)]);
     play(
         &mut world,
-        &[(MEND, 5000), (CUT, 0), (Action::Kill { node: HOME }, 0), (Action::Start { node: HOME }, 15_000)],
+        &[(Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0), (Action::Start { node: HOME }, 15_000)],
     );
-    after(&mut world, Action::Displace { depot: 1 }, 36_000);
+    after(&mut world, Action::Displace { depot: 1 }, 96_000);
     play(&mut world, &[(Action::ArchiveDown { millis: 40_000 }, 0), (Action::StopCopy { depot: 1 }, 0)]);
     play(&mut world, &[(MEND, 30_000), (Action::BackupRoots, 4000)]);
-    assert!(world.unstored(1) == 0 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));
+    assert!(world.unstored(1) == 1 && world.shown.0.sources[1].archived_to > Some(EPOCH + 20_000));
     after(&mut world, Action::RestoreRoots, 60_000);
     come_to_rest(&mut world).unwrap();
     assert_eq!(world.unstored(1), 0);

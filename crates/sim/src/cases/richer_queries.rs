@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tiertrack_protocol::answers::Row;
 use tiertrack_root::{Change, Command};
 
-use super::fixtures::wipe;
+use super::fixtures::{all_rows, now, play, put_query, wipe};
 use super::{HOME, after, network};
 use crate::action::Action;
 use crate::oracle::Edit;
@@ -74,4 +74,26 @@ fn a_sliding_row_with_an_unknowable_window_is_held_until_that_has_slid_out() {
         world.run_for(110_000).unwrap();
         assert!(!rows(&world)[0].held && rows(&world)[0].stale_sources == 0, "{:?}", rows(&world));
     }
+}
+
+/// The oracle demands each of the image's readings in the percentile's rows.
+#[test]
+fn a_percentile_that_came_after_a_relabel_has_what_an_old_image_logs_under_the_old_labels() {
+    let (mut world, node) = (network(1, 2), Node::Depot(1));
+    after(&mut world, Action::Backup { depot: 1 }, 0);
+    (0..2).for_each(|sensor| after(&mut world, Action::Relabel { depot: 1, sensor }, 15_000));
+    let (aggregate, condition) = (Aggregate::Percentile(0.5), Some(Condition::Between(-400, 400)));
+    let median =
+        Question { aggregate, condition, every: Some(10_000), group_by: vec![Column::Depot, Column::Kind], ..COUNT };
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, median);
+    play(
+        &mut world,
+        &[(Action::Mend { node }, 15_000), (Action::cut(node, None), 0), (Action::Restore { depot: 1 }, 0)],
+    );
+    let window = now(&world) / 10_000 * 10_000 + 20_000;
+    play(&mut world, &[(Action::Start { node }, 45_000), (Action::Mend { node }, 45_000)]);
+    let is_its = |row: &Row| row.window == Some(window) && row.group["depot"] == "d1";
+    assert!(all_rows(&mut world, 1).iter().any(|row| is_its(row) && row.settled && row.value.is_some()));
+    crate::trial::come_to_rest(&mut world).unwrap();
 }

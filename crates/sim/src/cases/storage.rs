@@ -56,6 +56,21 @@ fn a_log_is_trimmed_once_the_sensor_that_pinned_it_is_retired() {
 }
 
 #[test]
+fn a_full_disk_is_trimmed_past_a_dead_sensor_whether_or_not_that_is_retired() {
+    for action in [Action::RetireSensor { depot: 0, sensor: 0 }, Action::Mend { node: DEPOT }] {
+        let mut world = running(Plan { retention: 0, ..calm(1, 2) }, 20_000);
+        let trimmed_to = |world: &mut World| world.sites[0].disk().gaps().first().map_or(-1, |gap| gap.to);
+        world.sites[0].disk().has_reserve = true;
+        world.sites[0].sensors.kill_first();
+        world.run_for(400_000).unwrap();
+        assert!(trimmed_to(&mut world) < EPOCH + 30_000);
+        after(&mut world, Action::FillDisk { depot: 0 }, 0);
+        after(&mut world, action, 40_000);
+        assert!(world.sites[0].disk().full && trimmed_to(&mut world) > EPOCH + 200_000, "{action:?}");
+    }
+}
+
+#[test]
 fn a_disk_that_is_full_when_the_calendar_is_due_to_be_saved_still_reports_what_it_has() {
     let mut world = running(calm(1, 2), 20_000);
     after(&mut world, Action::cut(DEPOT, None), 15_000);

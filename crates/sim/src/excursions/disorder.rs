@@ -60,10 +60,6 @@ impl Runs<'_> {
         &self.sensors[usize::from(reading.sensor)]
     }
 
-    fn has(&self, time: Time) -> bool {
-        self.place_of(time).is_some()
-    }
-
     fn place_of(&self, time: Time) -> Option<usize> {
         self.facts.binary_search_by_key(&time, |it| it.1.logged.reading.time).ok()
     }
@@ -100,15 +96,10 @@ impl Runs<'_> {
         ensure!(pair.is_none(), "two excursions overlap: {pair:?}");
 
         let runs = self.runs(&readings);
-        // What ends a stay or a rule is dated by the root, and the depot may have followed the run for longer.
-        let last_cut = listed
-            .values()
-            .max_by_key(|it| it.start)
-            .filter(|it| it.is_cut && self.is_over)
-            .map_or(Time::MAX, |it| it.start);
         for run in runs.iter().filter(|run| self.is_due(run)) {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
-            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last)) || last_cut <= last;
+            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last))
+                || listed.iter().any(|(id, it)| it.is_cut && self.is_over && self.was_followed(id.1, first));
             ensure!(is_listed, "a true run is not listed: from {:?} to {last}, among {listed:?}", readings[run.start]);
             let over_it = uncut.iter().filter(|it| it.overlaps(first, last)).count();
             ensure!(over_it <= 1, "a true run is listed twice: from {first} to {last}, among {listed:?}");
@@ -119,15 +110,32 @@ impl Runs<'_> {
             if before.get(id) == Some(shown) {
                 continue;
             }
-            let has_happened = self.has(shown.start) && (before.contains_key(id) || self.was_excursion_at(id.1));
+            let has_happened =
+                self.has_ever(shown.start, true) && (before.contains_key(id) || self.was_excursion_at(id.1));
             ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
             let end = shown.end.filter(|_| !shown.is_cut);
-            ensure!(end.is_none_or(|end| self.has(end)), "an excursion ends wrongly: {id:?}, {shown:?}");
+            ensure!(end.is_none_or(|end| self.has_ever(end, false)), "an excursion ends wrongly: {id:?}, {shown:?}");
             let within = || readings.iter().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
             let has_had = [shown.extremes.min, shown.extremes.max].map(|value| within().any(|it| it.value == value));
             ensure!(has_had == [true; 2], "an excursion's extremes are wrong: {id:?}, {shown:?}");
         }
         Ok(())
+    }
+
+    /// Whether the readings that came in order make one run from this start until that time. What ends a stay or a rule is dated by the
+    /// root, and the depot may have followed the run for longer. A late reading can then split off a part that is all after the cut.
+    fn was_followed(&self, start: Time, until: Time) -> bool {
+        let in_order = self.facts.iter().map(|it| it.1).filter(|it| it.next.is_none());
+        let mut between = in_order.filter(|it| start < it.logged.reading.time && it.logged.reading.time < until);
+        start <= until && between.all(|it| self.holds(it.logged.reading, it.previous))
+    }
+
+    /// Whether the reading of this time has ever given this verdict, after any of those that have come just before it.
+    fn has_ever(&self, time: Time, holds: bool) -> bool {
+        let Some(place) = self.place_of(time) else { return false };
+        let (own, fact) = self.facts[place];
+        let later = self.facts[..place].iter().rev().take_while(|it| it.0 > own).map(|it| Some(it.1.logged.reading));
+        later.chain([fact.previous]).any(|previous| self.holds(fact.logged.reading, previous) == holds)
     }
 
     /// Whether a true run must be listed by now.
@@ -179,6 +187,10 @@ mod tests {
 
     /// The kind of breach, if `listed` is one for readings at these seconds, which came in this order and are warm unless negative.
     fn judge(readings: &[Time], listed: &[(Time, Time)]) -> Option<String> {
+        judge_listing(readings, listing(listed))
+    }
+
+    fn judge_listing(readings: &[Time], listed: Listing) -> Option<String> {
         let rule = Rule { condition: Condition::Value(Ordering::Greater, 0), held_for: 10_000 };
         let mut roster = Roster::default();
         roster.add_depot(0, 1);
@@ -190,8 +202,9 @@ mod tests {
         let facts = Vec::from_iter(readings.iter().map(fact));
         let mut facts = Vec::from_iter(facts.iter().enumerate());
         facts.sort_by_key(|it| it.1.logged.reading.time);
-        let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over: false };
-        let verdict = runs.check(&listing(listed), &Listing::new(), &[]);
+        let is_over = listed.values().any(|it| it.is_cut);
+        let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over };
+        let verdict = runs.check(&listed, &Listing::new(), &[]);
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 
@@ -207,6 +220,19 @@ mod tests {
     #[test]
     fn a_run_that_was_split_before_it_was_long_enough_is_no_excursion() {
         assert_eq!(judge(&[10, -30, -15, 20], &[(10, 30)]).unwrap(), "an excursion is listed that did not happen");
+    }
+
+    #[test]
+    fn a_cut_excuses_only_what_a_late_reading_has_split_off_its_own_run() {
+        let cut =
+            || Listing::from_iter(listing(&[(10, 25)]).into_iter().map(|(id, it)| (id, Shown { is_cut: true, ..it })));
+        assert_eq!(judge_listing(&[10, 20, 40, 50, -30], cut()), None);
+        assert_eq!(judge_listing(&[10, 20, -30, 50, 40], cut()).unwrap(), "a true run is not listed");
+    }
+
+    #[test]
+    fn an_excursion_ends_at_a_reading_that_has_failed() {
+        assert_eq!(judge(&[10, 20, 30, -40, 15], &[(10, 30)]).unwrap(), "an excursion ends wrongly");
     }
 
     #[test]

@@ -55,17 +55,18 @@ impl Watch {
         // A relative bound can shrink below the width that a lost disk left in a window, and then nothing can narrow that.
         let [has_broken, was_retired] = self.unknown_parts(group, row, scene);
         let is_outgrown = || row.held && is_relative && end.is_some() && (has_broken || was_retired);
+        let must_be_current = scene.demands_current(group);
         let is_awaited = |&(depot, time): &(usize, Time)| time < 0 && scene.slow_to_look_back >> depot & 1 == 1;
-        if scene.must_be_current && self.question.held_for.is_some() && seen.coverage.iter().any(is_awaited) {
+        if must_be_current && self.question.held_for.is_some() && seen.coverage.iter().any(is_awaited) {
             self.gaps.insert(Gap::RowAwaitsLookBack);
-        } else if scene.must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
+        } else if must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
             ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
             if !row.settled && !row.superseded && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
                 let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
                 ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
                 self.gaps.insert(Gap::UnsettledAfterRetirement);
             }
-        } else if scene.must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
+        } else if must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
             self.gaps.insert(Gap::HeldForGood);
         }
         self.seen.insert((number, row.window), seen.clone());

@@ -41,6 +41,11 @@ impl Total {
         self.terms.iter().filter(stands).map(|it| it.value)
     }
 
+    /// With those that have been taken back.
+    pub fn terms_given_by(&self, time: Time) -> impl Iterator<Item = i64> {
+        self.terms.iter().filter(move |it| it.from <= time).map(|it| it.value)
+    }
+
     pub fn has_taken_back(&self) -> bool {
         self.terms.iter().any(|it| it.until.is_some())
     }

@@ -16,6 +16,8 @@ pub struct Line {
     pub at: Instant,
     /// The last version of the fleet that its log had heard of.
     pub fleet: Version,
+    /// Which wrote it: the depot's own is 0, and a clone has its disk's number.
+    pub machine: usize,
     /// The plan has given the depot a disk without it, or has damaged it.
     pub was_taken_away: bool,
 }
@@ -75,7 +77,13 @@ impl Written {
 
     /// In no order.
     pub fn lines(&self) -> impl Iterator<Item = &Line> {
-        self.boots.values().flat_map(|boot| &boot.lines)
+        self.all().map(|it| it.1)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (Mark, &Line)> {
+        self.boots
+            .iter()
+            .flat_map(|(&boot, it)| (it.parent.count + 1..).map(move |count| Mark { count, boot }).zip(&it.lines))
     }
 
     fn knows(&self, mark: Mark) -> bool {
@@ -107,7 +115,7 @@ impl Written {
 
     /// Takes in a log that was last read when it ended at `seen`, and returns the marks that are new. A record that it has fetched must be
     /// the one that first had its mark.
-    pub fn read(&mut self, log: &dyn Log, seen: Mark, now: Instant) -> Result<Vec<Mark>> {
+    pub fn read(&mut self, log: &dyn Log, seen: Mark, machine: usize, now: Instant) -> Result<Vec<Mark>> {
         let mut all = batches(log, self.get(seen).map_or(-1, |line| line.logged_at - 1))?;
         if seen != Mark::default() && all.iter().all(|it| it.0 != seen) {
             all = batches(log, -1)?;
@@ -127,7 +135,7 @@ impl Written {
                     ensure!(is_same, "a mark has two meanings: {mark:?} is {line:?}, and {record:?} at {logged_at}");
                 } else {
                     let boot = self.boots.entry(mark.boot).or_insert(Boot { parent, lines: Vec::new() });
-                    let line = Line { record, logged_at, at: now, fleet, was_taken_away: false };
+                    let line = Line { record, logged_at, at: now, fleet, machine, was_taken_away: false };
                     let at = line.reading().map_or(now, |it| *self.first_at.entry((logged_at, it.time)).or_insert(now));
                     boot.lines.push(Line { at, ..line });
                     new.push(mark);
