@@ -152,7 +152,11 @@ impl<'a, L: Log> Judge<'a, L> {
                 let is_over = |no| {
                     self.depot.retired_at(no).is_some_and(|at| incoming.time > at) && self.origin != Origin::Accepted
                 };
+                // A broker may have queued it before its sensor was retired, and its publisher cannot be told.
+                let last = numbering.all_of_name(incoming.sensor).last().copied();
+                let was_working = |&no: &SensorNo| self.depot.retired_at(no) >= Some(incoming.time) && !has_left(no);
                 number
+                    .or_else(|| last.filter(|_| self.origin == Origin::Broker).filter(was_working))
                     .map(|no| (no, is_over(no).then_some(Doubt::Retired)))
                     .ok_or_else(|| rejected(Reason::RetiredSensor, "this sensor is retired"))
             }

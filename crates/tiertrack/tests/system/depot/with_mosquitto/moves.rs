@@ -46,11 +46,13 @@ fn await_new_fleet(network: &Network) {
     ["d1", "d2"].into_iter().for_each(|depot| drop(network.await_source(depot, "has the fleet", has_it)));
 }
 
+/// The message without a time is dated on arrival, and so after the retirement.
 #[test]
-fn readings_that_were_queued_for_a_sensor_that_is_retired_are_not_dropped_in_silence() {
+fn a_reading_that_was_queued_before_its_sensor_was_retired_counts() {
     let (network, _broker) = queue_while_the_fridge_leaves(None);
     let (source, dead_letters) = after_messages(&network, "d1", 2);
-    assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 2));
+    assert_eq!(source["readings"], 1);
+    assert_eq!((&source["rejecting"], dead_letters.len()), (&json!(["retired_sensor"]), 1));
 }
 
 /// Waits until neither depot has a pending reading, and returns how many count at each.

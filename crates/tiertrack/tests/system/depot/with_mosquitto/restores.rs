@@ -130,8 +130,8 @@ fn applying_the_backups_own_fleet_ends_a_mapping_from_before_the_restore() {
     assert!(succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"])).starts_with("nothing to change"));
 }
 
-#[test]
-fn a_depot_keeps_its_own_mapping_under_roots_that_are_founded_anew_from_an_older_folder() {
+/// The depot reads the topic `new`, and the folder has `old`. The hubs are left stopped.
+fn found_anew_from_an_older_folder() -> (Network, Mosquitto) {
     let map = |folder: &std::path::Path, topic: &str| {
         write_mapped_fleet(folder);
         let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
@@ -149,9 +149,35 @@ fn a_depot_keeps_its_own_mapping_under_roots_that_are_founded_anew_from_an_older
     ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     network.wipe("r1");
     network.node_mut("r1").command.push("--trust-disk".into());
-    ["r1", "h1", "h2"].into_iter().for_each(|node| network.restart(node));
+    network.restart("r1");
+    (network, broker)
+}
+
+fn start_the_hubs(network: &mut Network) {
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     let time = now();
     network.await_source("d1", "has reported", |source| source["covered_to"].as_i64() > Some(time + 3000));
+}
+
+#[test]
+fn applying_that_folder_before_any_depot_is_back_is_refused_and_not_taken_for_no_change() {
+    let (mut network, mut broker) = found_anew_from_an_older_folder();
+    network.await_ready("r1");
+    let apply = |network: &Network| network.cli("r1", &["fleet", "apply", "fleet", "--yes"]);
+    let early = apply(&network);
+    assert!(!early.status.success() && String::from_utf8_lossy(&early.stderr).contains("h1"), "{early:?}");
+    start_the_hubs(&mut network);
+    until("it is applied", || apply(&network).status.success());
+    until("the old topic is read", || {
+        broker.publish("old", 2);
+        logged_values(&network).contains(&2)
+    });
+}
+
+#[test]
+fn a_depot_keeps_its_own_mapping_under_roots_that_are_founded_anew_from_an_older_folder() {
+    let (mut network, mut broker) = found_anew_from_an_older_folder();
+    start_the_hubs(&mut network);
     broker.publish("new", 1);
     until("it is still read", || logged_values(&network).contains(&1));
 
