@@ -28,6 +28,8 @@ pub struct PendingList {
     pub more: bool,
     /// How many are pending.
     pub pending: u32,
+    /// How many more are pending at this depot, which were not chosen.
+    pub others: u32,
     /// They, by sensor and reason. At most 100.
     pub groups: Vec<PendingGroup>,
     /// The first 500, if one sensor was chosen.

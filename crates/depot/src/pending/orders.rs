@@ -72,7 +72,7 @@ impl<L: Log> Depot<L> {
                 });
             }
         }
-        list
+        PendingList { others: self.log.tip().facts.pending.count().saturating_sub(list.pending), ..list }
     }
 
     fn chosen(&self, now: Now, Chosen { sensor, from, to }: Chosen) -> impl Iterator<Item = (Wait, Kept)> {

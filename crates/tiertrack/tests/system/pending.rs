@@ -72,10 +72,19 @@ fn an_operator_lists_accepts_and_discards_them_on_the_audit_log() {
         assert_eq!(refusal(network.api("r1").post(&format!("/api/v1/pending/discard?{query}"), &json!({}))), 400);
     }
 
-    assert!(pending(&format!("discard d1 --to {}", T + 2000)).starts_with("3 discarded.\n0 pending."));
+    assert_eq!(pending(&format!("discard d1 --to {}", T + 2000)), "3 discarded.\n39997 pending, of which 0 match.\n");
     assert!(pending("accept d1 --sensor t3").starts_with("39997 accepted.\n0 pending."));
     network.await_source("d1", "counts those", |source| source["readings"] == 39_997 && source["pending"] == 0);
     let audit = network.api("r1").get("/api/v1/audit").unwrap().to_string();
     assert!(audit.contains(&format!("told d1 to discard its pending readings up to {}", T + 2000)), "{audit}");
     assert!(audit.contains("told d1 to accept its pending readings of t3") && !audit.contains("d9"), "{audit}");
+}
+
+#[test]
+fn a_depot_that_is_cut_off_is_said_to_be_so() {
+    let mut network = with_a_pending_dump(3);
+    network.kill("d1");
+    network.await_source("d1", "is stale", |source| source["stale"] == true);
+    let message = String::from_utf8(network.cli("r1", &["pending", "list", "d1"]).stderr).unwrap();
+    assert!(message.contains("d1 is stale") && !message.contains("traffic limit"), "{message}");
 }

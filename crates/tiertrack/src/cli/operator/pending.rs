@@ -103,13 +103,16 @@ fn settle(output: &Output, verb: &str, query: &str) -> anyhow::Result<()> {
     output.print(serde_json::to_value(list)?, |list| format!("{settled} {verb}ed.\n{}", describe(list)))
 }
 
-fn describe(PendingList { pending, groups, readings, .. }: PendingList) -> String {
+fn describe(PendingList { pending, others, groups, readings, .. }: PendingList) -> String {
     let group = |it: &PendingGroup| {
         let (count, values) = (it.count.to_string(), format!("{} to {}", it.min, it.max));
         [it.sensor.clone(), count, rfc3339(it.first), rfc3339(it.last), values, it.reason.describe().to_owned()]
     };
     let reading = |it: &PendingReading| [rfc3339(it.time), it.value.to_string()];
-    let mut parts = vec![format!("{pending} pending.\n")];
+    let mut parts = vec![match others {
+        0 => format!("{pending} pending.\n"),
+        _ => format!("{} pending, of which {pending} match.\n", u64::from(pending) + u64::from(others)),
+    }];
     let headings = ["sensor", ">readings", "first", "last", "values", "why"];
     parts.extend((!groups.is_empty()).then(|| table(headings, groups.iter().map(group))));
     parts.extend((!readings.is_empty()).then(|| table(["time", ">value"], readings.iter().map(reading))));

@@ -104,17 +104,29 @@ pub(super) async fn rejections(
     viewer: Viewer,
     Query(Site { depot }): Query<Site>,
 ) -> Result<Response, ApiError> {
-    root.inquire(Inquiry::Rejections { depot }, viewer.since).await.map(respond)
+    let findings = root.inquire(Inquiry::Rejections { depot: depot.clone() }, viewer.since).await?;
+    Ok(respond_for(&root, depot, findings).await)
 }
 
-pub(super) fn respond(findings: InquiryResult) -> Response {
+/// For a question to one depot, which may not have answered.
+pub(super) async fn respond_for(root: &Root, depot: String, findings: InquiryResult) -> Response {
+    let is_unanswered = matches!(findings, InquiryResult::Rejections(None) | InquiryResult::Pending(None));
+    let name = depot.clone();
+    if is_unanswered && root.glance(move |state| state.is_out_of_touch(&name)).await {
+        let why = format!("depot {depot} is stale, and did not answer; ask again once it has reported");
+        return ApiError::new(StatusCode::GATEWAY_TIMEOUT, why).into_response();
+    }
+    respond(findings)
+}
+
+fn respond(findings: InquiryResult) -> Response {
     match findings {
         InquiryResult::Units(units) => Json(units).into_response(),
         InquiryResult::History(history) => Json(history).into_response(),
         InquiryResult::Rejections(Some(rejections)) => Json(rejections).into_response(),
         InquiryResult::Pending(Some(list)) => Json(list).into_response(),
         InquiryResult::Rejections(None) | InquiryResult::Pending(None) => {
-            let why = "the depot could not be reached within the traffic limit";
+            let why = "the depot did not answer in time; its link may be down, or the traffic limit in use";
             ApiError::new(StatusCode::GATEWAY_TIMEOUT, why).into_response()
         }
     }

@@ -9,7 +9,7 @@ use tiertrack_protocol::pending::{Chosen, PendingAction, PendingList};
 use tiertrack_root::Change;
 use utoipa::IntoParams;
 
-use super::inquiries::respond;
+use super::inquiries::respond_for;
 use super::{Admin, Refusal, Viewer};
 use crate::daemon::root::Root;
 use crate::http::ApiError;
@@ -46,7 +46,8 @@ pub(super) async fn list(
     Query(choice): Query<Choice>,
 ) -> Result<Response, ApiError> {
     let (depot, chosen) = choice.split()?;
-    root.inquire(Inquiry::Pending { depot, action: PendingAction::List, chosen }, viewer.since).await.map(respond)
+    let inquiry = Inquiry::Pending { depot: depot.clone(), action: PendingAction::List, chosen };
+    Ok(respond_for(&root, depot, root.inquire(inquiry, viewer.since).await?).await)
 }
 
 /// Count pending readings now, though they may have counted already.
@@ -77,7 +78,8 @@ pub(super) async fn discard(
 async fn settle(root: Root, Admin(who): Admin, action: PendingAction, choice: Choice) -> Result<Response, ApiError> {
     let (depot, chosen) = choice.split()?;
     root.change(&who, Change::SettlePending { depot: depot.clone(), action, chosen: chosen.clone() }).await?;
-    let outcome = root.inquire(Inquiry::Pending { depot, action, chosen }, std::time::Instant::now()).await;
+    let outcome =
+        root.inquire(Inquiry::Pending { depot: depot.clone(), action, chosen }, std::time::Instant::now()).await;
     // A refusal in the 400s would say that nothing had changed.
-    outcome.map(respond).map_err(|error| ApiError::unavailable(error.message))
+    Ok(respond_for(&root, depot, outcome.map_err(|error| ApiError::unavailable(error.message))?).await)
 }
