@@ -194,12 +194,13 @@ mod tests {
         let rule = Rule { condition: Condition::Value(Ordering::Greater, 0), held_for: 10_000 };
         let mut roster = Roster::default();
         roster.add_depot(0, 1);
-        let fact = |&second: &Time| {
+        let fact = |(place, &second): (usize, &Time)| {
             let reading = Reading { sensor: 0, time: 1000 * second.abs(), value: 1000 * second.signum() };
             let logged = Logged { reading, device: 0, fleet: 0, logged_at: 0, mark: Default::default(), at: 0 };
-            Fact { logged, previous: None, next: None }
+            let is_late = readings[..place].iter().any(|earlier| earlier.abs() > second.abs());
+            Fact { logged, previous: None, next: is_late.then_some(reading) }
         };
-        let facts = Vec::from_iter(readings.iter().map(fact));
+        let facts = Vec::from_iter(readings.iter().enumerate().map(fact));
         let mut facts = Vec::from_iter(facts.iter().enumerate());
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);

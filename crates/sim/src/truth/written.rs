@@ -127,8 +127,10 @@ impl Written {
             let (marks, mut before) = (marks(parent, &batch), parent);
             for (mark, record) in marks.zip(batch.readings.into_iter().map(Ok).chain(batch.others.into_iter().map(Err)))
             {
-                if let Err(Record::Heard(heard)) = record {
-                    fleet = heard.fleet;
+                match &record {
+                    Err(Record::Heard(heard)) => fleet = heard.fleet,
+                    Err(Record::Inherited(facts)) => fleet = facts.last_heard().map_or(fleet, |heard| heard.fleet),
+                    _ => {}
                 }
                 if let Some(line) = self.get(mark) {
                     let is_same = (line.logged_at, &line.record) == (logged_at, &record);
