@@ -10,3 +10,5 @@ We did not treat all between two such readings as safe, though that would list f
 An open cut ends at the next reading, so it must first reach past whatever those branches give back.
 
 **Test.** `a_reading_that_a_branch_gives_back_keeps_its_log_time_and_is_not_listed_as_lost`.
+
+Seeds 100130, 100451 and 102211 were the same bug. Seed 102761 left a loss unlisted, but only in the log in memory: a cut that joined a gap took the gap away, and did not begin where the line then ended, as a cut on disk does.

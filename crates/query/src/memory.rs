@@ -124,10 +124,12 @@ impl MemoryLog {
         if self.gaps().iter().any(|gap| gap.to >= after) || self.tip_at(after).is_err() {
             return None;
         }
-        let gap = self.damage(after, to)?;
+        let (earlier, gap) = (self.gaps().pop(), self.damage(after, to)?);
         let is_open = self.between(gap.to, Time::MAX).next().is_none();
         let offered = self.branches.values().filter(|it| it.1 && is_open).filter_map(|it| it.0.last());
         let to = offered.map(|last| last.logged_at).fold(gap.to, Time::max);
+        // If only seals lay between it and an earlier gap, the two are now one.
+        let after = earlier.filter(|it| !self.gaps().contains(it)).map_or(after, |it| it.after);
         self.rebase(after, None, &[]).expect("a line can always be cut back");
         self.cuts.push(Cut { after, to, is_open });
         self.cuts.sort_unstable();

@@ -361,3 +361,15 @@ fn a_reading_that_a_branch_gives_back_keeps_its_log_time_and_is_not_listed_as_lo
     assert_eq!((shown.readings, shown.lost), (4, vec![(logged[1], logged[1])]));
     assert_eq!(world.sites[1].disk().tip_at(logged[2]).unwrap().readings(), 2);
 }
+
+#[test]
+fn a_cut_that_joins_a_gap_lists_both_as_lost() {
+    let (mut world, start) = unjudged();
+    play(&mut world, &[(CUT, 0)]);
+    let logged = [1, 2, 3].map(|number| send(&mut world, start + number).unwrap());
+    world.stop(DEPOT, Host::Off);
+    world.sites[1].disk().damage(logged[1] - 1, logged[1]).unwrap();
+    damage(&mut world, Some(logged[2]));
+    let lost = source(&mut world).lost;
+    assert_eq!(logged.map(|time| lost.iter().any(|it| (it.0..=it.1).contains(&time))), [false, true, true]);
+}
