@@ -268,18 +268,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"an excursion is missing\"]")]
-    fn known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back() {
-        assert_passes(1785);
-    }
-
-    #[test]
-    #[should_panic(expected = "left: [\"an excursion is listed that did not happen\"]")]
-    fn known_issue_a_new_rule_lists_an_excursion_that_did_not_happen() {
-        assert_passes(1728);
-    }
-
-    #[test]
     #[should_panic(expected = "left: [\"the archive has a reading under the wrong log time or fleet\"]")]
     fn known_issue_an_archived_reading_has_no_fleet() {
         assert_passes(1179);

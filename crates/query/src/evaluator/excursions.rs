@@ -123,6 +123,9 @@ struct Track {
     /// Nothing has ended or moved its run since it was made.
     #[serde(skip)]
     is_unbroken: bool,
+    /// It was made in the middle of the log, and nothing has shown yet where its first run began.
+    #[serde(skip)]
+    lacks_start: bool,
 }
 
 /// The runs in progress at one log time.
@@ -444,6 +447,10 @@ impl Track {
 
     fn confirm(&mut self, monitor: &Monitor, at: Time, events: &mut Events) {
         let run = self.run.as_mut().expect("only a run is confirmed");
+        // The end of a long run from before the rule could pass for a short one that had yet to be confirmed then.
+        if self.lacks_start && self.is_unbroken && Some(run.last.logged_at) <= monitor.terms.since {
+            return;
+        }
         run.is_confirmed = true;
         let stage = Stage::Confirmed(run.first.time);
         self.emit(monitor, at, stage, events);

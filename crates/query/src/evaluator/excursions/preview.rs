@@ -1,15 +1,15 @@
 //! Lists a new rule's excursions while its depot is still looking back for where they began.
 //!
 //! A run is an excursion as soon as the part that has been read is long enough, and the root can move its start later. So this follows
-//! the rule forward from its `since`, in step with the reports, and takes in what the look back has found so far.
+//! the rules forward from the first `since`, in step with the reports, and takes in what the look back has found so far.
 //!
 //! Nothing of it is saved. Each session tells of it all again, and so does the look back when it ends: see [`as_repeatable`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 
 use super::{Events, ExcursionEvent, ExcursionFinder, Run, RunEnd, RunSearch, Stage};
-use crate::{Evaluator, Floor, Layout, Log, LookBack, Monitor, Time, Version};
+use crate::{Evaluator, Floor, Layout, Log, LookBack, Time, Version};
 
 /// As many as a step of a catch-up reads.
 const MOST_READ: u64 = 1_000_000;
@@ -17,21 +17,18 @@ const MOST_READ: u64 = 1_000_000;
 #[derive(Debug)]
 pub struct Preview {
     floor: Floor,
-    /// By the log time that each began at.
-    finders: BTreeMap<Time, ExcursionFinder>,
+    /// The log time that the finder began at, knowing of no run.
+    start: Time,
+    finder: ExcursionFinder,
 }
 
 impl Preview {
     /// For the rules of `layout` that are later than `looked_back`.
     pub fn new(present: &Evaluator, layout: &Layout, looked_back: Version) -> Preview {
-        let (floor, relabels) = (present.floor, &present.plan.relabels);
-        let start = |it: &Monitor| it.terms.since.unwrap_or(-1).max(floor.logged_at).min(present.time);
-        let monitors = layout.monitors.iter().filter(|it| it.terms.born > looked_back);
-        let finder = |time| {
-            let own = Vec::from_iter(monitors.clone().filter(|it| start(it) == time).cloned());
-            (time, ExcursionFinder::blank(&own, relabels, time))
-        };
-        Preview { floor, finders: BTreeSet::from_iter(monitors.clone().map(start)).into_iter().map(finder).collect() }
+        let monitors = Vec::from_iter(layout.monitors.iter().filter(|it| it.terms.born > looked_back).cloned());
+        let start = RunSearch::start_for(&monitors, present.floor, present.time);
+        let finder = ExcursionFinder::blank(&monitors, &present.plan.relabels, start).begun_at(start);
+        Preview { floor: present.floor, start, finder }
     }
 
     pub fn advance(
@@ -40,32 +37,42 @@ impl Preview {
         look_back: Option<&LookBack>,
         to: Time,
     ) -> io::Result<Vec<ExcursionEvent>> {
-        let (mut events, gaps) = (Events::default(), log.gaps());
-        for (&start, finder) in &mut self.finders {
-            let search = look_back.map(|it| &it.run_search).filter(|it| it.finder.time == start);
-            if !gaps.iter().any(|gap| gap.to > finder.time) {
-                search.into_iter().for_each(|search| finder.extend_runs(search));
-                finder.advance(log, self.floor, to, MOST_READ, &mut events)?;
-                search.into_iter().for_each(|search| finder.extend_runs(search));
-                finder.finish(finder.time, &mut events);
-            }
+        // What follows a gap is told while that is being fetched. It then starts again where the look back does.
+        let gap_end = log.gaps().iter().filter(|gap| gap.after < to).map(|gap| gap.to).max();
+        let search = look_back.map(|it| &it.run_search).filter(|it| gap_end <= Some(it.finder.time));
+        let start = search.map(|it| it.finder.time).or(gap_end.filter(|&end| end > self.finder.time));
+        if let Some(start) = start.filter(|&start| start != self.start) {
+            (self.start, self.finder) = (start, self.finder.begun_at(start));
+        }
+        let (mut events, finder) = (Events::default(), &mut self.finder);
+        if self.start <= to {
+            search.into_iter().for_each(|search| finder.extend_runs(search));
+            finder.advance(log, self.floor, to, MOST_READ, &mut events)?;
+            search.into_iter().for_each(|search| finder.extend_runs(search));
+            finder.finish(finder.time, &mut events);
         }
         Ok(events.into_list())
     }
 }
 
 impl ExcursionFinder {
+    fn begun_at(&self, time: Time) -> ExcursionFinder {
+        let mut finder = ExcursionFinder::blank(&self.monitors, &self.relabels, time);
+        finder.tracks.iter_mut().for_each(|track| track.lacks_start = true);
+        finder
+    }
+
     /// Joins what a search has found before this finder's start to the runs that go on from there.
     fn extend_runs(&mut self, search: &RunSearch) {
         for track in self.tracks.iter_mut().filter(|track| track.is_unbroken) {
             let monitor = &self.monitors[track.monitor];
             let Some((earlier, is_whole)) = search.run_so_far(monitor, track) else { continue };
-            let is_long = earlier.last.time - earlier.first.time >= monitor.terms.held_for;
+            track.lacks_start = !is_whole;
+            let Some(earlier) = earlier else { continue };
             track.run = match track.run {
                 Some(run) if run.is_confirmed => continue,
                 Some(run) => Some(Run { first: earlier.first, extremes: run.extremes.merge(earlier.extremes), ..run }),
-                // A short part of a run could pass for one that had yet to be confirmed when the rule began.
-                None => (is_whole || is_long).then_some(earlier),
+                None => Some(earlier),
             };
         }
     }

@@ -34,13 +34,13 @@ impl RunSearch {
         floor: Floor,
         time: Time,
     ) -> io::Result<RunSearch> {
-        let since = monitors.iter().map(|monitor| monitor.terms.since.unwrap_or(-1)).min();
-        let finder = ExcursionFinder::blank(
-            monitors,
-            relabels,
-            since.map_or(time, |since| since.max(floor.logged_at).min(time)),
-        );
+        let finder = ExcursionFinder::blank(monitors, relabels, RunSearch::start_for(monitors, floor, time));
         RunSearch::of_places(log, floor, (0..finder.tracks.len()).collect(), finder, true)
+    }
+
+    pub(super) fn start_for(monitors: &[Monitor], floor: Floor, time: Time) -> Time {
+        let since = monitors.iter().map(|monitor| monitor.terms.since.unwrap_or(-1)).min();
+        since.map_or(time, |since| since.max(floor.logged_at).min(time))
     }
 
     pub(super) fn of_places(
@@ -73,11 +73,11 @@ impl RunSearch {
     }
 
     /// What it has found of the run of a track like this, and whether that is all of it.
-    pub(super) fn run_so_far(&self, monitor: &Monitor, like: &Track) -> Option<(Run, bool)> {
+    pub(super) fn run_so_far(&self, monitor: &Monitor, like: &Track) -> Option<(Option<Run>, bool)> {
         let is_like = |&place: &usize| self.finder.monitors[self.finder.tracks[place].monitor].rule == monitor.rule;
         let place =
             like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.places_of(no)).find(is_like)?;
-        Some((self.finder.tracks[place].run?, self.is_done() || self.progress[place].is_some_and(|it| it.is_done)))
+        Some((self.finder.tracks[place].run, self.is_done() || self.progress[place].is_some_and(|it| it.is_done)))
     }
 
     /// Whether it has read far enough to tell which runs are excursions, though perhaps not where they began.
