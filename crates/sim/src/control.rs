@@ -6,18 +6,20 @@
 
 mod shift;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::clock::DRIFT;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now};
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::{
-    Applied, Change, ClockVerdict, Command, Forward, Selection, Sequencer, Sessions, State, Timekeeper, Trouble,
+    Applied, Change, ClockVerdict, Command, Forward, LeaderClock, Selection, Sequencer, Sessions, State, Timekeeper,
+    Trouble,
 };
 
 use self::shift::Shift;
@@ -38,12 +40,23 @@ pub struct Root {
     pub isolated_until: Instant,
     pub wake_at: Instant,
     unapplied: Vec<Applied>,
+    /// Each leader's clock as this process last heard it, and when.
+    leaders: BTreeMap<u64, (LeaderClock, Instant)>,
 }
 
 impl Root {
     pub fn off(clock: Clock) -> Root {
         let (keeper, unapplied) = (Timekeeper::new("", 0, clock.now(0), None), Vec::new());
-        Root { clock, keeper, sessions: None, is_paused: false, isolated_until: 0, wake_at: NEVER, unapplied }
+        Root {
+            clock,
+            keeper,
+            sessions: None,
+            is_paused: false,
+            isolated_until: 0,
+            wake_at: NEVER,
+            unapplied,
+            leaders: BTreeMap::new(),
+        }
     }
 
     /// Its machine loses power, and with it the time that it had kept.
@@ -288,6 +301,10 @@ impl ControlRoom {
         for (_, root) in self.roots.iter_mut().enumerate().filter(|(no, root)| *no != leader && root.is_in_touch(at)) {
             root.keeper.follow(root.clock.now(at), told.clone(), Duration::ZERO);
         }
+        let Some(clock) = self.sequencer.as_ref().map(|it| it.clock(self.roots[leader].clock.now(at))) else { return };
+        for root in self.roots.iter_mut().filter(|root| root.is_in_touch(at)) {
+            root.leaders.insert(clock.epoch, (clock, at));
+        }
     }
 
     pub fn lose_leader(&mut self) {
@@ -347,22 +364,34 @@ impl ControlRoom {
     }
 
     #[cfg(test)]
-    pub fn leader_clock(&mut self, at: Instant) -> tiertrack_root::LeaderClock {
+    pub fn leader_clock(&mut self, at: Instant) -> LeaderClock {
         let now = self.roots[self.leader.expect("there is a leader")].now(at);
         self.sequencer.as_ref().expect("a leader has one").clock(now)
     }
 
+    /// Upper bounds on the clocks of the leaders that the answering root has known.
+    fn leader_clocks(&mut self, at: Instant) -> Vec<LeaderClock> {
+        let now = self.answering_root().now(at);
+        let present = self.sequencer.as_ref().map(|leader| leader.clock(now));
+        let earlier =
+            self.answering_root().leaders.values().filter(|it| present.is_none_or(|own| own.epoch != it.0.epoch));
+        let counted_on = |&(clock, heard_at): &(LeaderClock, Instant)| {
+            let elapsed = Duration::from_millis(at - heard_at + 1);
+            LeaderClock { mono: clock.mono + elapsed + elapsed / DRIFT, ..clock }
+        };
+        earlier.map(counted_on).chain(present).collect()
+    }
+
     pub fn can_judge(&mut self, at: Instant) -> bool {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
-        let (now, time) = (root.now(at), root.time(at));
-        root.keeper.check().is_ok()
-            && self.sequencer.as_ref().is_some_and(|leader| self.state.can_judge(time, &[leader.clock(now)]))
+        let (time, has_time) = (root.time(at), root.keeper.check().is_ok());
+        let clocks = self.leader_clocks(at);
+        has_time && self.state.can_judge(time, &clocks)
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
-        let (now, time) = (self.answering_root().now(at), self.time(at));
-        let clock = self.sequencer.as_ref().map(|leader| leader.clock(now)).unwrap_or_default();
-        Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &[clock])?.answers())
+        let (clocks, time) = (self.leader_clocks(at), self.time(at));
+        Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &clocks)?.answers())
     }
 }

@@ -15,21 +15,6 @@ pub struct ExpectedFailure {
 
 pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
-        seed: 1098,
-        kind: "a depot is stale too soon",
-        issue: "known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment",
-    },
-    ExpectedFailure {
-        seed: 1785,
-        kind: "an excursion is missing",
-        issue: "known_issue_a_seed_misses_an_excursion_while_its_depot_looks_back",
-    },
-    ExpectedFailure {
-        seed: 1728,
-        kind: "an excursion is listed that did not happen",
-        issue: "known_issue_a_new_rule_lists_an_excursion_that_did_not_happen",
-    },
-    ExpectedFailure {
         seed: 1048,
         kind: "the archive has a reading under the wrong log time or fleet",
         issue: "known_issue_an_archived_reading_has_no_fleet",

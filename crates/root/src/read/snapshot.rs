@@ -202,7 +202,7 @@ impl State {
         !self.depots.iter().filter(|depot| !depot.released).any(|depot| {
             let cursor = depot.reported.cursor;
             // Coverage by a clock that was ahead looks recent long after the depot has gone.
-            let is_long_gone = depot.liveness.is_older(self.now, cursor.freshness.fresh_for() + TICK);
+            let is_long_gone = depot.liveness.has_lapsed(self.now, cursor.freshness.fresh_for() + TICK);
             !is_long_gone
                 && cursor.covered_to().is_some_and(|covered| {
                     (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))

@@ -15,6 +15,9 @@ pub(crate) struct Liveness {
     /// That was too long ago when its hub last reported.
     is_overdue: bool,
     confirmed: Option<LeaderClock>,
+    /// The same moment on the state's clock.
+    #[serde(default)]
+    confirmed_at: Mono,
 }
 
 impl Liveness {
@@ -31,6 +34,11 @@ impl Liveness {
         self.confirmed
     }
 
+    /// Whether its last confirmation is older than this, even to a root that never knew that leader's clock.
+    pub fn has_lapsed(&self, now: Mono, age: Duration) -> bool {
+        now - self.confirmed_at > age
+    }
+
     /// A report says that it confirmed in `age` ago.
     pub(super) fn hear(&mut self, now: Mono, age: Duration, overdue_after: Duration) {
         self.heard_at = self.heard_at.max(now - age);
@@ -38,7 +46,8 @@ impl Liveness {
     }
 
     /// It confirmed in no more than `age` before the leader's clock read `clock`.
-    pub(super) fn confirm(&mut self, clock: LeaderClock, age: Duration) {
+    pub(super) fn confirm(&mut self, now: Mono, clock: LeaderClock, age: Duration) {
+        self.confirmed_at = self.confirmed_at.max(now - age);
         let earlier = self.confirmed.filter(|it| it.epoch == clock.epoch).map_or(Mono::LONG_AGO, |it| it.mono);
         self.confirmed = Some(LeaderClock { mono: (clock.mono - age).max(earlier), ..clock });
     }

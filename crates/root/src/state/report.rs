@@ -82,14 +82,10 @@ impl State {
             depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
             if member.age < u8::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
+                depot.liveness.confirm(self.now, clock, age);
             }
             if has_moved {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);
-            }
-            // A hub that has yet to hear from a depot must not wipe out what an earlier leader knew of it. But new coverage
-            // must come with this leader's clock, or a depot could keep a restarted root from ever judging it.
-            if member.age < u8::MAX || has_moved {
-                depot.liveness.confirm(clock, age);
             }
         }
         self.cohort(id).grants.honour(report.grant);

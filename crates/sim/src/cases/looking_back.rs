@@ -7,8 +7,8 @@ use tiertrack_query::{Log, Profile};
 
 use super::HOME;
 use super::fixtures::{
-    COLD, WARM, count, delete_rule, demand_promises, excursion_starts, have_excursion, hushed, plan, play, put_query, put_rule, read,
-    source,
+    COLD, WARM, count, delete_rule, demand_promises, excursion_starts, have_excursion, hushed, plan, play, put_query,
+    put_rule, read, source,
 };
 use crate::action::Action;
 use crate::clock::EPOCH;

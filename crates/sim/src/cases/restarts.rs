@@ -121,7 +121,6 @@ fn a_depot_that_restarts_as_a_rule_ends_is_not_stale() {
 }
 
 #[test]
-#[should_panic(expected = "a depot is stale too soon")]
-fn known_issue_a_depot_that_restarts_during_an_election_is_stale_for_a_moment() {
+fn a_depot_that_restarts_during_an_election_is_not_stale() {
     restart_a_depot_as_a_rule_ends(true);
 }
