@@ -84,7 +84,9 @@ fn an_operator_lists_accepts_and_discards_them_on_the_audit_log() {
 fn a_depot_that_is_cut_off_is_said_to_be_so() {
     let mut network = with_a_pending_dump(3);
     network.kill("d1");
-    network.await_source("d1", "is stale", |source| source["stale"] == true);
-    let message = String::from_utf8(network.cli("r1", &["pending", "list", "d1"]).stderr).unwrap();
-    assert!(message.contains("d1 is stale") && !message.contains("traffic limit"), "{message}");
+    let message = crate::common::eventually("it has been silent for long enough", || {
+        let message = String::from_utf8(network.cli("r1", &["pending", "list", "d1"]).stderr).unwrap();
+        message.contains("d1 is stale").then_some(message)
+    });
+    assert!(!message.contains("traffic limit"), "{message}");
 }
