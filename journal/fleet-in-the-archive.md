@@ -26,3 +26,17 @@ A column that is added later describes earlier readings too, since adding one re
 
 Dividing at the time of the change left readings outside their section, whenever a depot heard late or a logger uploaded afterwards. So the first reading under the new labels divides it. Only within a gap does the change's own time,
 so that each owner is shown their part of a silence.
+
+## After a break
+
+A break gave the depot only the fleet at its cursor, from then on. A hub that had not archived the log's earlier part could not tell which fleet that was under, and stored the *whole* piece with none, later readings
+included. Seeds 1048, 1179 and 1218 showed those later ones. The earlier ones were excused by the judge, even in a fleet that had never changed.
+
+| Option | Against |
+|---|---|
+| Take the fleet at the break for all before it | A guess, and wrong across an edit |
+| The version in every batch | Exact, but it changes the log, the link, the store and the archive for a case that needs a hole |
+| The version at `archived_to` in the cursor, and a bracket | It says nothing of an older hole that is filled later |
+| **Since when the cursor's fleet has held, in the cursor** | One bit at each edit. A break keeps it, with whatever its own disk still knows |
+
+What is left is a reading from before an edit, archived only after a break, by a hub that has no unbroken log back to a record of its fleet. Its piece is now cut there, so that it takes no other reading with it.

@@ -17,6 +17,21 @@ The wait ends when the hub's own disk has answered and a watcher has the records
 depots at once. They were moved back and forth, each adoption was refused because a held report had moved the cursor, and they went stale: seeds 47 and 138 of the first 1,000. A slow disk would have done the same on
 real cellular links. So the wait now also ends with the gathering, though it always gives a disk 50 ms. `waiting_for_disks_makes_no_far_depot_miss_its_beat` shows it.
 
+## When the second disk is slow
+
+At first `copied_to` moved once *any* disk had the records, and the wait only made a second copy likely. A watcher that took over 250 ms was in reach, and yet `copied_to` passed with one copy.
+No judge counted copies except at rest. Three demands meet here: a second copy whenever one can be reached, `copied_to` equal to `covered_to`, and no stale depot with a path.
+
+| Give up | For | Against |
+|---|---|---|
+| The second copy, as before | Nothing trails | The number then says something false, and someone may wipe a disk on its word |
+| Freshness: hold the report until both have it | Both of the copy's demands hold | Answers would depend on a disk. It is what moved depots back and forth, above |
+| **Equality** | Late, and never wrong. A watcher with unanswered pushes is a backlog of a kind | `copied_to` trails by a beat or two |
+
+To make that rare, a report now waits to the end of the gathering and not 250 ms, which covers a lost wired packet. "In reach" is a fact that the hub has: it has heard the watcher within 0.9 s, and has been
+owed no answer for 5 s. For that a watcher now asks for its echo even while it is being pushed to. Two more ways to one copy went too. A survey that found records in the hub's own store took them as copied, and a
+watcher with 4 MB unanswered was passed over. The first still holds for a depot's first two days, which would otherwise start again with each session.
+
 ## Who keeps account
 
 Nobody but the store. A depot that remembered what it had sent would be wrong after a hub's lost disk, and so would a hub that remembered what its watcher had.
@@ -41,6 +56,9 @@ Its judge reads each depot's own disk whenever that reports, and notes each writ
 | I took a depot's home from its hello, which is not repeated when the fleet gives it another | It comes from the root's word |
 | A write failed on the hub's own disk, and waited for a watcher that was cut off. `copied_to` stood still for as long as that link stayed open. 2 of the second 1,000 seeds | After 5 s the records are asked for again |
 | A watcher asked while the hub's store could not be read, or before the hub had those records from a hub that it watches. It took "none" for final. 2 more | The hub tells it the mark again |
+| A read that failed once was a lack, which a watcher took for final. Seed 102591 | It is a failure, and is asked for again |
+| A hub that became the home of its guest was never told, and kept only the end of its log. Seed 101379 | The root tells it |
+| A depot fetched a gap, had no room to write it, and took it for a hole. Its next welcome then broke. Seed 100936 | It waits for room |
 | A reset moves the cursor on by 1 ms with no report, which left `copied_to` behind | It moves with it |
 | A watcher that started a moment before its hub was refused, and dialled again after 2.5 s. Until then `copied_to` went on with one copy. Not the judge but a system test found it, on a busy machine | A hub that is not listening is dialled every 100 ms, which costs a SYN. One that answers and then closes is still left for 2.5 s |
 

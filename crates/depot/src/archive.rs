@@ -7,10 +7,13 @@ use tiertrack_protocol::archival::{Archived, Legend, SensorKeys};
 use tiertrack_protocol::message::{DepotToHub, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Archival, Conn, Cursor};
-use tiertrack_query::{Log, Millis, SensorNo, Time};
+use tiertrack_query::{Log, Millis, SensorNo, Time, Version};
 use tiertrack_series::{Fleets, Ranges};
 
 use super::Depot;
+
+/// Changes of fleet that a break remembers. Only those that have yet to be archived matter.
+const MOST_BEFORE_BREAK: usize = 64;
 
 /// The depot is retired, and the hub on this link will take its log up to the root's last cursor.
 struct Drain {
@@ -39,9 +42,10 @@ impl Archiver {
         self.drain = Some(Drain { conn, cursor, keys });
     }
 
-    /// What a new `cursor` should say. Its own `archival` is still that of the one before.
-    pub fn archival(&self, cursor: Cursor) -> Archival {
-        let mut archival = Archival { is_on: self.every.is_some(), ..cursor.archival };
+    /// What a new `cursor` should say.
+    pub fn archival(&self, old: Cursor, cursor: Cursor) -> Archival {
+        let fleet_since = if cursor.fleet == old.fleet { old.archival.fleet_since } else { Some(cursor.time) };
+        let mut archival = Archival { is_on: self.every.is_some(), fleet_since, ..old.archival };
         if let Some((told, every)) = self.told.zip(self.every) {
             // The root can guess a round time, so that costs next to nothing.
             archival.hear(Archived { to: told.to.min(cursor.time).div_euclid(every) * every, ..told }, cursor.time);
@@ -78,6 +82,18 @@ impl<L: Log> Depot<L> {
         let (mut fleets, present) = (Fleets::of(&self.facts()), Fleets(vec![(0, self.numbering.layout.fleet)]));
         fleets.extend(self.log.last_time().unwrap_or(-1), &present);
         fleets
+    }
+
+    /// What is known of the fleets up to a break at `cursor`, given that this log is the covered one up to the time `shared`.
+    pub(super) fn fleets_before_break(&self, cursor: Cursor, shared: Time) -> Vec<(Time, Version)> {
+        let Fleets(mut own) = Fleets::of(&self.facts());
+        own.retain(|it| it.0 <= shared);
+        own.drain(..own.len().saturating_sub(MOST_BEFORE_BREAK));
+        // Versions only rise, so nothing has changed since.
+        if own.last().is_some_and(|last| last.1 == cursor.fleet) {
+            return own;
+        }
+        vec![(cursor.archival.fleet_since.unwrap_or(0), cursor.fleet)]
     }
 
     /// The link of the hub that archives it. Its log fits the cursor there.

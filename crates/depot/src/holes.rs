@@ -6,14 +6,14 @@
 //! The hole is crude on purpose. Any reading that it may hold is pending, and if the values at the root's cursor need it, counting
 //! starts afresh at a **break**. Nothing guesses what it held.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::ControlFlow;
 
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::HOLE_AFTER;
 use tiertrack_protocol::{Cursor, Now};
-use tiertrack_query::{Base, Batch, Gap, Log, Mark, Millis, Record, Time};
+use tiertrack_query::{Base, Batch, Facts, Gap, Log, Mark, Millis, Record, Time};
 
 use super::fetch::{FetchId, Want};
 use super::offering::without_resolved;
@@ -25,6 +25,8 @@ use super::{Depot, IntakeError};
 const REFILLED: Millis = 7 * 86_400_000;
 /// In case a copy has come back with no word of it. A try costs the link about 2 KB.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(300);
+/// What the disk did not take is fetched again once it has room, but no sooner than this.
+const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// How long one old reading may hold up the live ones in its batch. It outlasts a fetch that finds nothing.
 const LONGEST_REFUSAL: Duration = HOLE_AFTER.plus(Duration::from_secs(3));
 
@@ -34,6 +36,8 @@ pub(super) struct Holes {
     fetching: BTreeMap<Mark, FetchId>,
     /// Those that nobody has supplied, each with the time from which it may be tried again.
     unsupplied: BTreeMap<Mark, Mono>,
+    /// Those of them that were supplied, and that the disk did not take. They are no reason for a break.
+    unwritten: BTreeSet<Mark>,
     /// When intake was first refused for the fetches that are running.
     refusing_since: Option<Mono>,
     /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
@@ -61,6 +65,11 @@ impl Holes {
 
     pub fn add(&mut self, mono: Mono, end: Mark) {
         self.unsupplied.insert(end, mono + TRY_AGAIN_AFTER);
+        self.unwritten.remove(&end);
+    }
+
+    pub fn is_unwritten(&self, end: Mark) -> bool {
+        self.unwritten.contains(&end)
     }
 }
 
@@ -99,6 +108,11 @@ impl<L: Log> Depot<L> {
             let due = self.holes.unsupplied.values_mut().filter(|at| has_news || **at <= now.mono);
             due.for_each(|at| *at = Mono::LONG_AGO);
         }
+        let Holes { unwritten, unsupplied, .. } = &mut self.holes;
+        for end in unwritten.iter().filter(|_| !self.log.is_short_of_room()) {
+            let again_at = unsupplied.get_mut(end).filter(|at| **at <= now.mono + TRY_AGAIN_AFTER - WRITE_AGAIN_AFTER);
+            again_at.into_iter().for_each(|at| *at = Mono::LONG_AGO);
+        }
         for (end, fetch) in self.holes.fetching.clone() {
             let Some(fetched) = self.fetcher.take(fetch) else { continue };
             self.holes.fetching.remove(&end);
@@ -115,6 +129,9 @@ impl<L: Log> Depot<L> {
                 Err(error) => {
                     self.note_if_full(&error);
                     self.note_failure(&error, "cannot put back a part of the log");
+                    self.holes.add(now.mono, end);
+                    self.holes.unwritten.insert(end);
+                    continue;
                 }
             }
             self.holes.add(now.mono, end);
@@ -124,6 +141,7 @@ impl<L: Log> Depot<L> {
         self.holes.fetching.extract_if(.., |end, _| !is_gap(end)).for_each(|(_, fetch)| self.fetcher.cancel(fetch));
         if self.session.as_ref().is_some_and(|session| session.is_current()) {
             self.holes.unsupplied.retain(|end, _| is_gap(end));
+            self.holes.unwritten.retain(is_gap);
             let since = self.refilled_since(now);
             let next = gaps.iter().rfind(|gap| gap.to >= since && !self.holes.has(gap.end));
             if let Some(&gap) = next.filter(|_| self.holes.fetching.is_empty() && !self.log.is_short_of_room()) {
@@ -167,7 +185,8 @@ impl<L: Log> Depot<L> {
         let shared = shared - i64::from(lacks_some && !self.log.gaps().iter().any(|gap| gap.holds(time)));
         let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
-        records.push(Record::Inherited(self.facts_at_break(cursor).into()));
+        let earlier_fleets = self.fleets_before_break(cursor, shared);
+        records.push(Record::Inherited(Facts { earlier_fleets, ..self.facts_at_break(cursor) }.into()));
         // A break forgets what was pending. That in the part which is left behind is offered anyway.
         let mut batches = Vec::new();
         for (from, to) in self.log.tip_at(shared).map(|tip| tip.facts.pending.to_read()).unwrap_or_default() {

@@ -59,7 +59,7 @@ impl<L: Log> Depot<L> {
             Fit::Hole => {}
             Fit::Fits => match self.open_session(now, held) {
                 Err(error) if is_gone(&error) => {
-                    if gap_in(&error, &self.log).is_some_and(|gap| self.fetch_gap(gap)) {
+                    if gap_in(&error, &self.log).is_some_and(|gap| self.may_get_back(gap)) {
                         return Ok(false);
                     }
                 }
@@ -84,7 +84,7 @@ impl<L: Log> Depot<L> {
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
         // Copies are made in order, so only the first gap is waited for. Whatever is held past a hole comes back as a stray.
         let ahead = self.log.gaps().into_iter().find(|gap| gap.to > cursor.time && !is_inside(gap));
-        if ahead.is_some_and(|gap| self.fetch_gap(gap)) {
+        if ahead.is_some_and(|gap| self.may_get_back(gap)) {
             return Ok(Fit::NotYet);
         }
         let has_place = self.has_place(cursor)?;
@@ -123,6 +123,11 @@ impl<L: Log> Depot<L> {
         };
         self.rebase(switch, cursor)?;
         Ok(Fit::NotYet)
+    }
+
+    /// Has it fetched if need be. A full disk is waited out, since a break or a loss cannot be undone.
+    fn may_get_back(&mut self, gap: Gap) -> bool {
+        self.fetch_gap(gap) || self.holes.is_unwritten(gap.end)
     }
 
     /// Whether the cursor is known to be a place in this log.

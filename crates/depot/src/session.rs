@@ -370,7 +370,7 @@ impl Session {
             freshness: freshness(&self.numbering, &self.evaluator, fleet),
             ..old
         };
-        self.cursor.archival = archiver.archival(self.cursor);
+        self.cursor.archival = archiver.archival(old, self.cursor);
 
         let excursions = self.events(log, (old, facts), look_back, [events, step.excursions].concat())?;
         let layout = &self.numbering.layout;

@@ -16,6 +16,7 @@ mod enrolment;
 mod fetch;
 mod history;
 mod inquiries;
+mod neighbours;
 mod relay;
 mod revisions;
 mod uplink;
@@ -45,12 +46,12 @@ use self::fetch::Fetching;
 pub use self::fetch::{LookedUp, Rebuild, WalkId};
 use self::history::KeptHistory;
 use self::inquiries::PendingInquiry;
+pub use self::neighbours::{to_watch, watchers_of};
 use self::relay::Relay;
 pub use self::uplink::Minute;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
 use self::watch::Watch;
-pub use self::watch::to_watch;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};
@@ -206,6 +207,12 @@ impl Hub {
     /// Takes on an earlier run's [`Hub::revoked`].
     pub fn with_revoked(self, revoked: BTreeSet<u64>) -> Hub {
         Hub { revoked, ..self }
+    }
+
+    /// Lets these hubs keep a copy of its depots' records, as those may that it watches itself. Any other gets only an echo.
+    pub fn with_watchers(mut self, names: impl IntoIterator<Item = String>) -> Hub {
+        self.watch.trust(names);
+        self
     }
 
     /// For a hub that has no record of its last run, and so may be in a crash loop. In a fleet of three or more, the others' shares

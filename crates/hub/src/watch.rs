@@ -4,8 +4,8 @@
 //! several times a second, which the other hub echoes. When the echoes stop it tells the root, once. That is only a hint:
 //! the root then probes the hub itself, and decides.
 //!
-//! The same link carries the [copy](crate::copy) of the watched hub's depots' records. Each message, either way, is postcard in
-//! a frame that has no zero in it but its last byte. The byte that is echoed is an empty frame.
+//! The same link carries the [copy](crate::copy) of the watched hub's depots' records, if its operator has named the watcher.
+//! Each message, either way, is postcard in a frame that has no zero in it but its last byte. The byte that is echoed is an empty frame.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,13 +95,8 @@ impl Partial {
 struct Watcher {
     /// Of its certificate.
     serial: u64,
+    heard_at: Mono,
     partial: Partial,
-}
-
-/// The hubs that this one of `count` should watch: the one before it, to whose depots it is the first fallback, and one far
-/// from it in the list, in case neighbours fail together.
-pub fn to_watch(hub: usize, count: usize) -> impl Iterator<Item = usize> {
-    BTreeSet::from([count - 1, count / 2]).into_iter().filter(|&step| step > 0).map(move |step| (hub + step) % count)
 }
 
 struct Target {
@@ -129,6 +124,8 @@ enum State {
 
 pub(super) struct Watch {
     targets: Vec<Target>,
+    /// The hubs that may read what this one keeps.
+    trusted: BTreeSet<String>,
     watchers: BTreeMap<Conn, Watcher>,
     heard: Vec<Heard>,
     due_at: Mono,
@@ -144,7 +141,12 @@ impl Watch {
             partial: Partial::default(),
         };
         let (watchers, heard) = Default::default();
-        Watch { targets: routes.into_iter().map(target).collect(), watchers, heard, due_at: clock }
+        let trusted = routes.iter().map(|route| route.name.clone()).collect();
+        Watch { trusted, targets: routes.into_iter().map(target).collect(), watchers, heard, due_at: clock }
+    }
+
+    pub fn trust(&mut self, names: impl IntoIterator<Item = String>) {
+        self.trusted.extend(names);
     }
 
     pub fn targets(&self) -> usize {
@@ -153,6 +155,11 @@ impl Watch {
 
     pub fn has(&self, conn: Conn) -> bool {
         self.watchers.contains_key(&conn) || self.targets.iter().any(|target| target.conn == Some(conn))
+    }
+
+    /// When a watcher will be out of reach, unless it is heard again. It would give this hub as long.
+    pub fn silent_at(&self, conn: Conn) -> Mono {
+        self.watchers.get(&conn).map_or(Mono::LONG_AGO, |watcher| watcher.heard_at + WATCH_EVERY + WATCH_SILENCE)
     }
 
     pub fn take_heard(&mut self) -> Vec<Heard> {
@@ -172,8 +179,13 @@ impl Watch {
     pub fn hear(&mut self, clock: Mono, event: &Event, out: &mut Outbox) -> bool {
         let conn = match *event {
             Event::Accepted(conn, ref peer) if peer.is_hub => {
-                self.watchers.insert(conn, Watcher { serial: peer.serial, partial: Partial::default() });
-                self.heard.push(Heard::WatcherCame(conn));
+                self.watchers
+                    .insert(conn, Watcher { serial: peer.serial, heard_at: clock, partial: Partial::default() });
+                if self.trusted.contains(&peer.name) {
+                    self.heard.push(Heard::WatcherCame(conn));
+                } else {
+                    tracing::warn!(hub = peer.name, "this watcher gets no copy, since no --watcher names it");
+                }
                 if self.watchers.len() > MOST_WATCHERS
                     && let Some((oldest, _)) = self.watchers.pop_first()
                 {
@@ -196,7 +208,9 @@ impl Watch {
                 target.state = State::Unheard { until: clock + GIVE_UP };
             }
             (Some(target), Event::Received(_, bytes)) => {
-                (target.state, target.is_on_trial) = (State::Well { ask_at: clock + WATCH_EVERY }, false);
+                // It asks even while it is being sent records, since that is how the other hub knows that it is in reach.
+                let ask_at = if let State::Well { ask_at } = target.state { ask_at } else { clock + WATCH_EVERY };
+                (target.state, target.is_on_trial) = (State::Well { ask_at }, false);
                 self.heard.extend(
                     target.partial.read(conn, bytes, |push| Heard::Push(conn, target.route.name.clone(), push)),
                 );
@@ -207,7 +221,8 @@ impl Watch {
                 (target.conn, target.state) = (None, State::Unheard { until: clock + pause });
             }
             (None, Event::Received(_, bytes)) => {
-                if let Some(Watcher { partial, .. }) = self.watchers.get_mut(&conn) {
+                if let Some(Watcher { partial, heard_at, .. }) = self.watchers.get_mut(&conn) {
+                    *heard_at = clock;
                     self.heard.extend(partial.read(conn, bytes, |ack| Heard::Ack(conn, ack)));
                     out.send(conn, vec![0]);
                 }
@@ -253,5 +268,41 @@ impl Target {
     fn due_at(&self) -> Mono {
         let (State::Unheard { until: at } | State::Well { ask_at: at } | State::Asked { suspect_at: at }) = self.state;
         at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_protocol::{Effect, Now, Peer};
+    use tiertrack_query::Mark;
+    use tiertrack_records::fetch::Ask;
+    use tiertrack_store::{Health, Reply};
+
+    use super::*;
+    use crate::copy::Want;
+    use crate::{Config, Hub};
+
+    /// How many bytes a hub with this name is sent when it asks for a depot's records, and how often the store is read for it.
+    fn given_to(name: &str) -> (usize, usize) {
+        let (now, route) = (Now::from_millis(0, 0), |name: &str| Route { name: name.into(), address: String::new() });
+        let config = Config { roots: vec![route("r1")], watched: vec![route("watched")], run: 1, has_archive: false };
+        let mut hub = Hub::new(config, now).with_watchers(["named".to_owned()]).with_store("own");
+        let (end, depot) = (Mark { count: 1, boot: 1 }, || "d1".to_owned());
+        let tips = (hub.store_requests()[0].0, Reply::Tips(vec![(depot(), end, 1)]));
+        drop(hub.store_replied(now, vec![tips], &Health::default()));
+
+        let ask = Between::Ask { id: 1, depot: depot(), ask: Ask::Ends { archived_after: None } };
+        let asks = [Ack::Want(Want { depot: depot(), end, after: -1, to: 1 }).frame(), ask.frame()].concat();
+        let events =
+            [Event::Accepted(2, Peer { name: name.into(), serial: 1, is_hub: true }), Event::Received(2, &asks)];
+        let actions = events.into_iter().flat_map(|event| hub.step(now, event).actions);
+        let sent = actions.map(|action| if let Effect::Send(2, bytes) = action { bytes.len() } else { 0 }).sum();
+        (sent, hub.store_requests().len())
+    }
+
+    #[test]
+    fn a_hub_that_is_not_meant_to_watch_gets_an_echo_and_no_records() {
+        assert_eq!(given_to("thief"), (1, 0));
+        assert!(matches!(["named", "watched"].map(given_to), [(2.., 2), (2.., 2)]));
     }
 }

@@ -16,7 +16,7 @@ pub type SensorKeys = Option<Vec<Option<SensorNo>>>;
 /// What a hub needs to know to archive a depot's log from its own copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Legend {
-    /// Since the log's last break.
+    /// After a break, nothing is known from before the first of them.
     pub fleets: Fleets,
     /// The log times at which readings may have been destroyed before they counted.
     pub destroyed: Ranges,
@@ -51,10 +51,12 @@ pub struct Archival {
     pub is_on: bool,
     /// The last time that readings were found to be gone before they had been archived.
     pub missed: Option<Unarchived>,
+    /// The time of the first cursor under the present fleet, unless that is the founding's. What is archived after a break still needs its fleet.
+    pub fleet_since: Option<Time>,
 }
 
 impl Archival {
-    pub const NONE: Archival = Archival { to: -1, is_on: false, missed: None };
+    pub const NONE: Archival = Archival { to: -1, is_on: false, missed: None, fleet_since: None };
 
     pub fn archived(self) -> Archived {
         Archived { to: self.to, missed: self.missed.map(|it| (it.from - 1, it.to)) }
@@ -73,6 +75,7 @@ impl Archival {
     /// Whether it can be part of a cursor at `time`.
     pub fn fits(self, time: Time) -> bool {
         let is_past = |it: Unarchived| [it.from, it.to, it.noticed_at].iter().all(|at| (0..=time).contains(at));
-        (-1..=time).contains(&self.to) && self.missed.is_none_or(is_past)
+        [self.to, self.fleet_since.unwrap_or(-1)].iter().all(|at| (-1..=time).contains(at))
+            && self.missed.is_none_or(is_past)
     }
 }

@@ -28,6 +28,9 @@ pub struct Facts {
     pub numbers: LogNumbers,
     /// Each with the log time from which it was in force, oldest first.
     pub heard: Vec<(Time, Heard)>,
+    /// The same for the fleets from before a break, as far back as they are known. Only the archive needs them.
+    #[serde(default)]
+    pub earlier_fleets: Vec<(Time, Version)>,
     /// The sensors that have a period now, in order.
     pub periods: Vec<SensorRun>,
     /// Each log time from which some sensors had gained or lost one, oldest first.
@@ -75,8 +78,9 @@ impl Facts {
                 self.periods = runs_of(sensors_in(&self.periods).symmetric_difference(&sensors_in(runs)).copied());
             }
             Record::Inherited(facts) => {
-                let Facts { roots, heard, periods, period_changes, numbers, .. } = Facts::clone(facts);
-                *self = Facts { roots, heard, periods, period_changes, numbers, ..std::mem::take(self) };
+                let Facts { roots, heard, earlier_fleets, periods, period_changes, numbers, .. } = Facts::clone(facts);
+                *self =
+                    Facts { roots, heard, earlier_fleets, periods, period_changes, numbers, ..std::mem::take(self) };
             }
             &Record::NewRoots { id, shared } => {
                 self.roots = id;

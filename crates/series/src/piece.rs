@@ -42,7 +42,8 @@ pub struct Fleets(pub Vec<(Time, Version)>);
 
 impl Fleets {
     pub fn of(facts: &Facts) -> Fleets {
-        let mut fleets = Vec::from_iter(facts.heard.iter().map(|(time, heard)| (*time, heard.fleet)));
+        let mut fleets = facts.earlier_fleets.clone();
+        fleets.extend(facts.heard.iter().map(|(time, heard)| (*time, heard.fleet)));
         fleets.dedup_by_key(|it| it.1);
         Fleets(fleets)
     }

@@ -74,6 +74,8 @@ pub struct Store {
     pub excused: u64,
     /// Records that a hub had to ask their depot for.
     pub supplied: u64,
+    /// Readings that were stored with no version of the fleet.
+    pub without_fleet: u64,
     /// The depot, sensor and time of each reading that was stored, in a world with a checker of its own.
     pub named: HashSet<(usize, String, Time)>,
 }
@@ -120,6 +122,7 @@ impl Store {
             found: 0,
             excused: 0,
             supplied: 0,
+            without_fleet: 0,
             named,
         }
     }
@@ -215,6 +218,7 @@ impl World {
             }
             return Ok(());
         }
+        let has_changed_fleet = self.cursor_of(number).is_some_and(|cursor| cursor.fleet > 0);
         let shelf = self.store.shelves.get_mut(number).context("the archive has a depot that was never shown")?;
         let is_judged = self.forger.is_none();
         for (batch, reading) in batches.iter().flat_map(|batch| readings_in(batch).map(move |it| (batch, it))) {
@@ -229,9 +233,10 @@ impl World {
             );
             // Restored roots give the versions of the fleet other meanings.
             let fleet = piece.fleets.at(batch.logged_at);
-            // The record that tells may be in a hole.
-            let is_unknown =
-                fleet.is_none() && self.oracle.truths[number].breaks.iter().any(|it| batch.logged_at <= it.0);
+            // The record of a change may be in a hole.
+            let is_unknown = fleet.is_none()
+                && has_changed_fleet
+                && self.oracle.truths[number].breaks.iter().any(|it| batch.logged_at <= it.0);
             let is_its = |it: &(Time, Version)| {
                 it.0 == batch.logged_at && (shelf.was_restored || Some(it.1) == fleet || is_unknown)
             };
@@ -241,6 +246,7 @@ impl World {
                 batch.logged_at
             );
             shelf.stored.insert(reading);
+            self.store.without_fleet += u64::from(fleet.is_none());
         }
         if let Some((parent, end)) = piece.marks.filter(|_| is_judged) {
             let lines = Vec::from_iter(lines_from(parent, batches));

@@ -15,31 +15,6 @@ pub struct ExpectedFailure {
 
 pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
-        seed: 1048,
-        kind: "the archive has a reading under the wrong log time or fleet",
-        issue: "known_issue_an_archived_reading_has_no_fleet",
-    },
-    ExpectedFailure {
-        seed: 1048,
-        kind: "the archive has a reading under the wrong log time or fleet",
-        issue: "known_issue_an_archived_reading_has_no_fleet",
-    },
-    ExpectedFailure {
-        seed: 1179,
-        kind: "the archive has a reading under the wrong log time or fleet",
-        issue: "known_issue_an_archived_reading_has_no_fleet",
-    },
-    ExpectedFailure {
-        seed: 1218,
-        kind: "the archive has a reading under the wrong log time or fleet",
-        issue: "known_issue_an_archived_reading_has_no_fleet",
-    },
-    ExpectedFailure {
-        seed: 981,
-        kind: "a hole is shown for log that is in reach",
-        issue: "known_issue_a_hole_is_shown_for_log_that_is_in_reach",
-    },
-    ExpectedFailure {
         seed: 767,
         kind: "a depot with a path is stale",
         issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use tiertrack_protocol::Cursor;
 use tiertrack_query::{Log, Mark, Millis, Time};
 
 use super::clock::{Instant, NEVER};
@@ -23,6 +24,8 @@ const CLOSED_WITHIN: Millis = 120_000;
 pub struct Reach {
     /// By node and hub, until when either was last away or their link had trouble.
     hidden_until: BTreeMap<(Node, usize), Instant>,
+    /// By depot, when it last reported a hole that nobody in reach could have filled.
+    true_hole_at: BTreeMap<usize, Instant>,
 }
 
 impl World {
@@ -120,6 +123,16 @@ impl World {
         Ok(())
     }
 
+    /// Call when a process reports.
+    pub fn note_hole(&mut self, node: Node, cursor: Cursor) -> Result<()> {
+        if let Some(hole) = cursor.hole.filter(|_| self.is_judged())
+            && self.may_have_a_hole(node, hole, 0)?
+        {
+            self.reach.true_hole_at.extend(node.depot().map(|depot| (depot, self.now)));
+        }
+        Ok(())
+    }
+
     /// Call with each snapshot.
     pub fn check_holes(&mut self) -> Result<()> {
         for depot in 0..self.control.state.catalog().depots.len() {
@@ -138,7 +151,11 @@ impl World {
                 nodes().try_fold(false, |may, it| anyhow::Ok(may || self.may_have_a_hole(it, times, within)?))
             };
             if let Some(hole) = cursor.hole.filter(|_| self.shown.1.fresh >> depot & 1 == 1) {
-                ensure!(may(hole, CLOSED_WITHIN)?, "a hole is shown for log that is in reach: d{depot} {hole:?}");
+                let was_true = self.reach.true_hole_at.get(&depot).is_some_and(|at| self.now - at < CLOSED_WITHIN);
+                ensure!(
+                    was_true || may(hole, CLOSED_WITHIN)?,
+                    "a hole is shown for log that is in reach: d{depot} {hole:?}"
+                );
             }
             if cursor.is_at_break() {
                 let is_excused = self.sites[depot].may_break || may((0, Time::MAX), IN_REACH_AFTER)?;

@@ -3,9 +3,10 @@
 //! What a log held is read from the depot's own disk whenever it reports. What a hub's disk should hold is what it was seen to
 //! take, less what the plan has destroyed since. So neither rests on the word of a hub or a root.
 //!
-//! - Every batch that is covered up to `copied_to` has been on a hub's disk, unless it had left its depot's.
+//! - Every batch that is covered up to `copied_to` has been on a hub's disk, unless it had left its depot's. When all is well it is on two.
 //! - A hub's disk gives back all that it took, after the worst power cut, and gives nothing but the covered log.
-//! - `copied_to` is `covered_to` when all is well. At rest, a depot's home and a hub that watches that have all of its log.
+//! - `copied_to` is `covered_to` when all is well, or close behind if hubs are far apart.
+//! - At rest, a depot's home and a hub that watches that have all of its log.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
@@ -18,7 +19,7 @@ use tiertrack_series::Ranges;
 use tiertrack_store::{Query, Store, Write};
 
 use super::clock::Instant;
-use super::net::Host;
+use super::net::{Host, Weather};
 use super::oracle::Demands;
 use super::roster::Node;
 use super::world::World;
@@ -28,6 +29,9 @@ const CAUGHT_UP_WITHIN: Millis = 40_000;
 
 /// A step of coverage that is this long, or has more readings than the slowest link carries in a second, is a backlog.
 const BACKLOG: (Millis, u64) = (10_000, 125);
+
+/// Hubs that are no further apart than this, one way, and that lose no packets, always answer in time for a report.
+const WIRED: Millis = 20;
 
 /// A record, by its boot and count.
 pub type Line = ((u64, u64), Time, Result<Reading, Record>);
@@ -57,6 +61,8 @@ pub struct HubCopies {
     taken: BTreeMap<usize, Vec<Taken>>,
     /// By depot and boot, the counts that any hub has ever taken.
     ever_taken: HashMap<(usize, u64), Ranges>,
+    /// The same for each hub.
+    taken_by: HashMap<(usize, u64), BTreeMap<usize, Ranges>>,
     /// Records that were checked to have been copied, that were excused, and that were read back.
     counts: [u64; 3],
 }
@@ -113,8 +119,10 @@ impl HubCopies {
         for stretch in write.stretches {
             let (boot, counts) = (stretch.boot(), (stretch.parent.count, stretch.end().count));
             self.taken.entry(hub).or_default().push((depot, boot, counts, was_confirmed));
-            let ever = self.ever_taken.entry((depot, boot)).or_default();
-            *ever = ever.union(&Ranges::of(counts.0 as i64, counts.1 as i64));
+            let own = self.taken_by.entry((depot, boot)).or_default().entry(hub).or_default();
+            for ever in [self.ever_taken.entry((depot, boot)).or_default(), own] {
+                *ever = ever.union(&Ranges::of(counts.0 as i64, counts.1 as i64));
+            }
         }
     }
 
@@ -206,6 +214,13 @@ impl World {
         let disks_well_at = self.relays.iter().map(|relay| relay.disk.faulty_until).max();
         let is_well =
             self.now.saturating_sub(CAUGHT_UP_WITHIN) > disks_well_at.max(self.faulted_at).unwrap_or(0).max(0);
+        let Weather { latency, loss_percent, .. } = self.plan.weather;
+        // A round trip and two lost packets take 1.5 s. If the depot moves meanwhile, its new hub asks it again and then takes as long.
+        let leeway =
+            if latency <= WIRED && loss_percent == 0 { 0 } else { 2 * (1500 + 2 * self.plan.tuning.beat.as_millis()) };
+        let is_up = |hub: usize| self.net.host(Node::Hub(hub)) == Host::Up && self.oracle.roster.hubs[hub];
+        let is_watched = |hub: usize| is_up(hub) && self.relays.iter().any(|relay| relay.watched.contains(&hub));
+        let has_watchers = loss_percent == 0 && self.net.troubles.is_empty() && (0..self.relays.len()).all(is_watched);
         for source in answers.sources.iter().filter(|_| self.judges_copies()).collect::<Vec<_>>() {
             let (depot, copied_to): (usize, _) = (source.depot[1..].parse()?, source.copied_to);
             let reported = self.hub_copies.depots.entry(depot).or_default();
@@ -219,13 +234,30 @@ impl World {
             let is_current =
                 is_well && self.now > reported.backlog_at + CAUGHT_UP_WITHIN && demands.fresh >> depot & 1 == 1;
             ensure!(copied_to <= source.covered_to, "copied_to has passed covered_to: {source:?}");
-            ensure!(!is_current || copied_to == source.covered_to, "copied_to is behind: {source:?}");
+            ensure!(
+                !is_current || copied_to >= source.covered_to.map(|to| to - leeway),
+                "copied_to is behind: {source:?}"
+            );
             let checked_to =
                 std::mem::replace(&mut self.hub_copies.depots.entry(depot).or_default().copied_to, copied_to);
             ensure!(copied_to >= checked_to, "copied_to moved backward: from {checked_to:?}, {source:?}");
             if copied_to > checked_to {
                 self.check_copied(depot, checked_to.unwrap_or(-1), copied_to.unwrap_or(-1))?;
             }
+            if let Some((after, to)) = checked_to.zip(copied_to).filter(|_| is_current && has_watchers) {
+                self.check_copied_twice(depot, after, to)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_copied_twice(&self, depot: usize, after: Time, to: Time) -> Result<()> {
+        let Some(mark) = self.cursor_of(depot).and_then(|cursor| cursor.mark) else { return Ok(()) };
+        let batches = self.hub_copies.depots[&depot].back_from(mark).take_while(|it| it.1.logged_at > after);
+        for (parent, batch) in batches.filter(|it| it.1.logged_at <= to) {
+            let hubs = self.hub_copies.taken_by.get(&(depot, batch.boot)).into_iter().flat_map(BTreeMap::values);
+            let copies = hubs.filter(|taken| counts(*parent, batch).without(taken).is_empty()).count();
+            ensure!(copies >= 2, "a record has no second copy: d{depot} at {}, copied to {to}", batch.logged_at);
         }
         Ok(())
     }

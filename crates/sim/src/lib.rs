@@ -268,14 +268,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"the archive has a reading under the wrong log time or fleet\"]")]
-    fn known_issue_an_archived_reading_has_no_fleet() {
-        assert_passes(1179);
+    fn the_seeds_that_archived_a_reading_with_no_fleet_pass() {
+        [1048, 1179, 1218].into_iter().for_each(assert_passes);
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"a hole is shown for log that is in reach\"]")]
-    fn known_issue_a_hole_is_shown_for_log_that_is_in_reach() {
+    fn the_seed_that_filled_a_hole_while_its_report_was_on_the_way_passes() {
         assert_passes(981);
     }
 

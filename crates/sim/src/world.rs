@@ -236,6 +236,8 @@ impl World {
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let age = |at: Instant| Duration::from_millis(now - at);
                 let process = Hub::new(config, relay.clock.now(now)).with_store(&node.name());
+                // Any hub that a plan may add can come to watch it.
+                let process = process.with_watchers((0..64).map(|other| Node::Hub(other).name()));
                 let process = process.with_history(self.histories.at_hubs.entry(hub).or_default().clone());
                 let process = match relay.dial_debt {
                     Some((debt, at)) => {
@@ -502,6 +504,7 @@ impl World {
 
     fn note_report(&mut self, node: Node, depot: usize, report: &DepotReport) -> Result<()> {
         let (now, cursor) = (self.now, report.cursor);
+        self.note_hole(node, cursor)?;
         let site = if node == Node::Copy(depot) { &self.copies[&depot].site } else { &self.sites[depot] };
         let process = site.process.as_ref().expect("only a running depot reports");
         self.hub_copies.note_report(depot, site.boot, process.log(), cursor.time)?;

@@ -55,10 +55,16 @@ pub struct Lack {
 impl Store {
     /// Whatever cannot be read is lacking.
     pub fn read(&mut self, query: &Query) -> Trace {
-        let mut unreadable = Vec::new();
+        self.read_if_able(query).unwrap_or_else(|partial| partial)
+    }
+
+    /// The same, but it is an error if something is lacking that another try may find.
+    pub(crate) fn read_if_able(&mut self, query: &Query) -> Result<Trace, Trace> {
+        let (mut unreadable, damaged) = (Vec::new(), self.health.damaged);
         loop {
             match self.try_to_read(query, &unreadable) {
-                Ok(trace) => return trace,
+                Ok(trace) if unreadable.len() as u64 > self.health.damaged - damaged => return Err(trace),
+                Ok(trace) => return Ok(trace),
                 Err(place) => unreadable.push(place),
             }
         }

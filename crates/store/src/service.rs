@@ -51,7 +51,9 @@ impl Store {
         for (id, read) in reads {
             let reply = match read {
                 Request::Tips => Reply::Tips(self.tips()),
-                Request::Read(query) if self.is_proven() => Reply::Read(self.read(&query)),
+                Request::Read(query) if self.is_proven() => {
+                    self.read_if_able(&query).map_or(Reply::Failed, Reply::Read)
+                }
                 Request::Fetch { depot, origins, ask } => Reply::Fetched(self.fetch(&depot, &origins, ask)),
                 Request::Read(_) | Request::Write(_) => Reply::Failed,
             };

@@ -1,13 +1,13 @@
-//! What a piece says beside its records. The depot's legend has it, back to its last break. Before that, the records themselves must tell.
+//! What a piece says beside its records. The depot's legend has it, unless a break has taken that. The records themselves must then tell.
 
 use tiertrack_protocol::archival::Legend;
-use tiertrack_query::{Record, Time, Version};
+use tiertrack_query::{Mark, Record, Time, Version};
 use tiertrack_series::{Fleets, MOST_STRETCHES, Piece, Ranges, readings_in};
 
 /// The legend speaks for the log times after `legend_after`. `before` was in force as the piece begins, if that is known. A piece whose
-/// first readings' fleet cannot be known has none.
-pub(super) fn fleets_of(piece: &Piece, legend: &Legend, legend_after: Time, before: Option<Version>) -> Fleets {
-    let heard = others(piece).filter_map(|(time, record)| match record {
+/// first readings' fleet cannot be known has none, so it is cut short where they end.
+pub(super) fn with_fleets(mut piece: Piece, legend: &Legend, legend_after: Time, before: Option<Version>) -> Piece {
+    let heard = others(&piece).filter_map(|(time, record)| match record {
         Record::Heard(heard) if time <= legend_after => Some((time, heard.fleet)),
         _ => None,
     });
@@ -15,13 +15,16 @@ pub(super) fn fleets_of(piece: &Piece, legend: &Legend, legend_after: Time, befo
     let mut fleets = Fleets(start.into_iter().chain(heard).take(MOST_STRETCHES / 2).collect());
     let known_from = fleets.0.first().map_or(legend_after.saturating_add(1), |it| it.0);
     if piece.batches.iter().any(|batch| batch.logged_at < known_from && readings_in(batch).next().is_some()) {
-        return Fleets::default();
+        piece.to = piece.to.min(known_from - 1);
+        piece.batches.retain(|batch| batch.logged_at < known_from);
+        piece.marks = piece.marks.map(|(parent, _)| (parent, piece.batches.iter().fold(parent, Mark::after)));
+        return piece;
     }
     if fleets.0.is_empty() {
-        return legend.fleets.between(piece.after, piece.to);
+        return Piece { fleets: legend.fleets.between(piece.after, piece.to), ..piece };
     }
     fleets.extend(legend_after, &legend.fleets.between(legend_after, Time::MAX));
-    fleets.between(piece.after, piece.to)
+    Piece { fleets: fleets.between(piece.after, piece.to), ..piece }
 }
 
 pub(super) fn destroyed_in(piece: &Piece, legend: &Legend) -> Ranges {

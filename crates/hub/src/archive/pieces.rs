@@ -17,7 +17,7 @@ use tiertrack_series::{MOST_STRETCHES, PIECE_RECORDS, Piece, Upload};
 use tiertrack_store::RequestId;
 
 use super::ArchiveRequest;
-use super::legends::{destroyed_in, fleets_of};
+use super::legends::{destroyed_in, with_fleets};
 use super::progress::{Outcome, Progress, Source, Step};
 use super::sources::COPY_PATIENCE;
 use crate::Hub;
@@ -179,8 +179,9 @@ impl Hub {
         let Some(progress) = pieces.depots.get_mut(name) else { return };
         progress.step = Step::Idle;
         let Some(source @ Source { legend: Some(legend), layout, cursor, .. }) = &progress.source else { return };
-        let fleets = fleets_of(&piece, legend, source.legend_after, progress.fleet_at(piece.after));
-        let piece = Piece { fleets, destroyed: destroyed_in(&piece, legend), ..piece };
+        let before = progress.fleet_at(piece.after);
+        let piece = with_fleets(piece, legend, source.legend_after(), before);
+        let piece = Piece { destroyed: destroyed_in(&piece, legend), ..piece };
         let (outcome, reported) = (Outcome::of(&piece, is_supplied), cursor.time);
         let upload = Upload { depot: name.into(), sensors: names_in_log(layout, &legend.keys), piece };
         pieces.last_number += 1;

@@ -47,8 +47,6 @@ pub(super) struct Source {
     confirmed_at: Mono,
     /// Without it, the copy is of no use.
     pub legend: Option<Legend>,
-    /// It speaks only for later log times than this.
-    pub legend_after: Time,
     pub layout: Arc<Layout>,
     pub is_retired: bool,
 }
@@ -110,16 +108,13 @@ impl Outcome {
 
 impl Source {
     pub fn new(depot: DepotId, cursor: Cursor, confirmed: Time, layout: Arc<Layout>, clock: Mono) -> Source {
-        Source {
-            depot,
-            cursor,
-            confirmed,
-            confirmed_at: clock,
-            legend: None,
-            legend_after: cursor.broke_at.unwrap_or(-1),
-            layout,
-            is_retired: false,
-        }
+        Source { depot, cursor, confirmed, confirmed_at: clock, legend: None, layout, is_retired: false }
+    }
+
+    /// The legend speaks only for later log times than this.
+    pub fn legend_after(&self) -> Time {
+        let first = self.legend.as_ref().and_then(|legend| legend.fleets.0.first());
+        self.cursor.broke_at.map_or(-1, |at| first.map_or(at, |first| at.min(first.0.saturating_sub(1))))
     }
 }
 
@@ -157,7 +152,7 @@ impl Progress {
         }
         let (cursor, earlier) = (source.cursor, self.source.take());
         // The new legend may know nothing from before a break.
-        let reaches = earlier.as_ref().filter(|it| (it.legend_after..=it.confirmed).contains(&self.stored));
+        let reaches = earlier.as_ref().filter(|it| (it.legend_after()..=it.confirmed).contains(&self.stored));
         self.fleet = self.fleet.or(reaches.and_then(|it| it.legend.as_ref()?.fleets.at(self.stored)));
         source.legend = source.legend.or(earlier.filter(|it| it.cursor.time >= cursor.time).and_then(|it| it.legend));
         (self.source, self.conns) = (Some(source), conns);

@@ -4,7 +4,7 @@
 //! report until its records are on disks, and `session` works out `copied_to` and what to ask the depot for. `watchers` passes
 //! records on to the hubs that watch this one, and `watched` is the other end of that. `totals` gets what spares a rebuild most of the log.
 //!
-//! No answer depends on any of it. A disk that fails or hangs delays a report by [`COPY_WAIT`] at most, `copied_to` then trails
+//! No answer depends on any of it. A disk that fails or hangs makes no report miss its beat, `copied_to` then trails
 //! unless a watcher has the records, and the root is told why. Nothing here looks at more depots than the event concerns.
 
 mod health;
@@ -35,8 +35,10 @@ use crate::Hub;
 use crate::fetch::{Holder, SearchId, WalkId};
 use crate::watch::Heard;
 
-/// The longest that a report waits for its records to be on disks. A sync and a wired round trip take under 50 ms.
+/// The longest that a report out of its turn waits for its records to be on disks. A sync and a wired round trip take under 50 ms.
 const COPY_WAIT: Duration = Duration::from_millis(250);
+/// A disk that has owed an answer for this long is not counted on, since one that hangs may never say so.
+const LONGEST_WRITE: Duration = Duration::from_secs(5);
 /// How much of a depot's log its home hub and that hub's watchers ask for, if they lack it. For 40 sensors it is 1.2 MB.
 const SEED: Millis = 2 * 86_400_000;
 /// A store that has this many requests and records waiting has hung, and is given no more. They take about 100 MB.
@@ -211,8 +213,10 @@ impl Hub {
     }
 
     pub(crate) fn keep_refilled(&mut self, id: WalkId, depot: String, stretches: Vec<Stretch>) {
-        let write = Write { depot, origin: None, stretches, totals: None };
+        let write = Write { depot: depot.clone(), origin: None, stretches, totals: None };
         self.copy.request(self.clock, Purpose::KeepRefilled(id), Request::Write(write));
+        // The session that wanted these may end before the refill does.
+        self.have_watchers_check(&depot);
     }
 
     /// Call in each step, before any report is made. Returns when to call again.
@@ -237,7 +241,7 @@ impl Hub {
         }
         while let Some((_, id)) = self.copy.deadlines.first().copied().filter(|deadline| deadline.0 <= self.clock) {
             self.copy.deadlines.pop_first();
-            self.stop_waiting(id);
+            self.review_write(id);
         }
         for purpose in std::mem::take(&mut self.copy.turned_away) {
             self.hear_store(purpose, Reply::Failed);

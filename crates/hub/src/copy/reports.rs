@@ -1,9 +1,10 @@
-//! Holds each report until its records are on this hub's disk and on a watcher's, or for [`COPY_WAIT`].
+//! Holds each report until its records are on two hubs' disks, or on the only one in reach.
 //!
 //! The link's later messages wait behind it, and only then does the rest of the hub hear any of them. So to the protocol the wait
 //! is just a slower link, and it needs no new case. A disk that is late already is not waited for, so waits do not add up.
 //!
-//! A depot whose reports keep missing the gathering of the beat is overdue, and is moved. So the wait also ends with that.
+//! A depot whose reports keep missing the gathering of the beat is overdue, and is moved. So the wait ends with that, or else after [`COPY_WAIT`].
+//! The report then goes on with a `copied_to` that trails.
 
 use std::collections::VecDeque;
 
@@ -15,17 +16,15 @@ use tiertrack_query::{Extract, Stretch, Time};
 use tiertrack_store::{Request, RequestId, Trace, Write};
 
 use super::session::{Fetch, Part, Session};
-use super::{COPY_WAIT, Purpose};
+use super::watchers::Watcher;
+use super::{COPY_WAIT, LONGEST_WRITE, Purpose};
 use crate::Hub;
 
 /// As many messages as a depot may send in a beat.
 const MOST_BEHIND: usize = 500;
 
-/// Even at the end of a gathering, a report waits this long for some disk, or `copied_to` would trail for want of one sync.
+/// Even at the end of a gathering, a report waits this long, or `copied_to` would trail for want of a sync and a wired round trip.
 const LEAST_WAIT: Duration = Duration::from_millis(50);
-
-/// Records that no disk has taken by then are asked for again, since one that hangs may never say so.
-const LONGEST_WRITE: Duration = Duration::from_secs(5);
 
 /// One depot's link.
 #[derive(Default)]
@@ -41,17 +40,13 @@ pub(super) struct Pending {
     conn: Conn,
     session: u32,
     came_at: Mono,
-    /// Until a disk has them, or all have failed.
+    /// Until enough disks have them, or all have failed.
     part: Option<Part>,
     /// Who has yet to answer, with `None` for this hub's own disk, and whether each is worth waiting for.
     awaited: Vec<(Option<Conn>, bool)>,
-    is_at_a_watcher: bool,
-}
-
-impl Pending {
-    fn holds_up_report(&self) -> bool {
-        self.awaited.iter().any(|&(who, is_prompt)| is_prompt && (who.is_none() || !self.is_at_a_watcher))
-    }
+    copies: u8,
+    /// When its report goes on without it.
+    held_until: Mono,
 }
 
 impl Hub {
@@ -119,10 +114,8 @@ impl Hub {
         self.note_tip(conn, report.cursor);
         let part = self.session(conn).and_then(|session| session.advance(report.cursor, records.as_ref()));
         let write = part.zip(records).and_then(|(part, records)| self.keep(conn, part, records.stretches));
-        match write.filter(|id| self.copy.pending[id].holds_up_report()) {
+        match write.filter(|id| self.holds_up_report(&self.copy.pending[id])) {
             Some(id) => {
-                let gathered_at = Some(self.gathered_at()).filter(|&at| at > self.clock).unwrap_or(Mono::NEVER);
-                self.copy.deadlines.insert((gathered_at.min(self.clock + COPY_WAIT), id));
                 self.copy.turns.entry(conn).or_default().held = Some((id, report.into()));
                 Ok(())
             }
@@ -151,10 +144,11 @@ impl Hub {
         let (session, id) = (session.number, self.copy.next_id());
         let mut awaited = self.push_to_watchers(id, &depot, &stretches);
         awaited.push((None, self.copy.is_prompt(clock)));
-        self.copy
-            .pending
-            .insert(id, Pending { conn, session, came_at: clock, part: Some(part), awaited, is_at_a_watcher: false });
-        self.copy.deadlines.insert((clock + LONGEST_WRITE, id));
+        let gathered_at = Some(self.gathered_at()).filter(|&at| at > clock);
+        let held_until = gathered_at.map_or(clock + COPY_WAIT, |at| at.max(clock + LEAST_WAIT));
+        let pending = Pending { conn, session, came_at: clock, part: Some(part), awaited, copies: 0, held_until };
+        self.copy.deadlines.extend(self.next_review(&pending).map(|at| (at, id)));
+        self.copy.pending.insert(id, pending);
         self.copy.request(
             clock,
             Purpose::Keep(id),
@@ -163,44 +157,69 @@ impl Hub {
         Some(id)
     }
 
+    /// When a watcher, or else this hub's own disk, will no longer count as one that can be reached.
+    fn out_of_reach_at(&self, watcher: Option<Conn>) -> Mono {
+        match watcher {
+            Some(conn) => {
+                self.copy.watchers.get(&conn).map_or(Mono::LONG_AGO, Watcher::hung_at).min(self.watch.silent_at(conn))
+            }
+            None => self.copy.waiting_since().unwrap_or(self.clock) + LONGEST_WRITE,
+        }
+    }
+
+    fn holds_up_report(&self, pending: &Pending) -> bool {
+        let is_expected = |&(who, is_prompt): &(_, bool)| is_prompt && self.clock < self.out_of_reach_at(who);
+        pending.part.is_some() && self.clock < pending.held_until && pending.awaited.iter().any(is_expected)
+    }
+
+    fn next_review(&self, pending: &Pending) -> Option<Mono> {
+        let times = pending.awaited.iter().map(|awaited| self.out_of_reach_at(awaited.0));
+        times.chain([pending.held_until, pending.came_at + LONGEST_WRITE]).filter(|&at| at > self.clock).min()
+    }
+
     /// A watcher has answered, or else this hub's own disk.
     pub(super) fn hear_kept(&mut self, id: RequestId, watcher: Option<Conn>, is_kept: bool) {
         let Some(pending) = self.copy.pending.get_mut(&id) else { return };
         pending.awaited.retain(|awaited| awaited.0 != watcher);
-        pending.is_at_a_watcher |= is_kept && watcher.is_some();
-        let (clock, conn, number, is_last) = (self.clock, pending.conn, pending.session, pending.awaited.is_empty());
-        let (part, is_done) = (pending.part.take_if(|_| is_kept || is_last), !pending.holds_up_report());
-        if is_last {
-            self.copy.pending.remove(&id);
-        }
+        pending.copies += u8::from(is_kept);
+        let (clock, conn, number) = (self.clock, pending.conn, pending.session);
         if let Some(session) = self.session(conn).filter(|session| session.number == number) {
-            part.into_iter().for_each(|part| session.end(clock, part, is_kept));
             match (is_kept, watcher) {
                 (true, _) => session.note_kept(watcher.is_none()),
                 (false, None) => session.note_own_failure(clock),
                 (false, Some(_)) => {}
             }
         }
-        if is_done {
+        self.settle(id);
+    }
+
+    /// Call at each of a write's deadlines.
+    pub(super) fn review_write(&mut self, id: RequestId) {
+        self.settle(id);
+        let unsettled = self.copy.pending.get(&id).filter(|pending| pending.part.is_some());
+        let next = unsettled.and_then(|pending| self.next_review(pending));
+        self.copy.deadlines.extend(next.map(|at| (at, id)));
+    }
+
+    /// Tells the session if the outcome is known, and lets the report go if there is nothing more to wait for.
+    fn settle(&mut self, id: RequestId) {
+        let Some(mut pending) = self.copy.pending.remove(&id) else { return };
+        let (clock, conn, number) = (self.clock, pending.conn, pending.session);
+        let may_get_more = pending.awaited.iter().any(|awaited| clock < self.out_of_reach_at(awaited.0));
+        let is_kept = pending.copies > u8::from(may_get_more);
+        let is_overdue = clock >= pending.came_at + LONGEST_WRITE;
+        if let Some(part) = pending.part.take_if(|_| is_kept || is_overdue || pending.awaited.is_empty()) {
+            pending.part = (!is_kept).then(|| part.overdue());
+            self.session(conn).filter(|it| it.number == number).into_iter().for_each(|it| it.end(clock, part, is_kept));
+        }
+        let is_held = self.holds_up_report(&pending);
+        if !pending.awaited.is_empty() {
+            self.copy.pending.insert(id, pending);
+        }
+        if !is_held {
             self.release(conn, id);
         }
         self.ask_if_due(conn);
-    }
-
-    pub(super) fn stop_waiting(&mut self, id: RequestId) {
-        let Some(pending) = self.copy.pending.get_mut(&id) else { return };
-        let (conn, least) = (pending.conn, pending.came_at + LEAST_WAIT);
-        let (clock, number) = (self.clock, pending.session);
-        if let Some(part) = pending.part.filter(|_| clock >= pending.came_at + LONGEST_WRITE) {
-            pending.part = Some(part.overdue());
-            self.session(conn).filter(|it| it.number == number).into_iter().for_each(|it| it.end(clock, part, false));
-            self.release(conn, id);
-        } else if pending.part.is_some() && clock < least {
-            pending.awaited.iter_mut().for_each(|(who, is_prompt)| *is_prompt &= who.is_none());
-            self.copy.deadlines.insert((least, id));
-        } else {
-            self.release(conn, id);
-        }
     }
 
     fn release(&mut self, conn: Conn, id: RequestId) {
@@ -229,7 +248,6 @@ impl Hub {
             session.note_refilled();
             self.survey_if_due(conn);
             let depot = self.links[&conn].name().to_owned();
-            self.have_watchers_check(&depot);
             self.mend_archive(&depot);
         }
     }
@@ -246,8 +264,9 @@ impl Hub {
 
     pub(super) fn hear_survey(&mut self, conn: Conn, number: u32, trace: Option<Trace>) {
         let clock = self.clock;
+        let is_watched = self.copy.watchers.keys().any(|&watcher| clock < self.out_of_reach_at(Some(watcher)));
         if let Some(session) = self.session(conn).filter(|session| session.number == number) {
-            session.take_survey(clock, trace);
+            session.take_survey(clock, trace, is_watched);
             self.ask_if_due(conn);
         }
     }

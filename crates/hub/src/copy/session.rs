@@ -1,8 +1,8 @@
 //! How much of one session's log is on a hub's disk, and what to ask the depot for next.
 //!
 //! In a session the depot's log fits the cursor, so log times name its records. The session begins at a cursor whose `copied_to`
-//! is the word of the hubs before. It moves on over each range of time that a disk has taken whole, or that the store shows it
-//! already holds. What the depot no longer has is passed over, since nothing is left to copy.
+//! is the word of the hubs before. It moves on over each range of time that two disks have taken whole, or the only one in
+//! reach. What the depot no longer has is passed over, since nothing is left to copy.
 
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::Wanted;
@@ -30,7 +30,7 @@ pub(super) struct Session {
     /// A depot's home is to hold the last [`SEED`] of its log, and any hub all that is later than this.
     is_home: bool,
     least_since: Time,
-    /// On no hub's disk, as far as is known. And those of them that are on their way to one.
+    /// On too few disks, as far as is known. And those of them that are on their way to some.
     uncopied: Ranges,
     writing: Ranges,
     /// Not on this hub's disk. Each is asked for once.
@@ -162,7 +162,7 @@ impl Session {
         part
     }
 
-    /// Some hub's disk has it, or every one has failed.
+    /// Enough disks have it, or every one has failed.
     pub fn end(&mut self, clock: Mono, part: Part, is_kept: bool) {
         self.writing = self.writing.without(&part.times());
         if is_kept {
@@ -201,11 +201,13 @@ impl Session {
         Some(Query { most: 0, ..Query::new(depot, end, after, self.time) })
     }
 
-    pub fn take_survey(&mut self, clock: Mono, trace: Option<Trace>) {
+    /// What the store holds may be on no other disk. So if this hub `is_watched` that is asked for again, unless it is the first two days.
+    pub fn take_survey(&mut self, clock: Mono, trace: Option<Trace>, is_watched: bool) {
         let Survey::Asked { damaged, after, to, .. } = self.survey else { return };
         let Some(trace) = trace else { return self.note_own_failure(clock) };
         let lacks = bounded(trace.lacks.iter().map(|lack| (lack.after, lack.to)).collect());
-        self.uncopied = self.uncopied.without(&Ranges::of(after, to).without(&lacks));
+        let held_to = if is_watched { to.min(self.seeded_at) } else { to };
+        self.uncopied = self.uncopied.without(&Ranges::of(after, held_to).without(&lacks));
         // What was dropped for room would only be dropped again.
         self.lacking = lacks.within(&Ranges::of(if trace.is_over_share { self.least_since } else { -1 }, to));
         (self.survey, self.was_lacking) = (Survey::Done { damaged }, !self.lacking.is_empty());

@@ -12,11 +12,13 @@ use tiertrack_query::{Mark, Stretch, Time};
 use tiertrack_records::fetch::Totals;
 use tiertrack_store::{Query, Request, RequestId, Trace};
 
-use super::{Ack, COPY_WAIT, Purpose, Want};
+use super::{Ack, COPY_WAIT, LONGEST_WRITE, Purpose, Want};
 use crate::Hub;
 
-/// A watcher that has yet to answer for so many bytes is pushed no more. The largest hub sends 400 kB a second.
+/// A watcher that has yet to answer for so many bytes is pushed only what `copied_to` waits for. The largest hub sends 400 kB a second.
 const WINDOW: usize = 4 << 20;
+/// And then nothing at all. It is what 3,000 depots with backlogs can have on the way at once.
+const MOST_UNANSWERED: usize = 48 << 20;
 /// Records in one answer to a watcher that is catching up: a few milliseconds of either hub's loop.
 const SUPPLY: usize = 16_384;
 
@@ -126,7 +128,7 @@ impl Hub {
     ) -> Vec<(Option<Conn>, bool)> {
         let (mut frame, mut awaited) = (None, Vec::new());
         for (&conn, watcher) in &mut self.copy.watchers {
-            if watcher.bytes >= WINDOW {
+            if watcher.bytes >= if self.clock < watcher.hung_at() { MOST_UNANSWERED } else { WINDOW } {
                 watcher.missed.insert(depot.to_owned());
                 continue;
             }
@@ -197,6 +199,10 @@ impl Hub {
 }
 
 impl Watcher {
+    pub fn hung_at(&self) -> Mono {
+        self.unanswered.values().next().map_or(Mono::NEVER, |oldest| oldest.0 + LONGEST_WRITE)
+    }
+
     fn note_push(&mut self, id: RequestId, clock: Mono, bytes: usize) {
         self.unanswered.insert(id, (clock, bytes));
         self.bytes += bytes;

@@ -168,6 +168,8 @@ impl Hub {
         let has_room = self.uplink.heartbeat().is_some_and(|heartbeat| heartbeat.usage.percent() < IN_USE_PERCENT);
         if is_routine && is_ready && (has_room || self.announcer.requests.is_older(self.clock, STEADY)) {
             self.announce();
+        }
+        if is_routine && is_ready {
             self.prompt_standbys();
         }
         next

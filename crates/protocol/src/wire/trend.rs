@@ -126,7 +126,11 @@ impl Cursors {
         if coder.is(Field::Cursor, &on, *archival == last) {
             *archival = last;
         } else {
-            let likely = [Archival { to: minute, ..last }, Archival { is_on: true, ..last }];
+            let likely = [
+                Archival { to: minute, ..last },
+                Archival { is_on: true, ..last },
+                Archival { fleet_since: Some(time), ..last },
+            ];
             if !coder.one_of(Field::Cursor, &[context!(u8::MAX - 2, last.is_on)], &likely, archival) {
                 coder.plain(archival);
             }

@@ -85,7 +85,12 @@ fn cursor() -> BoxedStrategy<Cursor> {
         newest,
         mark,
         freshness: FreshnessLimit(time as u8),
-        archival: Archival { to: newest, is_on: mark.is_some(), missed: None },
+        archival: Archival {
+            to: newest,
+            is_on: mark.is_some(),
+            missed: None,
+            fleet_since: (readings % 5 == 0).then_some(time),
+        },
         copied_to: [None, Some(time), Some(newest)][(readings % 3) as usize],
         broke_at: (time % 3 == 1).then_some(newest),
         reset_at: (time % 5 == 1).then_some(time),

@@ -137,7 +137,7 @@ impl State {
             Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } => unreachable!("nobody asks for it"),
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
-                self.tell_of_new_addresses(&diff.hubs_readdressed);
+                self.tell_of_new_homes(&diff);
                 let what = json(&diff).replace(r#""moved_at":null,"#, "");
                 return (format!("applied a fleet: {what}"), Outcome::Fleet(diff.into()));
             }

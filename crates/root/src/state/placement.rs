@@ -216,13 +216,17 @@ impl State {
     }
 
     /// A depot that has its home's address only from the fleet must have the new one before that hub moves there.
-    pub(super) fn tell_of_new_addresses(&mut self, readdressed: &[String]) {
+    /// And a hub that becomes the home of a depot that is there already must hear that, to keep its log.
+    pub(super) fn tell_of_new_homes(&mut self, diff: &tiertrack_query::FleetDiff) {
+        let (readdressed, rehomed) =
+            (&diff.hubs_readdressed, BTreeSet::from_iter(diff.depots_rehomed.iter().map(|it| &it.0)));
         let hubs = readdressed.iter().filter_map(|name| self.index.hubs.get(name));
         self.placement.readdressed.extend(hubs);
         let mut by_hub_and_home: BTreeMap<(HubId, HubId), Vec<DepotId>> = BTreeMap::new();
         for (depot, entry) in (0..self.depots.len() as DepotId).zip(&self.catalog.depots) {
             if let Some(hub) = self.hub_of(depot)
-                && readdressed.contains(&self.catalog.hubs[entry.home as usize].name)
+                && (readdressed.contains(&self.catalog.hubs[entry.home as usize].name)
+                    || (hub == entry.home && rehomed.contains(&entry.name)))
             {
                 by_hub_and_home.entry((hub, entry.home)).or_default().push(depot);
             }

@@ -3,7 +3,7 @@
 use tiertrack_depot::Receipt;
 use tiertrack_query::{Log, Reading, Time};
 
-use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, WIPE, hushed, now, plan, play, read, source};
+use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, WIPE, hushed, now, plan, play, read, running, source};
 use super::{HOME, after, calm};
 use crate::action::Action;
 use crate::hub_disks::DiskFault;
@@ -107,4 +107,56 @@ fn a_depot_with_two_holes_waits_for_only_one() {
     after(&mut world, MEND, 21_000);
     let source = source(&mut world);
     assert!(!source.stale && source.broke_at.is_some() && source.lost.len() == 1, "{source:?}");
+}
+
+/// The judge of the archive sees to the fleets. The hub that archives has not seen the log's start, and the depot has lost it.
+#[test]
+fn readings_on_both_sides_of_a_break_are_archived_with_their_fleet() {
+    for is_relabelled in [false, true] {
+        let mut world =
+            hushed(Plan { questions: plan().questions, true_clocks: false, has_archive: true, ..calm(2, 2) });
+        if is_relabelled {
+            after(&mut world, Action::Relabel { depot: 1, sensor: 1 }, 5000);
+        }
+        read(&mut world, 0, 1, 130_000);
+        play(
+            &mut world,
+            &[(Action::ArchiveDown { millis: 100_000 }, 0), (Action::cut(HOME, Some(Node::Hub(1))), 5000)],
+        );
+        read(&mut world, 0, 1, 5000);
+        play(
+            &mut world,
+            &[(WIPE, 0), (Action::Kill { node: HOME }, 0), (Action::Mend { node: HOME }, 0), (START, 30_000)],
+        );
+        read(&mut world, 0, 1, 5000);
+        after(&mut world, HOME_RETURNS, 200_000);
+        come_to_rest(&mut world).unwrap();
+        assert!(source(&mut world).broke_at.is_some());
+        assert_eq!(world.store.without_fleet, 0);
+    }
+}
+
+#[test]
+fn log_that_a_full_disk_cannot_take_back_is_no_reason_for_a_break() {
+    let mut world = running(plan());
+    let damage = Action::Damage { depot: 1, percent: 50, batches: 3 };
+    play(
+        &mut world,
+        &[(Action::FillDisk { depot: 1 }, 0), (damage, 0), (Action::Reboot { depot: 1, error: 0 }, 20_000)],
+    );
+    after(&mut world, Action::FreeDisk { depot: 1 }, 30_000);
+    come_to_rest(&mut world).unwrap();
+    let source = source(&mut world);
+    assert_eq!((source.broke_at, source.hole), (None, None));
+}
+
+#[test]
+#[should_panic(expected = "the archive lacks a reading")]
+fn known_issue_an_old_disks_readings_are_not_archived_if_a_hole_hides_that_they_counted() {
+    let mut world = hushed(Plan { has_archive: true, ..plan() });
+    read(&mut world, 0, 1, 5000);
+    play(&mut world, &[(BACKUP, 0), (Action::Reboot { depot: 1, error: 0 }, 5000)]);
+    read(&mut world, 0, 1, 5000);
+    let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
+    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (lose, 0), (HOME_RETURNS, 0), (START, 200_000)]);
 }

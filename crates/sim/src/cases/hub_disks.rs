@@ -2,6 +2,7 @@
 
 use super::{HOME, after, assert_all_fresh_through, calm, network};
 use crate::action::Action;
+use crate::clock::EPOCH;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
@@ -29,7 +30,8 @@ fn waiting_for_disks_makes_no_far_depot_miss_its_beat() {
         for _ in 0..120 {
             world.run_for(1000).unwrap();
             assert_all_fresh_through(&world, HOME);
-            assert!(lag(&world) == 0 || fault == DiskFault::Slow);
+            assert!(lag(&world) < 1500 || fault == DiskFault::Slow);
+            world.check_copied_twice(0, EPOCH + 40_000, world.shown.0.sources[0].copied_to.unwrap()).unwrap();
         }
     }
 }
@@ -92,4 +94,45 @@ fn a_watcher_that_started_before_its_hub_has_the_first_records_that_are_said_to_
         let is_at_watcher = world.hub_copies.spared(1).any(|(_, boot, (_, to))| boot == mark.boot && to >= mark.count);
         assert!(is_at_watcher, "with a head start of {head_start} ms");
     }
+}
+
+#[test]
+fn copied_to_waits_for_a_second_disk_that_is_slow_and_not_for_one_that_is_out_of_reach() {
+    for hub in 0..2 {
+        let mut world = network(2, 2);
+        after(&mut world, Action::HubDisk { hub, fault: DiskFault::Slow }, 0);
+        for _ in 0..1200 {
+            world.run_for(50).unwrap();
+            assert_all_fresh_through(&world, HOME);
+            world.check_copied_twice(0, -1, world.shown.0.sources[0].copied_to.unwrap()).unwrap();
+            assert!(lag(&world) < 2500);
+        }
+        after(&mut world, Action::HubDisk { hub, fault: DiskFault::Well }, 0);
+        after(&mut world, Action::Pause { node: Node::Hub(1) }, 3500);
+        assert_eq!(lag(&world), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "copied_to trails")]
+fn known_issue_copied_to_trails_by_a_beat_while_the_second_disk_is_slow() {
+    let mut world = network(2, 2);
+    after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Slow }, 0);
+    for _ in 0..60 {
+        world.run_for(1000).unwrap();
+        assert_eq!(lag(&world), 0, "copied_to trails");
+    }
+}
+
+#[test]
+fn a_hub_that_becomes_the_home_of_its_guest_gets_all_of_its_log() {
+    let mut world = network(2, 1);
+    after(&mut world, Action::Unplug { node: HOME }, 0);
+    after(&mut world, Action::Unplug { node: Node::Hub(1) }, 0);
+    after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Lost }, 0);
+    after(&mut world, Action::Start { node: Node::Hub(1) }, 40_000);
+    after(&mut world, Action::Rehome { depot: 0, hub: 1 }, 40_000);
+    world.feeding = false;
+    world.run_for(5000).unwrap();
+    world.check_all_copied().unwrap();
 }

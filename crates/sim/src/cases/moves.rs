@@ -351,7 +351,7 @@ fn known_issue_with_a_long_beat_a_hub_that_hears_nobody_makes_a_depot_stale() {
 
 /// The first depot loses its link to its hub, whose cohort gains the second while the first is on its way to another.
 #[test]
-#[should_panic(expected = "over three moves in a hundred are slow")]
+#[should_panic(expected = "some moves are slow")]
 fn known_issue_a_hubs_only_depot_is_held_up_by_another_that_takes_its_place() {
     let mut oldest = Vec::new();
     for (seed, delay) in (0..).zip((0..5000).step_by(50)) {
@@ -368,10 +368,7 @@ fn known_issue_a_hubs_only_depot_is_held_up_by_another_that_takes_its_place() {
         oldest.push((0..200).map(age).max().unwrap());
     }
     // Each move that has to be tried again adds over a second.
-    assert!(
-        oldest.iter().filter(|&&age| age > 6600).count() <= 3,
-        "over three moves in a hundred are slow: {oldest:?}"
-    );
+    assert!(oldest.iter().all(|&age| age <= 6600), "some moves are slow: {oldest:?}");
 }
 
 /// The oracle sees to it that the depot is current within 30 s of having a path.

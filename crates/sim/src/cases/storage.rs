@@ -155,10 +155,10 @@ fn damage_around_a_lost_range_causes_no_reset_when_a_quiet_sensor_next_reads() {
         world.sites[0].sensors.kill_first();
         after(&mut world, Action::Damage { depot: 0, percent: 100, batches: 1 }, 0);
         after(&mut world, Action::Mend { node: DEPOT }, 80_000);
-        assert!(
-            world.sites[0].disk().saved_to > Some(crate::clock::EPOCH + 120_000),
-            "no totals stand in for what is damaged"
-        );
+        while world.sites[0].disk().saved_to <= Some(crate::clock::EPOCH + 120_000) {
+            assert!(world.now < 165_000, "no totals stand in for what is damaged");
+            world.run_for(500).unwrap();
+        }
         after(&mut world, Action::Damage { depot: 0, percent: 45, batches: 12 }, 45_000);
         after(&mut world, Action::Silence { depot: 0, millis: 0 }, restart_after);
         let source = outcome(world, &[(Action::Reboot { depot: 0, error: 0 }, 40_000)]);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tiertrack_store::{Faults, Limits, MemoryDisk, Query, Store, Write};
+use tiertrack_store::{Faults, Limits, MemoryDisk, Query, Reply, Request, Store, Write};
 
 use crate::logs::{HOUR, Log, lines, open, tidy};
 
@@ -210,4 +210,17 @@ fn damage_to_the_journal_or_an_index_of_a_running_store_loses_nothing() {
         assert_eq!(store.health().damaged, 1);
         work.check(&mut open(&disk.with_only_what_is_synced(), LIMITS));
     }
+}
+
+/// A watcher would take a lack for the last word.
+#[test]
+fn a_read_that_may_work_next_time_fails_and_shows_no_lack() {
+    let (disk, mut workload) = (MemoryDisk::default(), Workload::new(1));
+    let mut store = open(&disk, LIMITS);
+    (0..ROUNDS).for_each(|_| assert!(workload.round(&mut store)));
+    tidy(&mut store);
+    let mut read = || store.serve(vec![(1, Request::Read(workload.logs[0].query()))]).remove(0).1;
+    disk.set_faults(Faults { failing: disk.operations()..disk.operations() + 1, ..Faults::default() });
+    assert_eq!(read(), Reply::Failed);
+    assert!(matches!(read(), Reply::Read(trace) if trace.lacks.is_empty()));
 }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use serde_json::{Value, json};
+use tiertrack::daemon::hub::{Driver, Storage};
 use tiertrack::node::block_on;
 use tiertrack::workload::sensors::Traces;
+use tiertrack_hub::watchers_of;
 use tiertrack_protocol::Route;
 use tiertrack_query::Fleet;
 use tiertrack_store::Limits;
@@ -21,7 +23,7 @@ use super::gateway::{Gateway, Ledger, Totals};
 use super::hub::{self, HubSite};
 use super::links::{Endpoint, Network, Node};
 use super::mailbox::mailbox;
-use super::meter::{Meter, Spent, starvation};
+use super::meter::{Meter, Spent, ThreadTimes, thread_times};
 use super::{rounded, spawn};
 use crate::bench::usage;
 use crate::scale::Args;
@@ -46,7 +48,7 @@ pub struct Country {
     screen: Arc<Meter>,
     /// At the last look: when, this process's seconds, the readings sent, and each root process's seconds.
     last: (Instant, f64, u64, HashMap<i32, f64>),
-    starved: HashMap<PathBuf, f64>,
+    threads: HashMap<PathBuf, ThreadTimes>,
 }
 
 impl Country {
@@ -67,7 +69,7 @@ impl Country {
             depot_threads: (0..threads).map(|_| Arc::default()).collect(),
             screen: Arc::default(),
             last: (Instant::now(), 0.0, 0, HashMap::new()),
-            starved: HashMap::new(),
+            threads: HashMap::new(),
         };
 
         let ring = |home| routes[home..].iter().chain(&routes[..home]).take(MOST_HUBS).cloned().collect();
@@ -85,6 +87,9 @@ impl Country {
         }
         country.costs(roots)?;
 
+        std::fs::create_dir_all(dir.join("archive"))?;
+        let archive = format!("file://{}", dir.join("archive").canonicalize()?.display());
+        let archive = (!args.national.no_archive).then(|| archive.parse()).transpose()?;
         let limits = Limits { bytes: Limits::DEFAULT.bytes / routes.len() as u64, ..Limits::DEFAULT };
         for (number, (Route { name, .. }, mailbox)) in routes.iter().zip(hub_boxes).enumerate() {
             let site = HubSite {
@@ -93,7 +98,8 @@ impl Country {
                 roots: roots.routes(),
                 watched: tiertrack_hub::to_watch(number, routes.len()).map(|hub| routes[hub].clone()).collect(),
                 dialer: roots.dialer(number)?,
-                store: (dir.join("stores").join(name), limits),
+                watchers: watchers_of(number, routes.len()).map(|hub| routes[hub].name.clone()).collect(),
+                storage: Storage { folder: dir.join("stores").join(name), limits, archive: archive.clone() },
                 network: network.clone(),
                 endpoint: Endpoint::new(network.clone(), Node::Hub(number), name, rng.fork()),
                 meter: country.hubs[number].clone(),
@@ -127,19 +133,23 @@ impl Country {
         let cpu = |all: &[Spent]| all.iter().map(|spent| spent.cpu.as_secs_f64()).sum::<f64>();
         let lateness = |all: &[Spent]| all.iter().map(|spent| &spent.lateness).sum::<Histogram>().summary();
         let root = |(pid, root): &(i32, usage::Process)| json!({"cores": rate(root.seconds - before.get(pid).unwrap_or(&0.0)), "mb": root.rss_mb.round()});
-        let earlier = std::mem::replace(&mut self.starved, starvation(roots.pids().chain([std::process::id() as i32])));
-        let starved = self.starved.iter().map(|(thread, seconds)| seconds - earlier.get(thread).unwrap_or(&0.0));
+        let earlier = std::mem::replace(&mut self.threads, thread_times(roots.pids()));
+        let spent = |(thread, times): (_, &ThreadTimes)| times.since(earlier.get(thread));
+        let threads = Vec::from_iter(self.threads.iter().map(spent));
+        let starved = threads.iter().map(|thread| thread.starved);
+        let is_helper = |thread: &&ThreadTimes| thread.is_own && Driver::THREADS.contains(&thread.name.as_str());
+        let helpers: f64 = threads.iter().filter(is_helper).map(|thread| thread.running).sum();
         Ok(json!({
             "starved_fraction": starved.reduce(f64::max).map(rate),
             "readings_per_s": rate((sent - sent_before) as f64).round(),
             "product": {
                 "roots": Vec::from_iter(processes.iter().map(|process| process.as_ref().map(root))),
-                "hubs_cores": rate(cpu(&hubs)),
-                "busiest_hub_cores": hubs.iter().map(|hub| hub.cpu).max().map(|cpu| rate(cpu.as_secs_f64())),
+                "hubs_cores": rate(cpu(&hubs) + helpers),
+                "busiest_hub_loop_cores": hubs.iter().map(|hub| hub.cpu).max().map(|cpu| rate(cpu.as_secs_f64())),
                 "hub_wait_ms": lateness(&hubs),
             },
             "rig": {
-                "cores": rate(own.seconds - own_before - cpu(&hubs)),
+                "cores": rate(own.seconds - own_before - cpu(&hubs) - helpers),
                 "depots_cores": rate(cpu(&depots)),
                 "depots_late_ms": lateness(&depots),
                 "screen_late_ms": lateness(&[self.screen.take()]),

@@ -19,12 +19,32 @@ pub struct Spent {
     pub lateness: Histogram,
 }
 
-/// For each thread of these processes, the seconds for which it has been ready to run and had no core.
-pub fn starvation(pids: impl Iterator<Item = i32>) -> HashMap<PathBuf, f64> {
+#[derive(Clone)]
+pub struct ThreadTimes {
+    pub name: String,
+    /// It is of this process.
+    pub is_own: bool,
+    /// The seconds for which it has run, and those for which it has been ready to and had no core.
+    pub running: f64,
+    pub starved: f64,
+}
+
+impl ThreadTimes {
+    pub fn since(&self, earlier: Option<&ThreadTimes>) -> ThreadTimes {
+        let (running, starved) = earlier.map_or((0.0, 0.0), |it| (it.running, it.starved));
+        ThreadTimes { running: self.running - running, starved: self.starved - starved, ..self.clone() }
+    }
+}
+
+/// For each thread of this process, and of these others.
+pub fn thread_times(others: impl Iterator<Item = i32>) -> HashMap<PathBuf, ThreadTimes> {
+    let pids = others.map(|pid| pid.to_string()).chain(["self".into()]);
     let threads = pids.flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten();
     let read = |thread: PathBuf| {
-        let figures = std::fs::read_to_string(thread.join("schedstat")).ok()?;
-        Some((thread, figures.split(' ').nth(1)?.parse::<f64>().ok()? / 1e9))
+        let [name, figures] = ["comm", "schedstat"].map(|file| std::fs::read_to_string(thread.join(file)).ok());
+        let seconds = |place| Some(figures.as_ref()?.split(' ').nth(place)?.parse::<f64>().ok()? / 1e9);
+        let (name, is_own) = (name?.trim().into(), thread.starts_with("/proc/self"));
+        Some((thread, ThreadTimes { name, is_own, running: seconds(0)?, starved: seconds(1)? }))
     };
     threads.filter_map(|thread| read(thread.path())).collect()
 }

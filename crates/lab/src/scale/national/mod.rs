@@ -48,6 +48,9 @@ pub struct Options {
     /// Stop the run if the fleet takes longer than this to start, or to recover from a fault.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     patience: u16,
+    /// Give the hubs no archive.
+    #[arg(long)]
+    no_archive: bool,
 }
 
 /// Prints the results as one JSON object. Returns whether the run got to its end, with nothing wrong.

@@ -163,6 +163,7 @@ impl Plan {
                     roots.iter().for_each(|root| option("--root", &root.remote(1)));
                     let place = hubs.iter().position(|hub| hub.name == site.name).unwrap_or(0);
                     tiertrack_hub::to_watch(place, hubs.len()).for_each(|it| option("--watch", &hubs[it].remote(1)));
+                    tiertrack_hub::watchers_of(place, hubs.len()).for_each(|it| option("--watcher", &hubs[it].name));
                     self.archive.iter().for_each(|url| option("--archive", url));
                     // Each would otherwise take the machine's disk for its own.
                     let sharing = hubs.iter().filter(|hub| hub.shares_a_machine_with(site)).count() as u64;

@@ -5,13 +5,13 @@
 mod archiver;
 mod beside_keys;
 mod dial_debt;
+mod driver;
 mod keeper;
 mod minute;
 mod readiness;
 mod relay;
 
 use std::net::SocketAddr;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
@@ -21,16 +21,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tiertrack_archive::Location;
-use tiertrack_hub::{Config, Hub, Rebuild, Status};
+use tiertrack_hub::{Config, Hub, Status};
 use tiertrack_protocol::Traffic;
 use tiertrack_query::Time;
 use tiertrack_store::Limits;
 use tokio::sync::mpsc;
 
-use self::archiver::Archiver;
 use self::beside_keys::BesideKeys;
 use self::dial_debt::DebtFile;
-use self::keeper::Keeper;
+pub use self::driver::{Driver, Finished, Storage};
 use self::minute::MinuteFile;
 use self::relay::Relay;
 use crate::clock;
@@ -58,6 +57,10 @@ pub struct Args {
     /// depots sooner. May be repeated. `up` and `deploy` give each hub up to two.
     #[arg(long = "watch", value_name = "NAME=HOST:PORT")]
     watched: Vec<Remote>,
+    /// A hub that watches this one, and is to keep a copy of its depots' readings. No other gets them, except those that this hub
+    /// itself watches. May be repeated.
+    #[arg(long = "watcher", value_name = "NAME")]
+    watchers: Vec<String>,
     /// Where to keep a second copy of every reading: file:///PATH or s3://BUCKET/PREFIX, the same for every hub. S3's
     /// address and keys are taken from the usual AWS_ variables.
     #[arg(long, value_name = "URL")]
@@ -83,7 +86,7 @@ fn parse_store_limit(text: &str) -> anyhow::Result<ByteSize> {
 
 /// Runs `tiertrack hub`.
 pub fn run(
-    Args { node, listen, advertise, roots, watched, archive, no_archive, store_limit }: Args,
+    Args { node, listen, advertise, roots, watched, watchers, archive, no_archive, store_limit }: Args,
 ) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     node::block_on(async {
@@ -102,20 +105,12 @@ pub fn run(
         let links = Links::new(Some((dialer, Role::Root)), Some(depots)).watching(watched.clone());
         links.register(&mut registry);
         let meters = Meters::register(&mut registry);
-        let archiver = Archiver::start(archive.as_ref(), &node.name, &mut registry)?;
-        let limits = Limits { bytes: store_limit.as_u64(), ..Limits::DEFAULT };
-        let keeper = Keeper::start(node.data.join("store"), limits, &mut registry)?;
-
-        let server = Server::bind(&node.http)?;
-        tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
-        let routes = http::operations(registry, readiness::watch(meters.rooted.clone()));
-        tokio::spawn(server.serve(http::unready_if_damaged(routes, identity)));
 
         let roots = roots.into_iter().map(Into::into).collect();
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
         let (debt_file, debt) = DebtFile::open(&node.data, clock::now());
         let (minute_file, minute) = MinuteFile::open(&node.data, clock::now());
-        let hub = Hub::new(config, clock::now()).with_minute(minute).with_store(&node.name);
+        let hub = Hub::new(config, clock::now()).with_minute(minute).with_watchers(watchers);
         let hub = match debt {
             Some((bytes, age)) => hub.with_dial_debt(bytes, age),
             None => hub.with_unknown_debt(),
@@ -124,63 +119,48 @@ pub fn run(
         if !no_archive {
             hub.expect_archive();
         }
+        let limits = Limits { bytes: store_limit.as_u64(), ..Limits::DEFAULT };
+        let storage = Storage { folder: node.data.join("store"), limits, archive };
+        let driver = Driver::start(hub, &node.name, &storage, &mut registry)?;
+
+        let server = Server::bind(&node.http)?;
+        tracing::info!("hub {} takes depots on {listen} and serves its API on {}", node.name, server.address());
+        let routes = http::operations(registry, readiness::watch(meters.rooted.clone()));
+        tokio::spawn(server.serve(http::unready_if_damaged(routes, identity)));
+
         tokio::select! {
             () = stop => Ok(()),
-            () = drive((hub, (debt_file, minute_file), beside_keys), links, (relay, visits), (archiver, keeper), meters, &root_time) => Ok(()),
+            () = drive(driver, (debt_file, minute_file, beside_keys), links, (relay, visits), meters, &root_time) => Ok(()),
             () = renewing => Ok(()),
         }
     })
 }
 
 async fn drive(
-    (mut hub, (mut debt_file, mut minute_file), mut beside_keys): (Hub, (DebtFile, MinuteFile), BesideKeys),
+    mut driver: Driver,
+    (mut debt_file, mut minute_file, mut beside_keys): (DebtFile, MinuteFile, BesideKeys),
     mut links: Links,
     (mut relay, mut visits): (Relay, mpsc::Receiver<Visit>),
-    (mut archiver, mut keeper): (Archiver, Keeper),
     meters: Meters,
     root_time: &Mutex<Option<Time>>,
 ) {
     let mut root = None;
-    let (done, mut decoded) = mpsc::unbounded_channel();
-    let (rebuilt, mut values) = mpsc::unbounded_channel::<(Box<_>, _)>();
-    hub.hand_out_heavy_frames();
     loop {
         let effects = tokio::select! {
-            arrival = links.next() => hub.step(clock::now(), arrival.event()),
-            Some(frame) = decoded.recv() => hub.frame_decoded(clock::now(), frame),
-            Some((want, values)) = values.recv() => hub.rebuilt(clock::now(), &want, values),
+            arrival = links.next() => driver.hear(arrival),
+            finished = driver.next_finished() => driver.finish(finished),
             Some(visit) = visits.recv() => {
-                relay.receive(&mut hub, visit);
+                relay.receive(&mut driver.hub, visit);
                 continue;
             }
-            Some(reply) = archiver.replies.recv() => hub.archive_replied(clock::now(), reply),
-            Some((replies, health)) = keeper.replies.recv() => hub.store_replied(clock::now(), replies, &health),
         };
-        keeper.ask(hub.store_requests());
+        let hub = &mut driver.hub;
         debt_file.save(hub.dial_debt(), clock::now());
         minute_file.save(hub.minute(), clock::now());
-        beside_keys.save(&hub);
+        beside_keys.save(hub);
         links.apply(effects);
-        // Each has a thread of its own, so that no depot's frame waits for another's.
-        while let Some(frame) = hub.next_heavy_frame() {
-            let done = done.clone();
-            std::thread::spawn(move || done.send(frame.decode()).ok());
-        }
-        while let Some(Rebuild { want, fetched }) = hub.next_rebuild() {
-            let rebuilt = rebuilt.clone();
-            std::thread::spawn(move || {
-                let work = AssertUnwindSafe(|| tiertrack_depot::values_from_copy(&want, fetched));
-                // The totals in the copy may be a thief's.
-                let values = catch_unwind(work).ok().flatten();
-                rebuilt.send((want, values)).ok();
-            });
-        }
-        archiver.id.send_if_modified(|id| std::mem::replace(id, hub.archive_id()) != *id);
-        for request in hub.archive_requests() {
-            archiver.requests.send(request).expect("the archive's thread runs as long as the hub");
-        }
         links.shun(hub.revoked());
-        relay.deliver(&mut hub);
+        relay.deliver(hub);
         *root_time.lock() = hub.root_time();
         let status = hub.status();
         meters.show(&status, hub.traffic());
