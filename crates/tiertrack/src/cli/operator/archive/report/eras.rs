@@ -21,6 +21,9 @@ pub struct Life {
     in_folder: Option<usize>,
 }
 
+/// A guise, and the parts of the period that are under it, in order. Back-fill under new labels can make very many.
+pub type Eras = (usize, Vec<Range<Time>>);
+
 /// A guise, and the first and last of some consecutive readings under it.
 type Run = (usize, Time, Time);
 
@@ -76,13 +79,13 @@ impl Life {
         self.in_folder.filter(|_| row.logged_at.is_none()).or(described).or(self.in_folder).unwrap_or(0)
     }
 
-    /// Each guise with a part of the period, in order. Also whether any reading has the labels of a migration.
+    /// In order of their starts. Also whether any reading has the labels of a migration.
     pub async fn eras(
         &self,
         selection: &Selection,
         period: &Range<Time>,
         gap: Option<Millis>,
-    ) -> anyhow::Result<(Vec<(usize, Range<Time>)>, bool)> {
+    ) -> anyhow::Result<(Vec<Eras>, bool)> {
         let (mut runs, mut is_migrated) = (Vec::<Run>::new(), false);
         let mut rows = pin!(selection.rows(&self.guises[0].name));
         while let Some(rows) = rows.try_next().await? {
@@ -100,7 +103,7 @@ impl Life {
         }
         let changes = self.in_force().into_iter().filter_map(|(from, place)| Some((from, self.guise_of[place?])));
         let stands_for = |guise: usize| gap.unwrap_or(longest_wait(self.guises[guise].period.or(Some(SLOWEST))));
-        Ok((divide(period, &runs, &Vec::from_iter(changes), stands_for), is_migrated))
+        Ok((by_guise(divide(period, &runs, &Vec::from_iter(changes), stands_for)), is_migrated))
     }
 }
 
@@ -128,6 +131,17 @@ fn divide(
     starts.iter().zip(ends).map(|(&(start, guise), end)| (guise, start..end)).collect()
 }
 
+fn by_guise(eras: Vec<(usize, Range<Time>)>) -> Vec<Eras> {
+    let mut all = Vec::<Eras>::new();
+    for (guise, era) in eras {
+        match all.iter_mut().find(|it| it.0 == guise) {
+            Some((_, own)) => own.push(era),
+            None => all.push((guise, vec![era])),
+        }
+    }
+    all
+}
+
 #[test]
 fn a_record_is_divided_at_the_first_reading_under_new_labels_or_in_a_gap_at_the_change() {
     let eras = |runs: &[Run]| divide(&(0..100), runs, &[(-5, 0), (50, 1)], |_| 10);
@@ -139,8 +153,8 @@ fn a_record_is_divided_at_the_first_reading_under_new_labels_or_in_a_gap_at_the_
 }
 
 #[test]
-#[should_panic(expected = "one section for each set of labels")]
-fn known_issue_back_fill_under_new_labels_divides_a_record_at_every_reading() {
+fn back_fill_under_new_labels_makes_one_section_for_each_set_of_labels() {
     let runs = [(0, 1, 1), (1, 2, 9), (0, 10, 10), (1, 11, 19)];
-    assert_eq!(divide(&(0..100), &runs, &[(-5, 0), (50, 1)], |_| 10).len(), 2, "one section for each set of labels");
+    let sections = by_guise(divide(&(0..100), &runs, &[(-5, 0), (50, 1)], |_| 10));
+    assert_eq!(sections, [(0, vec![0..2, 10..11]), (1, vec![2..10, 11..100])]);
 }

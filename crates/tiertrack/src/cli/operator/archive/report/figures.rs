@@ -56,6 +56,10 @@ pub struct Figures {
     pub above: Outside,
     pub gaps: Vec<Range<Time>>,
     pub columns: Vec<Option<Column>>,
+    /// The parts of the period in which the sensor's readings have other labels, in order. They are in no figure.
+    pub elsewhere: Vec<Range<Time>>,
+    /// How many readings there had been by the last of those.
+    readings_before: u64,
     /// The time for which some reading stood.
     pub watched: Millis,
     /// Each of these is summed over that time.
@@ -81,6 +85,8 @@ impl Figures {
             above: Outside::default(),
             gaps: Vec::new(),
             columns: vec![None; COLUMNS],
+            elsewhere: Vec::new(),
+            readings_before: 0,
             watched: 0,
             value_sum: 0.0,
             rate_sum: 0.0,
@@ -102,7 +108,7 @@ impl Figures {
     /// Readings must be in order of time, and not after the period. The last one before it stands as it starts.
     pub fn add(&mut self, point: Point) {
         if point.time >= self.period.start {
-            let follows_gap = self.reach(point.time, true);
+            let follows_gap = self.reach(point.time, true) || self.last.is_none();
             self.readings += 1;
             if let Some(outside) = self.outside(point.value) {
                 outside.readings += 1;
@@ -112,15 +118,40 @@ impl Figures {
         self.last = Some(point);
     }
 
+    /// Passes over a part of the period that is after every reading so far, and belongs to another section.
+    pub fn skip(&mut self, times: Range<Time>) {
+        self.close(times.start);
+        self.elsewhere.push(times);
+        (self.last, self.readings_before) = (None, self.readings);
+    }
+
     pub fn finish(mut self) -> Figures {
-        // However short the period is, one with no readings at all must not look complete.
-        if self.readings == 0 {
-            self.gaps.push(self.period.start..self.period.end - 1);
-            self.note_gap_after_last(self.time_in_gaps());
-        } else {
-            self.reach(self.period.end - 1, false);
-        }
+        self.close(self.period.end - 1);
         self
+    }
+
+    fn close(&mut self, end: Time) {
+        // However short a part is, one with no readings at all must not look complete.
+        if self.readings == self.readings_before {
+            self.gaps.push(self.resumed_at()..end);
+            self.note_gap_after_last(end - self.resumed_at());
+        } else {
+            self.reach(end, false);
+        }
+    }
+
+    fn resumed_at(&self) -> Time {
+        self.elsewhere.last().map_or(self.period.start, |skipped| skipped.end)
+    }
+
+    pub fn time_elsewhere(&self) -> Millis {
+        self.elsewhere.iter().map(|skipped| skipped.end - skipped.start).sum()
+    }
+
+    /// Whether all of these times belong to another section.
+    pub fn is_elsewhere(&self, times: Range<Time>) -> bool {
+        let skipped = self.elsewhere.get(self.elsewhere.partition_point(|it| it.end <= times.start));
+        skipped.is_some_and(|it| it.start <= times.start && times.end <= it.end)
     }
 
     /// Puts a reading among the extremes and in the chart.
@@ -160,7 +191,7 @@ impl Figures {
 
     /// Accounts for the time since the last reading, up to the next or to the period's end. Returns whether any was a gap.
     fn reach(&mut self, time: Time, is_reading: bool) -> bool {
-        let since = self.last.map_or(self.period.start, |last| last.time.max(self.period.start));
+        let since = self.last.map_or(self.resumed_at(), |last| last.time.max(self.period.start));
         let until = self.last.map_or(since, |last| self.stood_until(last.time, time, is_reading).max(since));
         if let Some(last) = self.last.filter(|_| until > since) {
             let (wait, degrees) = (until - since, last.value as f64 / 1000.0);
@@ -280,6 +311,17 @@ mod tests {
         let unknown = Ranges::from(vec![(10, 20), (42, 70), (90, Time::MAX)]);
         let found = with_unknown(0..101, 1000, &[(0, 4), (40, 4), (50, 4), (60, 4), (80, 4)], &unknown);
         assert_eq!((found.gaps, found.watched), (vec![10..40, 42..50, 60..80, 90..100], 32));
+    }
+
+    #[test]
+    fn time_under_other_labels_is_neither_a_gap_nor_out_of_range() {
+        let mut found = Figures::new(0..41, Limits { low: None, high: Some(8000) }, 10, &Ranges::default());
+        found.add(Point { time: 0, value: 9000 });
+        found.skip(5..30);
+        found.add(Point { time: 30, value: 9000 });
+        let found = found.finish();
+        assert_eq!((found.above.time, found.time_in_gaps(), found.time_elsewhere()), (15, 0, 25));
+        assert_eq!([5..30, 4..6, 29..31].map(|times| found.is_elsewhere(times)), [true, false, false]);
     }
 
     #[test]

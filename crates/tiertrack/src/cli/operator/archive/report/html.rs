@@ -85,6 +85,9 @@ fn section(section: &Section) -> Markup {
         section {
             div.together {
                 h2 { (sensor.name) " " small { (about.join(" · ")) } }
+                @if !figures.elsewhere.is_empty() {
+                    p.note { "For " (span(figures.time_elsewhere())) " in between, its readings have other labels, and are not in this section." }
+                }
                 @if figures.readings == 0 {
                     p.flag { "No readings in this period. Nothing can be said of this sensor." }
                 } @else {
@@ -124,7 +127,8 @@ fn section(section: &Section) -> Markup {
 
 fn facts(section: &Section) -> Markup {
     let figures = &section.figures;
-    let share = 1.0 - figures.time_in_gaps() as f64 / (figures.period.end - figures.period.start) as f64;
+    let length = figures.period.end - figures.period.start - figures.time_elsewhere();
+    let share = 1.0 - figures.time_in_gaps() as f64 / length as f64;
     let extreme = |name, point: Option<Point>| {
         html! {
             div { dt { (name) } dd { (value(point)) } @if let Some(point) = point { dd.note { (when(point.time)) } } }

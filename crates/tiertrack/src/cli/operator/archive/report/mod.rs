@@ -20,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
-use tiertrack_archive::{Archive, Doubts, Ranges, Selection};
+use tiertrack_archive::{Archive, Doubts, Point, Ranges, Selection};
 use tiertrack_query::{Millis, Time};
 
 use self::figures::{Figures, longest_wait, usual_wait};
@@ -118,9 +118,10 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
         for life in lives {
             let (eras, has_migrated) = life.eras(&selection, &period, gap).await?;
             is_migrated |= has_migrated;
-            for (guise, era) in eras.into_iter().filter(|era| subject.has_labels(&life.guises[era.0])) {
-                let is_expected = subject.expects(&life, &era);
-                let section = section(&selection, subject.with_limits(&life.guises[guise])?, era, &period, gap).await?;
+            for (guise, eras) in eras.into_iter().filter(|era| subject.has_labels(&life.guises[era.0])) {
+                let is_expected = eras.iter().any(|era| subject.expects(&life, era));
+                let section =
+                    section(&selection, subject.with_limits(&life.guises[guise])?, &eras, &period, gap).await?;
                 sections.extend((is_expected || section.figures.readings > 0).then_some(section));
             }
         }
@@ -137,7 +138,9 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
     if let Some(root) = root {
         for section in &mut report.sections {
             let found = excursions(&root, &section.sensor.name, subject.depot.as_deref(), &section.figures.period);
-            section.excursions = Some(found.context("cannot get the excursions from the root")?);
+            let mut found = found.context("cannot get the excursions from the root")?;
+            found.retain(|it| !section.figures.is_elsewhere(it.start..it.end.unwrap_or(Time::MAX)));
+            section.excursions = Some(found);
         }
     }
     drop(waiting);
@@ -151,15 +154,20 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
 async fn section(
     selection: &Selection,
     sensor: Sensor,
-    era: Range<Time>,
+    eras: &[Range<Time>],
     whole: &Range<Time>,
     gap: Option<Millis>,
 ) -> anyhow::Result<Section> {
-    let name = sensor.name.clone();
+    let (name, era) = (sensor.name.clone(), eras[0].start..eras[eras.len() - 1].end);
     // An era's last reading stands until the next era begins, and no further. One from before the report may stand as that starts.
     let period = era.start..whole.end.min(era.end + 1);
     let own = if era.start == whole.start { 0..era.end } else { era };
-    let readings = selection.readings(&name).map_ok(|all| all.into_iter().filter(|point| own.contains(&point.time)));
+    let others = Vec::from_iter(eras.windows(2).map(|pair| pair[0].end..pair[1].start));
+    let is_own = |time: Time| {
+        let other = others.get(others.partition_point(|it| it.end <= time));
+        own.contains(&time) && other.is_none_or(|it| time < it.start)
+    };
+    let readings = selection.readings(&name).map_ok(|all| all.into_iter().filter(|point| is_own(point.time)));
     let (mut readings, mut first) = (pin!(readings), Vec::new());
     while first.len() < READINGS_TO_GUESS_FROM
         && let Some(points) = readings.try_next().await?
@@ -171,12 +179,22 @@ async fn section(
     let missing = missing.union(&Ranges::of(reach, Time::MAX));
     let mut figures = Figures::new(period, sensor.limits, gap.unwrap_or(longest_wait(usual)), &lost.union(&missing))
         .beside_others(&beside_others);
-    first.into_iter().for_each(|point| figures.add(point));
+    let mut others = others.iter().cloned().peekable();
+    let mut add = |point: Point| {
+        while let Some(other) = others.next_if(|it| it.start <= point.time) {
+            figures.skip(other);
+        }
+        figures.add(point);
+    };
+    first.into_iter().for_each(&mut add);
     while let Some(points) = readings.try_next().await? {
-        points.for_each(|point| figures.add(point));
+        points.for_each(&mut add);
     }
+    others.for_each(|other| figures.skip(other));
     let figures = figures.finish();
-    let rejected = spells(selection.rejections(&name).await?, &figures.period, figures.longest_wait);
+    let mut rejections = selection.rejections(&name).await?;
+    rejections.retain(|it| !figures.is_elsewhere(it.dates().0..it.dates().1 + 1));
+    let rejected = spells(rejections, &figures.period, figures.longest_wait);
 
     let cause = |times: &Range<Time>| match Ranges::of(times.start, times.end) {
         gap if !gap.within(&lost).is_empty() => Cause::Lost,
