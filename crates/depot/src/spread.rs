@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use tiertrack_query::{Fold, Layout, Millis, Monitor, Predicate, Reading, SensorNo, Time};
+use tiertrack_query::{Every, Fold, Layout, Monitor, Predicate, Reading, SensorNo, Time};
 
 use tiertrack_protocol::retention::kept_for;
 
@@ -17,8 +17,8 @@ const MOST_EXCURSIONS: usize = 200_000;
 pub(super) struct Spread<'a> {
     layout: &'a Layout,
     /// By the length of their windows.
-    measures: BTreeMap<Millis, Measures>,
-    windows: HashSet<(Millis, i64)>,
+    measures: BTreeMap<Every, Measures>,
+    windows: HashSet<(Every, i64)>,
     entries: usize,
     rows: usize,
     /// The rows that are buckets of percentiles, by their windows. A reading is also in at most one for each such query.
@@ -26,7 +26,7 @@ pub(super) struct Spread<'a> {
     percentiles: usize,
     readings: usize,
     /// Each sensor's last value, and its run under each rule that applies to it.
-    values: HashMap<SensorNo, i64>,
+    values: HashMap<SensorNo, Reading>,
     runs: HashMap<SensorNo, Vec<Run<'a>>>,
     excursions: usize,
     /// The time of the reading after each sensor's last late one.
@@ -52,12 +52,12 @@ impl<'a> Spread<'a> {
     pub fn new(layout: &'a Layout) -> Spread<'a> {
         let (mut measures, mut percentiles) = (BTreeMap::new(), HashSet::new());
         for measure in &layout.measures {
-            if let Some(every) = measure.rule.every.filter(|&every| every > 0) {
+            if let Some(every) = measure.rule.every {
                 let alike = measures.entry(every).or_insert(Measures {
                     count: 0,
                     rows: 0,
                     buckets: 0,
-                    kept: kept_for(every) / every,
+                    kept: kept_for(every) / every.length(),
                 });
                 let has_nulls = |&no: &u32| layout.predicates.get(no as usize).is_some_and(Predicate::has_nulls);
                 if measure.rule.fold == Fold::Count && measure.filter.iter().any(has_nulls) {
@@ -87,7 +87,7 @@ impl<'a> Spread<'a> {
 
     fn touch_windows(&mut self, time: Time) {
         for (&every, alike) in &mut self.measures {
-            if self.windows.insert((every, time / every)) {
+            if self.windows.insert((every, every.start_of(time))) {
                 (self.entries, self.buckets) = (self.entries + alike.count, self.buckets + alike.buckets);
                 self.rows += if alike.kept > 0 { alike.rows } else { 0 };
                 alike.kept -= 1;
@@ -100,18 +100,18 @@ impl<'a> Spread<'a> {
     pub fn admits_late(&mut self, reading: Reading, before: Option<Reading>, after: Reading) -> bool {
         if self.followers.insert(reading.sensor, after.time) != Some(after.time) {
             self.touch_windows(after.time);
-            let holds = |run: &&Run| run.monitor.predicate.holds(reading.value, before.map(|it| it.value));
+            let holds = |run: &&Run| run.monitor.predicate.holds(reading, before);
             self.excursions += self.runs.get(&reading.sensor).into_iter().flatten().filter(holds).count();
         }
         self.admits(reading)
     }
 
     /// Takes in a reading, and returns whether the batch still fits. Once it does not, it never will.
-    pub fn admits(&mut self, Reading { sensor, time, value }: Reading) -> bool {
+    pub fn admits(&mut self, reading @ Reading { sensor, time, .. }: Reading) -> bool {
         self.readings += 1;
         self.touch_windows(time);
         // Runs are followed from a sensor's second reading, since most batches have none.
-        if let Some(previous) = self.values.insert(sensor, value) {
+        if let Some(previous) = self.values.insert(sensor, reading) {
             let monitors = self.layout.monitors.iter().filter(|it| it.sensors.contains(&sensor));
             let runs = self
                 .runs
@@ -121,7 +121,7 @@ impl<'a> Spread<'a> {
                 if start.is_some_and(|start| time.saturating_sub(start) >= monitor.terms.held_for) {
                     (self.excursions, *start) = (self.excursions + 1, Some(Time::MAX));
                 }
-                *start = monitor.predicate.holds(value, Some(previous)).then(|| start.unwrap_or(time));
+                *start = monitor.predicate.holds(reading, Some(previous)).then(|| start.unwrap_or(time));
             }
         }
         let buckets = self.buckets.min(self.readings * self.percentiles);

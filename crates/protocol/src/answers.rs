@@ -115,6 +115,9 @@ pub struct Answer {
     /// Whether it is a ranking, whose rows come and go, and so are always sent whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ranked: bool,
+    /// If it has several aggregates, their aliases, in the order in which they are selected.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<String>,
     /// By window, then in an order of groups that is only ever appended to. A ranking has its first place first.
     pub rows: Vec<Row>,
 }
@@ -131,12 +134,18 @@ pub struct Row {
     #[schema(value_type = BTreeMap<String, String>)]
     pub group: Arc<BTreeMap<String, String>>,
     pub window: Option<i64>,
+    /// Given only for months and for windows in a zone, whose lengths vary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window_end: Option<i64>,
     #[serde(serialize_with = "plain_number")]
     pub value: Option<f64>,
     #[serde(serialize_with = "plain_number")]
     pub low: Option<f64>,
     #[serde(serialize_with = "plain_number")]
     pub high: Option<f64>,
+    /// If the query has several aggregates, each by its alias. The row's own numbers are those of the first that is selected.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub values: BTreeMap<String, Numbers>,
     pub settled: bool,
     /// A late reading has changed the `previous` of the reading that this minimum or maximum came from. So the truth may be less extreme, or
     /// null. That end of the interval is null, and the row is not settled.
@@ -161,6 +170,33 @@ pub struct Row {
     /// Retired depots whose data for this window is incomplete.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lacks: Vec<String>,
+}
+
+impl Row {
+    /// Those of each of its answer's `aliases`. With none, its own under an empty name.
+    pub fn numbers<'a>(&'a self, aliases: &'a [String]) -> impl Iterator<Item = (&'a str, Numbers)> {
+        let own = aliases.is_empty().then_some(("", Numbers { value: self.value, low: self.low, high: self.high }));
+        aliases.iter().map(|alias| (alias.as_str(), self.values.get(alias).copied().unwrap_or_default())).chain(own)
+    }
+}
+
+/// The truth is between `low` and `high`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Numbers {
+    #[serde(serialize_with = "plain_number")]
+    pub value: Option<f64>,
+    #[serde(serialize_with = "plain_number")]
+    pub low: Option<f64>,
+    #[serde(serialize_with = "plain_number")]
+    pub high: Option<f64>,
+}
+
+impl From<Option<tiertrack_query::Estimate>> for Numbers {
+    fn from(estimate: Option<tiertrack_query::Estimate>) -> Numbers {
+        let all = estimate.map_or([f64::NAN; 3], |it| [it.value, it.low, it.high]);
+        let [value, low, high] = all.map(|number| number.is_finite().then_some(number));
+        Numbers { value, low, high }
+    }
 }
 
 fn is_zero(count: &u16) -> bool {

@@ -35,7 +35,7 @@ pub fn late_entries<'a>(
 ) -> impl Iterator<Item = Key<MeasureNo>> + 'a {
     report.entries.keys().copied().filter(move |key| {
         let every = layout.measures.get(key.id as usize).and_then(|measure| measure.rule.every);
-        key.window.zip(every).is_some_and(|(start, every)| start.saturating_add(every) < since - by)
+        key.window.zip(every).is_some_and(|(start, every)| every.end_of(start) < since - by)
     })
 }
 

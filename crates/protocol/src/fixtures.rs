@@ -18,7 +18,7 @@ pub fn layout_under(sql: &str, sensors: usize, every: &str, twins: usize, rules:
         ..Fleet::default()
     };
     let (sql, within) = (sql.into(), Within::Absolute(1.0));
-    let query = QueryText { sql, within, every: Some(every.into()), over: None, held_for: None, alarm: None };
+    let query = QueryText { sql, within, every: Some(every.into()), ..QueryText::default() };
     let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), unit: None };
     let catalog = Catalog::found(&fleet, &(0..twins).map(|no| (format!("q{no}"), query.clone())).collect());
     let rules = (0..rules).map(|no| (format!("x{no}"), rule.clone())).collect();

@@ -282,14 +282,16 @@ pub fn merge_into<I: Ord>(spans: &mut Spans<I>, key: Key<I>, rule: Rule, span: S
 /// Whether a peer's interval is one that `rule` could have produced. Anything within `limit` can be summed safely.
 pub fn is_sane<I>(key: Key<I>, span: Span, rule: Rule, limit: i128) -> bool {
     let window = match (key.window, rule.every) {
-        (Some(start), Some(every)) => (0..crate::cursor::END_OF_TIME).contains(&start) && start % every == 0,
+        (Some(start), Some(every)) => {
+            (0..crate::cursor::END_OF_TIME).contains(&start) && every.start_of(start) == start
+        }
         (window, every) => window.is_none() && every.is_none(),
     };
     // A late reading can take a term back from a window that has ended.
     let (most, is_windowed) = ((limit >> 40) as i64, key.window.is_some());
     let counts = match rule.fold {
         tiertrack_query::Fold::Mean => -most * i64::from(is_windowed)..most,
-        fold if fold.is_extreme() && is_windowed => 0..1 << 42,
+        fold if fold.is_extreme() && is_windowed => 0..4 * tiertrack_query::MAX_TERM,
         _ => 0..1,
     };
     window && -limit <= span.low && span.low <= span.high && span.high <= limit && counts.contains(&span.count)
@@ -354,7 +356,10 @@ mod tests {
 
     /// How many changes it takes to follow `values`, checking the promise at each.
     fn updates(window: Option<i64>, scale: Scale, allowance: Allowance, values: impl Iterator<Item = i128>) -> usize {
-        let (key, rule) = (Key { id: 0, window }, Rule { fold: Fold::Sum, scale, every: window.map(|_| 1000) });
+        let (key, rule) = (
+            Key { id: 0, window },
+            Rule { fold: Fold::Sum, scale, every: window.map(|_| tiertrack_query::Every::of(1000)) },
+        );
         let mut intervals = Intervals::default();
         let counts = values.map(|value| {
             let changes = intervals.drifted(Split::Even, 1, &[(key, Span::exact(value))].into(), |_| (rule, allowance));

@@ -6,9 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::condition::{Condition, Label};
+use crate::expression::Expression;
+use crate::formula::{Formula, Op};
 use crate::histogram::Histogram;
 use crate::predicate::{Number, Term};
-use crate::{Fold, Predicate, Span};
+use crate::{Fold, Predicate, Span, kinetic};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Aggregate {
@@ -20,6 +22,10 @@ pub(crate) enum Aggregate {
     Elapsed,
     /// `percentile_disc(value, fraction)`. Its cells are the counts of a [`Histogram`].
     Percentile(f64),
+    /// Any fold of any other arithmetic.
+    Of(Fold, Expression),
+    /// The mean rate of ageing in one of the bands of [`kinetic`], at these temperatures.
+    Ageing(u8, Expression),
 }
 
 /// A row's numbers, in the units that people use. The truth is between `low` and `high`.
@@ -31,7 +37,11 @@ pub struct Estimate {
 }
 
 impl Estimate {
-    pub const ZERO: Estimate = Estimate { low: 0.0, value: 0.0, high: 0.0 };
+    pub const ZERO: Estimate = Estimate::exact(0.0);
+
+    pub const fn exact(value: f64) -> Estimate {
+        Estimate { low: value, value, high: value }
+    }
 
     /// `None` stands for SQL's NULL.
     fn of(fold: Fold, span: Option<Span>) -> Option<Estimate> {
@@ -58,18 +68,32 @@ impl Estimate {
 }
 
 impl Aggregate {
+    /// For any fold but a count.
+    pub fn new(fold: Fold, of: Expression) -> Aggregate {
+        match (fold, of) {
+            (_, Expression::Apply(Op::Value, _)) => Aggregate::Plain(fold),
+            (Fold::Sum, Expression::Apply(Op::Elapsed, _)) => Aggregate::Elapsed,
+            (_, of) => Aggregate::Of(fold, of),
+        }
+    }
+
     /// How its cells are folded when they may be over many readings.
     pub fn fold(&self) -> Fold {
         match self {
-            Aggregate::Plain(fold) => *fold,
-            Aggregate::Share { .. } => Fold::Mean,
+            Aggregate::Plain(fold) | Aggregate::Of(fold, _) => *fold,
+            Aggregate::Share { .. } | Aggregate::Ageing(..) => Fold::Mean,
             Aggregate::Elapsed => Fold::Sum,
             Aggregate::Percentile(_) => Fold::Count,
         }
     }
 
-    pub fn conditions(&self) -> Vec<&Condition> {
-        if let Aggregate::Share { holds, fails } = self { vec![holds, fails] } else { Vec::new() }
+    /// All in it that may read labels. Arithmetic is dressed as a condition for that.
+    pub fn conditions(&self) -> Vec<Condition> {
+        match self {
+            Aggregate::Share { holds, fails } => vec![holds.clone(), fails.clone()],
+            Aggregate::Of(_, of) | Aggregate::Ageing(_, of) => vec![Condition::Computed(of.clone())],
+            _ => Vec::new(),
+        }
     }
 
     /// Says what each reading that passes `filter` contributes to a cell that is folded by `fold`.
@@ -84,6 +108,15 @@ impl Aggregate {
                 .giving(Term::Zero, &fails.residue(text)),
             Aggregate::Elapsed => {
                 filter.giving(Term::Elapsed, &everything).giving(Term::Null, &Predicate::is_null(Number::Previous))
+            }
+            Aggregate::Of(_, of) => filter.giving(Term::of(of.residue(text)), &everything),
+            Aggregate::Ageing(band, of) => {
+                let (degrees, (from, to)) = match of.residue(text) {
+                    value if value.ops() == [Op::Value] => (value, kinetic::values(*band)),
+                    other => (Formula::new(Op::Round, &[&other]), (i64::MIN, i64::MAX)),
+                };
+                let rate = Term::of(Formula::new(Op::Ageing(*band), &[&degrees]));
+                filter.giving(Term::Null, &everything).giving(rate, &Predicate::range(Number::Value, from, to))
             }
         }
     }
@@ -110,12 +143,15 @@ impl Aggregate {
         if let (Aggregate::Percentile(fraction), Some(histogram)) = (self, histogram) {
             return histogram.percentile(*fraction, cells);
         }
-        let is_zero_if_empty = matches!(self, Aggregate::Plain(Fold::Count | Fold::Sum) | Aggregate::Elapsed);
+        let is_zero_if_empty =
+            matches!(self.fold(), Fold::Count | Fold::Sum) && !matches!(self, Aggregate::Percentile(_));
         let estimate = Estimate::of(fold, cells[0]).or(is_zero_if_empty.then_some(Estimate::ZERO))?;
         Some(match self {
             Aggregate::Share { .. } => estimate.clamp(0.0, 1.0),
-            Aggregate::Elapsed | Aggregate::Plain(Fold::Count) => estimate.clamp(0.0, f64::MAX),
-            Aggregate::Plain(_) | Aggregate::Percentile(_) => estimate,
+            Aggregate::Elapsed | Aggregate::Plain(Fold::Count) | Aggregate::Of(Fold::Count, _) => {
+                estimate.clamp(0.0, f64::MAX)
+            }
+            _ => estimate,
         })
     }
 }

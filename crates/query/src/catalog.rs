@@ -139,10 +139,10 @@ impl Catalog {
         catalog.merge(fleet, None, 0).expect("an empty catalog contradicts no fleet");
         let (mut names, mut flaws) = (Vec::new(), Vec::new());
         for (name, text) in queries {
-            match Query::compile(name, text, &catalog.schema).and_then(|query| catalog.has_room().map(|()| query)) {
-                Ok(query) => {
-                    catalog.insert(query);
-                    names.push(name.as_str());
+            match Query::compile(name, text, &catalog.schema).and_then(|parts| catalog.has_room().map(|()| parts)) {
+                Ok(parts) => {
+                    names.extend(parts.iter().map(|_| name.as_str()));
+                    catalog.insert(parts);
                 }
                 Err(flaw) => flaws.push((name.as_str(), flaw)),
             }
@@ -150,14 +150,16 @@ impl Catalog {
         flaws.extend(
             catalog.find_groups(&Catalog::default()).into_iter().map(|id| (names[id as usize], too_many_groups())),
         );
+        flaws.dedup_by_key(|flaw| flaw.0);
         (catalog, flaws)
     }
 
     /// Adds or replaces a query. A replaced query gets a new id, unless nothing but its alarm differs.
     pub fn put_query(&mut self, name: &str, text: &QueryText, now: Time) -> Result<QueryId, Problems> {
-        let mut query = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
+        let mut parts = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
+        let query = &parts[0];
         match self.queries.iter_mut().find(|(_, old)| old.name == name) {
-            Some((&id, old)) if old.asks_the_same(&query) => {
+            Some((&id, old)) if old.asks_the_same(query) => {
                 self.version += Version::from(old.alarm != query.alarm);
                 old.alarm = query.alarm;
                 return Ok(id);
@@ -165,18 +167,21 @@ impl Catalog {
             Some(_) => {}
             None => self.has_room().map_err(|flaw| flaw.problems(name))?,
         }
-        query.born = self.version + 1;
-        query.since = query.rule.every.map(|every| now - now.rem_euclid(every) + every);
-        let groups = Matcher::new(self, [&query]).new_groups(&self.depots).pop().flatten();
-        query.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
-        self.version = query.born;
+        for part in &mut parts {
+            (part.born, part.since) = (self.version + 1, part.rule.every.map(|every| every.end_of(now)));
+        }
+        let found = Matcher::new(self, &parts).new_groups(&self.depots);
+        for (part, groups) in parts.iter_mut().zip(found) {
+            part.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
+        }
+        self.version += 1;
         self.queries.retain(|_, old| old.name != name);
-        Ok(self.insert(query))
+        Ok(self.insert(parts))
     }
 
     pub fn delete_query(&mut self, name: &str) -> Option<QueryId> {
         let (id, _) = self.query(name)?;
-        self.queries.remove(&id);
+        self.queries.retain(|_, old| old.name != name);
         self.version += 1;
         Some(id)
     }
@@ -255,10 +260,11 @@ impl Catalog {
         Err(Flaw { key: "name", message: format!("there are already {MAX_QUERIES} queries; delete some") })
     }
 
-    fn insert(&mut self, query: Query) -> QueryId {
+    /// Returns the id of the first part.
+    fn insert(&mut self, parts: Vec<Query>) -> QueryId {
         let id = self.next_query;
-        self.next_query += 1;
-        self.queries.insert(id, query);
+        self.next_query += parts.len() as QueryId;
+        self.queries.extend((id..).zip(parts));
         id
     }
 

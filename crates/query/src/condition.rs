@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::expression::Expression;
 use crate::parts::Parts;
 use crate::predicate::Number;
 use crate::{MAX_VALUE, Predicate};
@@ -22,7 +23,7 @@ pub(crate) enum Label {
 }
 
 /// Which orderings of a column against a constant make a comparison true.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Comparison {
     pub less: bool,
     pub equal: bool,
@@ -88,6 +89,8 @@ pub(crate) enum Condition {
     Numbers(Predicate),
     /// A number compared with a label, as in `value > max_c`.
     Limit(Number, Comparison, Label),
+    /// Any other comparison of numbers. It comes to 1 or 0.
+    Computed(Expression),
 }
 
 impl Condition {
@@ -104,6 +107,7 @@ impl Condition {
                 return Predicate::constant(comparison.accepts(text(*label).cmp(constant)));
             }
             Condition::Numbers(predicate) => return predicate.clone(),
+            Condition::Computed(expression) => return Predicate::computed(expression.residue(text)),
             Condition::Limit(column, comparison, label) => {
                 return comparison.against(*column, as_number(text(*label)).unwrap_or(f64::INFINITY));
             }
@@ -126,6 +130,7 @@ impl Condition {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().flat_map(Condition::labels).collect(),
             Condition::Text(label, ..) | Condition::Limit(.., label) => vec![*label],
             Condition::Numbers(_) => Vec::new(),
+            Condition::Computed(expression) => expression.labels(),
         };
         labels.sort_unstable();
         labels.dedup();
@@ -143,7 +148,7 @@ impl Condition {
                 ends(parts).into_iter().fold((i64::MAX, i64::MIN), |a, b| (a.0.min(b.0), a.1.max(b.1)))
             }
             Condition::Numbers(predicate) => return predicate.values(),
-            Condition::Text(..) | Condition::Limit(..) => (-MAX_VALUE, MAX_VALUE),
+            Condition::Text(..) | Condition::Limit(..) | Condition::Computed(_) => (-MAX_VALUE, MAX_VALUE),
         };
         least..=greatest
     }
@@ -152,7 +157,7 @@ impl Condition {
         match self {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::tests_readings),
             Condition::Numbers(predicate) => predicate.can_hold() && !predicate.is_constant(true),
-            Condition::Limit(..) => true,
+            Condition::Limit(..) | Condition::Computed(_) => true,
             Condition::Text(..) => false,
         }
     }
@@ -160,7 +165,7 @@ impl Condition {
     pub fn has_limits(&self) -> bool {
         match self {
             Condition::All(parts) | Condition::Any(parts) => parts.iter().any(Condition::has_limits),
-            other => matches!(other, Condition::Limit(..)),
+            other => matches!(other, Condition::Limit(..) | Condition::Computed(_)),
         }
     }
 
@@ -172,21 +177,28 @@ impl Condition {
             Condition::Text(label, comparison, constant) => {
                 return Some(comparison.accepts(text(*label).cmp(constant)));
             }
-            Condition::Numbers(_) | Condition::Limit(..) => return None,
+            Condition::Numbers(_) | Condition::Limit(..) | Condition::Computed(_) => return None,
         };
         let Some(parts) = parts.unless_listed(all, text) else { return Some(!all) };
         let outcomes: Vec<_> = parts.map(|part| part.decided_by_text(text)).collect();
         if outcomes.contains(&Some(!all)) { Some(!all) } else { (!outcomes.contains(&None)).then_some(all) }
     }
 
-    /// Adds the labels that a sensor's readings are compared with, and that are not numbers.
-    pub fn limits_that_are_text<'a>(&self, text: &impl Fn(Label) -> &'a str, found: &mut Vec<Label>) {
+    /// Adds the labels that are used as numbers for a sensor, and are not. With each is whether it is then NULL, as it is in arithmetic.
+    pub fn limits_that_are_text<'a>(&self, text: &impl Fn(Label) -> &'a str, found: &mut Vec<(Label, bool)>) {
         match self {
             Condition::All(parts) | Condition::Any(parts) if self.decided_by_text(text).is_none() => {
                 let parts = parts.unless_listed(matches!(self, Condition::All(_)), text).into_iter().flatten();
                 parts.for_each(|part| part.limits_that_are_text(text, found));
             }
-            Condition::Limit(.., label) if as_number(text(*label)).is_none() => found.push(*label),
+            Condition::Limit(.., label) if as_number(text(*label)).is_none() => found.push((*label, false)),
+            Condition::Computed(expression) => expression.leaves().into_iter().for_each(|leaf| match leaf {
+                Expression::Test(condition) => condition.limits_that_are_text(text, found),
+                Expression::Label(label) | Expression::Limit(label) if as_number(text(*label)).is_none() => {
+                    found.push((*label, matches!(leaf, Expression::Label(_))));
+                }
+                _ => {}
+            }),
             _ => {}
         }
     }

@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
+use crate::aggregate::Aggregate;
+use crate::kinetic::USUAL_BAND;
 use crate::matcher::Matcher;
 use crate::{Catalog, Fold, HubId, Millis, Problems, Query, QueryText, Rule, Scale};
 
@@ -46,10 +48,21 @@ impl Catalog {
         beat: Millis,
         measured: &BTreeMap<String, f64>,
     ) -> Result<Cost, Problems> {
-        let mut query = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
+        let parts = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
+        let known = self.query(name).filter(|(_, old)| old.asks_the_same(&parts[0])).and(measured.get(name));
+        let costs = parts.into_iter().map(|part| self.cost_of_part(part, text, beat, measured));
+        let sum = costs.fold(Cost::default(), |a, b| Cost { likely: a.likely + b.likely, most: a.most + b.most });
+        Ok(known.map_or(sum, |&known| Cost { likely: known, most: sum.most.max(known) }))
+    }
+
+    fn cost_of_part(&self, mut query: Query, text: &QueryText, beat: Millis, measured: &BTreeMap<String, f64>) -> Cost {
+        if matches!(query.aggregate, Aggregate::Ageing(band, _) if band != USUAL_BAND) {
+            return Cost::default();
+        }
         query.born = self.version + 1;
         let is_kin = |peer: &&Query| {
-            (peer.rule.fold, peer.rule.every.is_some()) == (query.rule.fold, query.rule.every.is_some())
+            !peer.is_compound()
+                && (peer.rule.fold, peer.rule.every.is_some()) == (query.rule.fold, query.rule.every.is_some())
         };
         let kin = self.queries.values().filter(is_kin);
         let mut peers: Vec<_> =
@@ -60,14 +73,11 @@ impl Catalog {
         let modelled = self.model([&query].into_iter().chain(peers.iter().map(|peer| peer.2)).collect(), beat);
         let (own, prior) = (modelled[0], weight(0.5) * PRIOR_BYTES_PER_S);
         let (mut actual, mut expected) = (prior, prior);
-        for (&(likeness, measured, peer), model) in peers.iter().zip(&modelled[1..]) {
-            if peer.name == name && peer.asks_the_same(&query) {
-                return Ok(Cost { likely: measured, most: own.most.max(measured) });
-            }
+        for (&(likeness, measured, _), model) in peers.iter().zip(&modelled[1..]) {
             actual += weight(likeness) * measured;
             expected += weight(likeness) * model.likely;
         }
-        Ok(Cost { likely: (own.likely * actual / expected).min(own.most), most: own.most })
+        Cost { likely: (own.likely * actual / expected).min(own.most), most: own.most }
     }
 
     fn model(&self, queries: Vec<&Query>, beat: Millis) -> Vec<Cost> {
@@ -94,7 +104,7 @@ fn cost_of(query: &Query, parts: &HashMap<(u32, HubId), Part>, beat: Millis) -> 
     let mut hubs: HashMap<u32, f64> = HashMap::default();
     parts.keys().for_each(|&(cell, _)| *hubs.entry(cell).or_default() += 1.0);
     let ((moves_per_s, step), beats_per_s) = (typical_motion(query.rule), 1000.0 / beat as f64);
-    let of_windows = every.map_or(0.0, |every| VALUES_PER_WINDOW * 1000.0 / every as f64);
+    let of_windows = every.map_or(0.0, |every| VALUES_PER_WINDOW * 1000.0 / every.length() as f64);
 
     let mut cost = Cost::default();
     for (&(cell, _), part) in parts {

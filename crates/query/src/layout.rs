@@ -11,7 +11,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Allowance, Branch, Fold, Lineage, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version};
+use crate::{
+    Allowance, Branch, Every, Fold, Lineage, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version,
+};
 
 /// A sensor's index in its depot. Never reused.
 pub type SensorNo = u16;
@@ -45,8 +47,8 @@ pub type Spans<I> = BTreeMap<Key<I>, Span>;
 pub struct Rule {
     pub fold: Fold,
     pub scale: Scale,
-    /// The length of its windows, or `None` over `latest`.
-    pub every: Option<Millis>,
+    /// Its windows, or `None` over `latest`.
+    pub every: Option<Every>,
 }
 
 impl Rule {

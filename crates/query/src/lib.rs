@@ -4,24 +4,32 @@
 //! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL or reads labels.
 
 mod aggregate;
+mod bounds;
 mod catalog;
 mod columns;
 mod compiler;
+mod compound;
 mod condition;
 mod cost;
 mod digest;
 pub mod effort;
 mod evaluator;
+mod every;
+mod expression;
 mod facts;
+mod figure;
 mod fleet;
 mod fleet_edit;
 mod folder;
+mod formula;
 mod histogram;
 mod history;
+mod kinetic;
 mod layout;
 mod lineage;
 mod matcher;
 mod memory;
+mod one_off;
 mod outline;
 mod parts;
 mod pending;
@@ -42,20 +50,26 @@ mod span;
 mod sql;
 mod stays;
 mod warnings;
+mod zone;
 
 pub use aggregate::*;
+pub use bounds::Within;
 pub use catalog::*;
 pub use compiler::*;
+pub use compound::{Readout, RowShape};
 pub use cost::*;
 pub use evaluator::*;
+pub use every::Every;
 pub use facts::*;
 pub use fleet::*;
 pub use fleet_edit::*;
 pub use folder::*;
+pub use formula::MAX_TERM;
 pub use history::*;
 pub use layout::*;
 pub use lineage::*;
 pub use memory::*;
+pub use one_off::*;
 pub use outline::*;
 pub use pending::*;
 pub use predicate::*;
@@ -71,6 +85,7 @@ pub use rules::*;
 pub use shared::*;
 pub use span::*;
 pub use stays::*;
+pub use zone::Zone;
 
 /// Unix milliseconds.
 pub type Time = i64;

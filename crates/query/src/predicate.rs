@@ -1,17 +1,20 @@
 //! Conditions on `value` and `previous`, in a canonical form.
 //!
-//! SQL here compares a column only with constants, so a condition is a step function of `value` whose steps are step
+//! A condition that compares columns only with constants is a step function of `value` whose steps are step
 //! functions of `previous`. With equal neighbours merged, two conditions that hold for the same readings are equal as
 //! data. So `==` finds twins, and also tells whether a condition could ever hold.
 //!
 //! Each step also says what a reading there contributes to the aggregate, which is how one fold serves several aggregates.
+//! Whatever steps cannot express, such as arithmetic, is left in them as a [`Formula`]. Such a step is taken to be one that could hold.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Logged, MAX_VALUE, Time};
+use crate::condition::Comparison;
+use crate::formula::{Formula, Op};
+use crate::{Logged, MAX_VALUE, Numbered, Reading, Time};
 
 /// Stands for a `previous` that is NULL: one below every real value.
 const NULL: i64 = -MAX_VALUE - 1;
@@ -23,10 +26,45 @@ pub(crate) enum Number {
     Previous,
 }
 
+impl Number {
+    pub fn op(self) -> Op {
+        match self {
+            Number::Value => Op::Value,
+            Number::Previous => Op::Previous,
+        }
+    }
+}
+
+/// All that a predicate needs to know of a reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sample {
+    pub time: Time,
+    /// In thousandths.
+    pub value: i64,
+}
+
+impl From<Reading> for Sample {
+    fn from(Reading { time, value, .. }: Reading) -> Sample {
+        Sample { time, value }
+    }
+}
+
+impl From<Logged> for Sample {
+    fn from(Logged { time, value, .. }: Logged) -> Sample {
+        Sample { time, value }
+    }
+}
+
+impl From<Numbered> for Sample {
+    fn from(reading: Numbered) -> Sample {
+        reading.logged.into()
+    }
+}
+
 /// What a reading contributes. Depots keep layouts on disk, where the first two are written as `false` and `true` are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Term {
-    /// It does not satisfy the `WHERE`. With any other term, it does.
+    /// It does not satisfy the `WHERE`. With any other term but the last, it does.
     Rejected,
     Value,
     /// Nothing, as with a NULL in SQL.
@@ -35,15 +73,66 @@ pub(crate) enum Term {
     One,
     /// The seconds since its sensor's reading before.
     Elapsed,
+    Computed(Arc<Computed>),
+}
+
+/// A reading satisfies the `WHERE` just `when` this is true of it.
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Computed {
+    when: Formula,
+    gives: Formula,
 }
 
 impl Term {
+    pub fn of(gives: Formula) -> Term {
+        Term::computed(Formula::constant(1.0), gives)
+    }
+
+    fn computed(when: Formula, gives: Formula) -> Term {
+        match when.as_constant() {
+            Some(truth) if truth != 1.0 || gives.ops() == [Op::Value] => Term::value_if(truth == 1.0),
+            _ => Term::Computed(Computed { when, gives }.into()),
+        }
+    }
+
+    fn when(&self) -> Formula {
+        self.as_computed().map_or_else(|| Formula::constant(self.holds().into()), |it| it.when.clone())
+    }
+
+    fn gives(&self) -> Formula {
+        match self {
+            Term::Rejected | Term::Null => Formula::constant(f64::NAN),
+            Term::Value => Formula::new(Op::Value, &[]),
+            Term::Zero => Formula::constant(0.0),
+            Term::One => Formula::constant(1.0),
+            Term::Elapsed => Formula::new(Op::Elapsed, &[]),
+            Term::Computed(computed) => computed.gives.clone(),
+        }
+    }
+
+    fn as_computed(&self) -> Option<&Computed> {
+        if let Term::Computed(computed) = self { Some(computed) } else { None }
+    }
+
+    /// `joiner` is [`Op::And`] or [`Op::Or`].
+    fn join(&self, joiner: Op, other: &Term) -> Term {
+        match (self.as_computed().or(other.as_computed()), joiner) {
+            (None, Op::And) => Term::value_if(self.holds() && other.holds()),
+            (None, _) => Term::value_if(self.holds() || other.holds()),
+            (Some(_), _) => {
+                crate::effort::check();
+                Term::computed(Formula::new(joiner, &[&self.when(), &other.when()]), Term::Value.gives())
+            }
+        }
+    }
+
     fn value_if(holds: bool) -> Term {
         if holds { Term::Value } else { Term::Rejected }
     }
 
-    fn holds(self) -> bool {
-        self != Term::Rejected
+    /// Or, if it is computed, whether it may.
+    fn holds(&self) -> bool {
+        !matches!(self, Term::Rejected)
     }
 }
 
@@ -83,26 +172,58 @@ impl Predicate {
         }
     }
 
+    /// True where a formula is. One that only compares a column with a constant becomes steps.
+    pub(crate) fn computed(when: Formula) -> Predicate {
+        let column = |op: Op| [Number::Value, Number::Previous].into_iter().find(|it| it.op() == op);
+        match *when.ops() {
+            [op, Op::Constant(bits), Op::Compare(comparison)] if let Some(column) = column(op) => {
+                comparison.against(column, f64::from_bits(bits))
+            }
+            [Op::Constant(bits), op, Op::Compare(comparison)] if let Some(column) = column(op) => {
+                comparison.mirrored().against(column, f64::from_bits(bits))
+            }
+            _ => Predicate(Steps::flat(Steps::flat(Term::computed(when, Term::Value.gives()))).into()),
+        }
+    }
+
+    /// 1 where it holds, and otherwise 0.
+    pub(crate) fn as_truth(&self) -> Formula {
+        self.0.as_formula(Op::Value, |strip| strip.as_formula(Op::Previous, Term::when))
+    }
+
     pub(crate) fn and(&self, other: &Predicate) -> Predicate {
-        self.zip(other, |a, b| Term::value_if(a.holds() && b.holds()))
+        self.zip(other, |a, b| a.join(Op::And, b))
     }
 
     pub(crate) fn or(&self, other: &Predicate) -> Predicate {
-        self.zip(other, |a, b| Term::value_if(a.holds() || b.holds()))
+        self.zip(other, |a, b| a.join(Op::Or, b))
     }
 
     /// The same condition, under which the readings that also satisfy `other` contribute `term`.
     pub(crate) fn giving(&self, term: Term, other: &Predicate) -> Predicate {
-        self.zip(other, |a, b| if a.holds() && b.holds() { term } else { a })
+        self.zip(other, |a, b| match a.as_computed().or(b.as_computed()) {
+            _ if !(a.holds() && b.holds()) => a.clone(),
+            None => term.clone(),
+            Some(_) => Term::computed(a.when(), Formula::new(Op::Choose, &[&b.when(), &term.gives(), &a.gives()])),
+        })
     }
 
-    fn zip(&self, other: &Predicate, join: impl Fn(Term, Term) -> Term) -> Predicate {
-        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, |a, b| join(*a, *b))).into())
+    fn zip(&self, other: &Predicate, join: impl Fn(&Term, &Term) -> Term) -> Predicate {
+        Predicate(self.0.zip(&other.0, |a, b| a.zip(b, &join)).into())
     }
 
     /// The most bytes that it takes in a layout.
     pub(crate) fn most_bytes(&self) -> usize {
-        self.0.levels().map(|strip| 12 + 7 * strip.cuts.len()).sum()
+        let of_steps = self.0.levels().map(|strip| 12 + 7 * strip.cuts.len());
+        of_steps.chain(self.formulas().map(Formula::most_bytes)).sum()
+    }
+
+    fn terms(&self) -> impl Iterator<Item = &Term> {
+        self.0.levels().flat_map(Steps::levels)
+    }
+
+    fn formulas(&self) -> impl Iterator<Item = &Formula> {
+        self.terms().filter_map(Term::as_computed).flat_map(|it| [&it.when, &it.gives])
     }
 
     /// From the least to the greatest `value` for which it can hold.
@@ -117,7 +238,8 @@ impl Predicate {
 
     /// Whether some readings satisfy it and yet contribute nothing.
     pub fn has_nulls(&self) -> bool {
-        self.0.levels().flat_map(Steps::levels).any(|&term| term == Term::Null)
+        let is_null = |computed: &Computed| computed.gives.ops() == [Op::NULL];
+        self.terms().any(|term| *term == Term::Null || term.as_computed().is_some_and(is_null))
     }
 
     /// The limit that `value` is past, if this can hold for `value` and for everything beyond it, but not for all values.
@@ -142,24 +264,34 @@ impl Predicate {
     }
 
     pub(crate) fn reads_previous(&self) -> bool {
-        !self.0.first.cuts.is_empty() || self.0.cuts.iter().any(|(_, strip)| !strip.cuts.is_empty())
+        self.0.levels().any(|strip| !strip.cuts.is_empty()) || self.formulas().any(Formula::reads_previous)
     }
 
     #[inline]
-    pub fn holds(&self, value: i64, previous: Option<i64>) -> bool {
-        self.0.at(value).at(previous.unwrap_or(NULL)).holds()
+    pub fn holds(&self, reading: impl Into<Sample>, previous: Option<impl Into<Sample>>) -> bool {
+        let (reading, previous) = (reading.into(), previous.map(Into::into));
+        let term = self.at(reading, previous);
+        term.as_computed().map_or(term.holds(), |it| it.when.of(reading, previous) == 1.0)
     }
 
     /// What a reading contributes, in thousandths.
     #[inline]
-    pub(crate) fn term(&self, time: Time, value: i64, previous: Option<Logged>) -> Option<i64> {
-        match self.0.at(value).at(previous.map_or(NULL, |previous| previous.value)) {
+    pub(crate) fn term(&self, reading: impl Into<Sample>, previous: Option<impl Into<Sample>>) -> Option<i64> {
+        let (reading, previous) = (reading.into(), previous.map(Into::into));
+        match self.at(reading, previous) {
             Term::Rejected | Term::Null => None,
-            Term::Value => Some(value),
+            Term::Value => Some(reading.value),
             Term::Zero => Some(0),
             Term::One => Some(1000),
-            Term::Elapsed => previous.map(|previous| time - previous.time),
+            Term::Elapsed => previous.map(|previous| reading.time - previous.time),
+            Term::Computed(it) if it.when.of(reading, previous) == 1.0 => it.gives.term(reading, previous),
+            Term::Computed(_) => None,
         }
+    }
+
+    #[inline]
+    fn at(&self, reading: Sample, previous: Option<Sample>) -> &Term {
+        self.0.at(reading.value).at(previous.map_or(NULL, |previous| previous.value))
     }
 }
 
@@ -200,6 +332,15 @@ impl<T: PartialEq> Steps<T> {
         steps
     }
 
+    /// The same function of a column. No comparison with NULL is true, so that gets the first step.
+    fn as_formula(&self, column: Op, level: impl Fn(&T) -> Formula) -> Formula {
+        let (column, at_least) = (Formula::new(column, &[]), Op::Compare(Comparison::LT.negated_if(true)));
+        self.cuts.iter().fold(level(&self.first), |below, (cut, step)| {
+            let is_past = Formula::new(at_least, &[&column, &Formula::constant(*cut as f64 / 1000.0)]);
+            Formula::new(Op::Choose, &[&is_past, &level(step), &below])
+        })
+    }
+
     fn levels(&self) -> impl Iterator<Item = &T> {
         std::iter::once(&self.first).chain(self.cuts.iter().map(|(_, level)| level))
     }
@@ -231,7 +372,7 @@ mod tests {
         assert!(value(i64::MIN, 5).or(&value(5, i64::MAX)).is_constant(true));
 
         let known = Predicate::range(Number::Previous, i64::MIN, i64::MAX);
-        assert!(!known.holds(0, None));
+        assert!(!known.holds(Sample::default(), None::<Sample>));
         assert!(known.or(&Predicate::is_null(Number::Previous)).is_constant(true));
     }
 }

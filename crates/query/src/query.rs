@@ -5,27 +5,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::aggregate::Aggregate;
+use crate::bounds::{Bound, Cells, cells};
+use crate::compound::Compound;
 use crate::condition::{Condition, Label};
+use crate::figure::Figure;
 use crate::histogram::Histogram;
-use crate::sql::{self, Parsed, Schema};
+use crate::sql::{self, Parsed, Part, Schema};
 use crate::{
-    Allowance, Estimate, Fold, MAX_GROUPS, MAX_VALUE, Millis, Predicate, Problems, Ranking, Rule, Scale, Span, Time,
-    Version,
+    Allowance, Estimate, Every, Fold, MAX_GROUPS, Millis, Predicate, Problems, Ranking, Rule, Span, Time, Version,
+    Within, Zone,
 };
 
 const DAY: Millis = 86_400_000;
 /// Depots keep this much of each sensor's readings, so that a `for` can be added at any time.
 pub const LONGEST_FOR: Millis = DAY;
-const SHORTEST_WINDOW: Millis = 10_000;
 /// The most windows that a sliding row may cover.
 pub const MAX_SLIDING_WINDOWS: Millis = 1_000;
-/// A percentile's range of values is at most this many times its bound, which makes about half as many buckets.
-const MAX_BOUNDS_IN_RANGE: f64 = 1_000.0;
-/// A wider absolute bound is kept as this many of the span's units, so that allowances can be added without overflow.
-const WIDEST: f64 = 1e12;
+/// And the longest time.
+pub const LONGEST_OVER: Millis = MAX_SLIDING_WINDOWS * DAY;
 
 /// A standing query as its author wrote it, in `queries.toml` or the API. Fit for self-describing formats only.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QueryText {
     pub sql: String,
@@ -38,14 +38,18 @@ pub struct QueryText {
     pub held_for: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alarm: Option<AlarmText>,
+    /// Of its windows, `local_hour` and `local_weekday`, such as `"Europe/London"`. By default, UTC.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// What that name meant to the root that was given the query. If it is here, the name is not looked up again.
+    #[serde(skip)]
+    pub zone_rules: Option<Zone>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(untagged, expecting = "`within` must be a number, or a percentage such as \"0.5%\"")]
-pub enum Within {
-    Absolute(f64),
-    /// Such as `"0.5%"`.
-    Text(String),
+impl QueryText {
+    pub fn zone(&self) -> Result<Zone, String> {
+        self.zone_rules.map(Ok).or_else(|| self.zone.as_deref().map(Zone::named)).unwrap_or(Ok(Zone::UTC))
+    }
 }
 
 /// When a row of a query raises an alarm.
@@ -67,6 +71,7 @@ pub struct Alarm {
     pub below: Option<f64>,
 }
 
+/// A plain query, or one part of a [compound](crate::RowShape) one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
     pub name: String,
@@ -93,6 +98,13 @@ pub struct Query {
     pub(crate) condition: Condition,
     pub(crate) group_by: Vec<Label>,
     pub(crate) source: Source,
+    /// How many parts come before it. The first stands for the whole, and only that has an alarm.
+    #[serde(default)]
+    pub part: u32,
+    pub(crate) compound: Option<Compound>,
+    /// It is also grouped by a last column, whose different texts are what its rows count.
+    #[serde(default)]
+    pub(crate) counts_distinct: bool,
 }
 
 /// The author's own words, for giving back.
@@ -103,12 +115,14 @@ pub(crate) struct Source {
     every: Option<String>,
     over: Option<String>,
     held_for: Option<String>,
+    zone: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Bound {
-    Absolute(f64),
-    Relative(String),
+impl Source {
+    fn of(text: &QueryText) -> Source {
+        let QueryText { sql, within, every, over, held_for, zone, alarm: _, zone_rules: _ } = text.clone();
+        Source { sql, within: within.into(), every, over, held_for, zone }
+    }
 }
 
 /// What is wrong with a query, and the key of its text that is to blame.
@@ -129,46 +143,54 @@ impl Flaw {
 }
 
 impl Query {
-    /// A founding query, with its groups still to be found.
-    pub(crate) fn compile(name: &str, text: &QueryText, schema: &Schema) -> Result<Query, Flaw> {
+    /// The parts of a founding query, with their groups still to be found.
+    pub(crate) fn compile(name: &str, text: &QueryText, schema: &Schema) -> Result<Vec<Query>, Flaw> {
         let blame = |key| move |message| Flaw { key, message };
         crate::fleet::check_name("query", name).map_err(blame("name"))?;
-        let parsed = sql::parse(&text.sql, schema).map_err(blame("sql"))?;
-        let every = window(parsed.windowed, text.every.as_deref()).map_err(blame("every"))?;
+        let zone = text.zone().map_err(blame("zone"))?;
+        let parsed = sql::parse(&text.sql, schema, zone).map_err(blame("sql"))?;
+        let (ranking, ranked_by) = check_aliases(&parsed).and(parsed.ranking()).map_err(blame("sql"))?.unzip();
+        let every = window(parsed.windowed, text.every.as_deref(), zone).map_err(blame("every"))?;
         let held_for = text.held_for.as_deref().map(|text| hold(parsed.windowed, text));
+        let held_for = held_for.transpose().map_err(blame("for"))?;
         let over = text.over.as_deref().map(|text| slide(every, text)).transpose().map_err(blame("over"))?;
-        let Cells { fold, scale, allowance, histogram } = cells(&parsed, &text.within, over.is_some())?;
-        if parsed.ranking.is_some() && text.alarm.is_some() {
+        let cells = cells(&parsed, &text.within, over.is_some())?;
+        if ranking.is_some() && text.alarm.is_some() {
             return Err(blame("alarm")("a ranking takes no `alarm`; set it on a query without LIMIT".into()));
         }
-        let within = match &text.within {
-            Within::Absolute(bound) => Bound::Absolute(*bound),
-            Within::Text(bound) => Bound::Relative(bound.clone()),
-        };
-        Ok(Query {
-            name: name.into(),
-            born: 0,
-            since: None,
-            rule: Rule { fold, scale, every },
-            allowance,
-            columns: parsed.group_by.iter().map(|&label| schema.name(label).into()).collect(),
-            groups: if parsed.group_by.is_empty() { vec![Vec::new()] } else { Vec::new() }.into(),
-            held_for: held_for.transpose().map_err(blame("for"))?,
-            over,
-            ranking: parsed.ranking,
-            aggregate: parsed.aggregate,
-            histogram,
-            alarm: text.alarm.as_ref().map(alarm).transpose().map_err(blame("alarm"))?,
-            condition: parsed.condition,
-            group_by: parsed.group_by,
-            source: Source {
-                sql: text.sql.clone(),
-                within,
-                every: text.every.clone(),
-                over: text.over.clone(),
-                held_for: text.held_for.clone(),
-            },
-        })
+        let mut alarm = text.alarm.as_ref().map(alarm).transpose().map_err(blame("alarm"))?;
+        let mut compound = (!parsed.is_plain()).then(|| Compound {
+            parts: parsed.parts.len() as u32,
+            figures: parsed.figures.clone(),
+            ranked_by: ranked_by.unwrap_or(0),
+        });
+        let parts =
+            parsed.parts.into_iter().zip(cells).zip(0..).map(|((Part { aggregate, distinct }, cells), part)| {
+                let Cells { fold, scale, allowance, histogram } = cells;
+                let group_by = Vec::from_iter(parsed.group_by.iter().copied().chain(distinct));
+                Query {
+                    name: name.into(),
+                    born: 0,
+                    since: None,
+                    rule: Rule { fold, scale, every },
+                    allowance,
+                    columns: group_by.iter().map(|&label| schema.name(label).into()).collect(),
+                    groups: if group_by.is_empty() { vec![Vec::new()] } else { Vec::new() }.into(),
+                    held_for,
+                    over,
+                    ranking,
+                    aggregate,
+                    histogram,
+                    alarm: alarm.take(),
+                    condition: parsed.condition.clone(),
+                    group_by,
+                    source: Source::of(text),
+                    part,
+                    compound: compound.take(),
+                    counts_distinct: distinct.is_some(),
+                }
+            });
+        Ok(parts.collect())
     }
 
     /// How many cells each group has. Those of group `g` are numbered from `g` times this.
@@ -205,11 +227,12 @@ impl Query {
         parts.reduce(|a, b| self.rule.fold.merge(a, b))
     }
 
-    /// How a row's value responds to more readings. A percentile can move either way, as a mean can. Elapsed time only grows,
-    /// as a count does.
+    /// How a row's value responds to more readings. A percentile, or what is made from several parts, can move either way, as a mean can.
+    /// Elapsed time only grows, as a count does.
     pub fn row_fold(&self) -> Fold {
         match self.aggregate {
             _ if self.histogram.is_some() => Fold::Mean,
+            _ if self.compound.as_ref().is_some_and(|it| it.figures[0].1 != Figure::Part(0)) => Fold::Mean,
             Aggregate::Elapsed => Fold::Count,
             _ => self.aggregate.fold(),
         }
@@ -220,14 +243,15 @@ impl Query {
         self.condition.tests_readings()
     }
 
-    /// The length of its windows, if each window has rows of its own.
-    pub fn tumbles_every(&self) -> Option<Millis> {
+    /// Its windows, if each window has rows of its own.
+    pub fn tumbles_every(&self) -> Option<Every> {
         self.rule.every.filter(|_| self.over.is_none())
     }
 
     /// The labels that its predicates depend on, in order.
     pub(crate) fn labels(&self) -> Vec<Label> {
-        let conditions = self.aggregate.conditions().into_iter().chain([&self.condition]);
+        let inner = self.aggregate.conditions();
+        let conditions = inner.iter().chain([&self.condition]);
         conditions.flat_map(Condition::labels).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
@@ -246,7 +270,9 @@ impl Query {
         let is_by = |label| self.group_by.contains(&label);
         let splits_depots = self.group_by.iter().any(|label| matches!(label, Label::Sensor | Label::OfSensor(_)));
         // A ranking shows few of its groups, so it may have one for every sensor.
-        if is_by(Label::Sensor) && self.ranking.is_some() || is_by(Label::Depot) && !splits_depots {
+        if is_by(Label::Sensor) && self.ranking.is_some() && self.rule.fold.is_extreme()
+            || is_by(Label::Depot) && !splits_depots
+        {
             usize::MAX
         } else if is_by(Label::Sensor) || is_by(Label::Depot) {
             crate::MAX_LOCAL_GROUPS
@@ -261,13 +287,9 @@ impl Query {
     }
 
     pub fn text(&self) -> QueryText {
-        let Source { sql, within, every, over, held_for } = self.source.clone();
-        let within = match within {
-            Bound::Absolute(bound) => Within::Absolute(bound),
-            Bound::Relative(bound) => Within::Text(bound),
-        };
+        let Source { sql, within, every, over, held_for, zone } = self.source.clone();
         let alarm = self.alarm.map(|Alarm { above, below }| AlarmText { above, below });
-        QueryText { sql, within, every, over, held_for, alarm }
+        QueryText { sql, within: within.into(), every, over, held_for, alarm, zone, zone_rules: None }
     }
 }
 
@@ -281,15 +303,23 @@ pub(crate) fn duration(text: &str) -> Option<Millis> {
     parse_duration(text).filter(|length| length.subsec_nanos() % 1_000_000 == 0)?.as_millis().try_into().ok()
 }
 
-fn window(windowed: bool, every: Option<&str>) -> Result<Option<Millis>, String> {
+fn check_aliases(Parsed { figures, unnamed, .. }: &Parsed) -> Result<(), String> {
+    let different = BTreeSet::from_iter(figures.iter().map(|(alias, _)| alias.to_ascii_lowercase()));
+    match unnamed {
+        Some(text) if figures.len() > 1 => {
+            Err(format!("each of several aggregates needs an alias, and `{text}` has none; write {text} AS name"))
+        }
+        _ if different.len() < figures.len() => Err("two aggregates have the same alias; rename one".into()),
+        _ => Ok(()),
+    }
+}
+
+fn window(windowed: bool, every: Option<&str>, zone: Zone) -> Result<Option<Every>, String> {
     match (windowed, every) {
         (false, None) => Ok(None),
         (false, Some(_)) => Err("`latest` takes no `every`; drop it, or select FROM readings".into()),
         (true, None) => Err("`readings` needs `every`; add one, such as every = \"1h\"".into()),
-        (true, Some(text)) => match duration(text) {
-            Some(every) if every >= SHORTEST_WINDOW && DAY % every == 0 => Ok(Some(every)),
-            _ => Err(format!("`every` is {text:?}; use a length from \"10s\" to \"1d\" that divides a day")),
-        },
+        (true, Some(text)) => Every::parse(text, zone).map(Some),
     }
 }
 
@@ -301,76 +331,14 @@ fn hold(windowed: bool, text: &str) -> Result<Millis, String> {
     length.ok_or_else(|| format!("`for` is {text:?}; use a length of up to \"1d\", such as \"30m\""))
 }
 
-fn slide(every: Option<Millis>, text: &str) -> Result<Millis, String> {
+fn slide(every: Option<Every>, text: &str) -> Result<Millis, String> {
     let every = every.ok_or("`latest` takes no `over`; drop it, or select FROM readings with an `every`")?;
-    let length =
-        duration(text).filter(|length| length % every == 0 && (1..=MAX_SLIDING_WINDOWS).contains(&(length / every)));
-    length.ok_or_else(|| format!("`over` is {text:?}; use a multiple of `every`, up to {MAX_SLIDING_WINDOWS} times it"))
-}
-
-/// How a query's cells are kept.
-struct Cells {
-    fold: Fold,
-    scale: Scale,
-    allowance: Allowance,
-    histogram: Option<Histogram>,
-}
-
-fn cells(parsed: &Parsed, within: &Within, slides: bool) -> Result<Cells, Flaw> {
-    let blame = |key, message: &str| Flaw { key, message: message.into() };
-    let is_percentile = matches!(parsed.aggregate, Aggregate::Percentile(_));
-    // Over one reading every aggregate is a maximum, which needs no buckets, and no allowance to be shared out.
-    let is_one_reading = !parsed.windowed && parsed.group_by.contains(&Label::Sensor);
-    let as_maximum = is_one_reading && (parsed.ranking.is_some() || is_percentile);
-    let fold = Some(parsed.aggregate.fold()).filter(|fold| fold.is_extreme() || !as_maximum).unwrap_or(Fold::Max);
-    let (scale, allowance) =
-        allowance(if is_percentile { Fold::Max } else { fold }, within).map_err(|it| blame("within", &it))?;
-    if parsed.ranking.is_some() && scale == Scale::Relative {
-        return Err(blame("within", "a ranking needs an absolute `within`; use a number, such as 0.5"));
+    if every.is_monthly() {
+        return Err("months differ in length, so they do not slide; use every = \"1d\" and over = \"30d\"".into());
     }
-    if is_percentile {
-        let &Within::Absolute(bound @ f64::MIN_POSITIVE..) = within else {
-            return Err(blame("within", "a percentile needs an absolute `within` above zero; use one such as 0.5"));
-        };
-        let (least, greatest) = parsed.condition.values().into_inner();
-        let values = if least <= greatest { least..=greatest } else { 0..=0 };
-        let is_open = least == -MAX_VALUE || greatest == MAX_VALUE;
-        // The slack is for a product such as 1,000 × 0.057, which falls just short in floating point.
-        if (values.end() - values.start()) as f64 / 1000.0 > MAX_BOUNDS_IN_RANGE * bound * (1.0 + 1e-12) {
-            let problem = if is_open { "has no range of values" } else { "has too wide a range of values" };
-            let fix = format!(
-                "put `value BETWEEN a AND b` in its WHERE, spanning at most {MAX_BOUNDS_IN_RANGE} times `within`"
-            );
-            return Err(blame("sql", &format!("this percentile {problem}; {fix}")));
-        }
-        if !as_maximum {
-            return Ok(Cells { fold, scale, allowance: 0, histogram: Some(Histogram::new(values, allowance)) });
-        }
-    }
-    // A sliding row merges every window that any depot still has open. Only an absolute bound on a maximum or minimum
-    // survives that, however many there are.
-    let is_exact = slides && !(fold.is_extreme() && scale == Scale::Flat);
-    Ok(Cells { fold, scale, allowance: if is_exact { 0 } else { allowance }, histogram: None })
-}
-
-fn allowance(fold: Fold, within: &Within) -> Result<(Scale, Allowance), String> {
-    let (scale, bound, units, widest) = match (within, fold) {
-        (Within::Absolute(bound), Fold::Count) => (Scale::Flat, Some(*bound), 1.0, WIDEST),
-        (Within::Absolute(bound), Fold::Mean) => (Scale::PerReading, Some(*bound), 1e3, WIDEST),
-        (Within::Absolute(bound), _) => (Scale::Flat, Some(*bound), 1e3, WIDEST),
-        (Within::Text(text), _) => {
-            let percent = text.trim().strip_suffix('%').and_then(|number| number.trim().parse().ok());
-            (Scale::Relative, percent, 1e4, 1e6)
-        }
-    };
-    let Some(bound) = bound.filter(|bound: &f64| bound.is_finite() && *bound >= 0.0) else {
-        return Err(
-            "`within` is not a bound; use a number that is zero or more, or a percentage such as \"0.5%\"".into()
-        );
-    };
-    // Rounding down the product would turn 1.001 into 1,000 thousandths. Round to nearest, and check by dividing.
-    let nearest = (bound * units).round().min(widest);
-    Ok((scale, 2 * (nearest as Allowance - Allowance::from(nearest / units > bound))))
+    let (every, most) = (every.length(), MAX_SLIDING_WINDOWS.min(LONGEST_OVER / every.length()));
+    let length = duration(text).filter(|length| length % every == 0 && (1..=most).contains(&(length / every)));
+    length.ok_or_else(|| format!("`over` is {text:?}; use a multiple of `every`, up to {most} times it"))
 }
 
 fn alarm(&AlarmText { above, below }: &AlarmText) -> Result<Alarm, String> {

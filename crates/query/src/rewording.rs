@@ -15,10 +15,14 @@ const EFFORT: usize = 4_000_000;
 impl Catalog {
     /// Gives a query new words and a new alarm, if it would ask the same. Otherwise it changes nothing.
     pub fn reword_query(&mut self, name: &str, text: &QueryText) -> Option<QueryId> {
-        let new = Query::compile(name, text, &self.schema).ok()?;
-        let (&id, old) = self.queries.iter_mut().find(|(_, old)| old.name == name && old.means_the_same(&new))?;
-        self.version += Version::from(old.text() != new.text());
-        (old.source, old.alarm) = (new.source, new.alarm);
+        let (parts, (id, old)) = (Query::compile(name, text, &self.schema).ok()?, self.query(name)?);
+        if !self.queries.range(id..).zip(&parts).all(|((_, old), new)| old.means_the_same(new)) {
+            return None;
+        }
+        self.version += Version::from(old.text() != parts[0].text());
+        for ((_, old), new) in self.queries.range_mut(id..).zip(parts) {
+            (old.source, old.alarm, old.compound) = (new.source, new.alarm, new.compound);
+        }
         Some(id)
     }
 
@@ -37,11 +41,21 @@ impl Catalog {
 impl Query {
     fn means_the_same(&self, other: &Query) -> bool {
         // Different bounds can round to one allowance. A percentile's and a sliding row's are not in it at all.
-        let bound = |query: &Query| match query.text().within {
-            Within::Absolute(bound) => (false, Some(bound)),
-            Within::Text(text) => (true, text.trim().trim_end_matches('%').trim().parse().ok()),
+        let bounds = |query: &Query| {
+            let aliases = query.compound.iter().flat_map(|it| &it.figures).map(|(alias, _)| alias.as_str());
+            match (query.text().within, Vec::from_iter(aliases)) {
+                _ if query.part > 0 => None,
+                (Within::Each(one), _) if one.len() == 1 => one.values().next()?.tolerances(&[""]).ok(),
+                (within, aliases) => within.tolerances(if aliases.is_empty() { &[""] } else { &aliases }).ok(),
+            }
         };
-        let terms = |it: &Query| (it.rule, it.allowance, it.held_for, it.over, it.ranking, bound(it));
+        let figures = |query: &Query| {
+            query.compound.clone().map(|it| (it.ranked_by, Vec::from_iter(it.figures.into_iter().map(|it| it.1))))
+        };
+        let distinct = |query: &Query| query.group_by.last().copied().filter(|_| query.counts_distinct);
+        let terms = |it: &Query| {
+            (it.rule, it.allowance, it.held_for, it.over, it.ranking, bounds(it), figures(it), distinct(it))
+        };
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {

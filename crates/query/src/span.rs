@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// An interval that contains the true value of a partial aggregate: a count, or thousandths.
 ///
-/// Readings are within 2^40 thousandths and nobody logs 2^60 of them, so honest sums stay within [`Span::LIMIT`].
+/// What a reading contributes is within 2^50 and nobody logs 2^50 of them, so honest sums stay within [`Span::LIMIT`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[repr(Rust, packed(8))] // Aligning to 16 bytes would pad every row that holds one by a third.
 pub struct Span {
@@ -18,8 +18,8 @@ pub struct Span {
 impl Span {
     pub const ZERO: Span = Span::exact(0);
     pub const LIMIT: i128 = 1 << 100;
-    /// Below every reading.
-    const FLOOR: i128 = -(1 << 41);
+    /// Below all that a reading can contribute.
+    const FLOOR: i128 = -2 * crate::MAX_TERM as i128;
 
     /// All that is known of a maximum is that it is no greater than `ceiling`.
     pub const fn at_most(ceiling: i128) -> Span {

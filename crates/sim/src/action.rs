@@ -420,7 +420,8 @@ impl World {
         }
         let (change, edit) = match action {
             Action::PutQuery { number, seed } | Action::PutRicherQuery { number, seed } => {
-                let draw = if matches!(action, Action::PutQuery { .. }) { Question::random } else { Question::richer };
+                let is_plain = matches!(action, Action::PutQuery { .. });
+                let draw = |rng| if is_plain { Question::random(rng) } else { self.plan.richer_question(rng) };
                 let (name, question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
                 // The root refuses windows if its clock is behind by half of what every depot keeps. That is a day in the
                 // product, but seconds here, so the same limit is applied in proportion.

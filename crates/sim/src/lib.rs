@@ -20,6 +20,7 @@ mod disk;
 mod excursions;
 mod expected;
 mod families;
+mod forms;
 mod gap;
 mod gateways;
 mod histories;

@@ -22,7 +22,17 @@ impl Question {
         let aggregate = [Aggregate::Avg, Aggregate::Max, Aggregate::Min, Aggregate::Sum][number % 4].clone();
         let condition = Some(Condition::Between(-2, 6 - (number / 4 % 8) as i64));
         let (every, group_by, bound) = (Some(10_000), vec![Column::Sensor], Bound::Absolute(0.0));
-        Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound }
+        Question {
+            aggregate,
+            every,
+            over: None,
+            held_for: None,
+            ranking: None,
+            condition,
+            group_by,
+            bound,
+            forms: Default::default(),
+        }
     }
 }
 

@@ -172,7 +172,7 @@ impl Plan {
     pub fn history_question() -> Question {
         let (aggregate, every, bound) = (Aggregate::Sum, Some(60_000), Bound::Absolute(1.0));
         let (over, held_for, ranking, condition, group_by) = Default::default();
-        Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }
+        Question { aggregate, every, over, held_for, ranking, condition, group_by, bound, forms: Default::default() }
     }
 
     pub fn has_poor_links(&self) -> bool {

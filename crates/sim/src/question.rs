@@ -9,6 +9,7 @@ use std::str::FromStr;
 use fastrand::Rng;
 use tiertrack_query::{Millis, QueryText, Reading, Within};
 
+use super::forms::{self, Forms, MONTH};
 use super::pick;
 use super::roster::{KINDS, Labels, REGIONS};
 use super::truth::Fact;
@@ -23,6 +24,12 @@ pub enum Aggregate {
     Share(Condition),
     Elapsed,
     Percentile(f64),
+    Weighted,
+    Rise,
+    Spread,
+    Ratio,
+    Kinetic,
+    Distinct(Column),
 }
 
 impl FromStr for Aggregate {
@@ -45,6 +52,12 @@ impl fmt::Display for Aggregate {
             Aggregate::Share(condition) => write!(f, "avg({condition})"),
             Aggregate::Elapsed => write!(f, "sum(elapsed)"),
             Aggregate::Percentile(fraction) => write!(f, "percentile_disc(value, {fraction})"),
+            Aggregate::Weighted => write!(f, "sum(value * elapsed * 1000)"),
+            Aggregate::Rise => write!(f, "max(value - previous)"),
+            Aggregate::Spread => write!(f, "max(value) - min(value)"),
+            Aggregate::Ratio => write!(f, "sum(value) / count(*)"),
+            Aggregate::Kinetic => write!(f, "mkt(CASE WHEN abs(value) < 150 THEN value END)"),
+            Aggregate::Distinct(column) => write!(f, "count(DISTINCT {})", column.name()),
         }
     }
 }
@@ -184,6 +197,7 @@ pub struct Question {
     pub condition: Option<Condition>,
     pub group_by: Vec<Column>,
     pub bound: Bound,
+    pub forms: Forms,
 }
 
 impl Question {
@@ -197,6 +211,7 @@ impl Question {
             every,
             over: None,
             ranking: None,
+            forms: Forms::NONE,
             held_for: (every.is_none() && rng.u32(0..5) == 0).then(|| rng.i64(1..LONGEST_FOR / 1000 + 1) * 1000),
             condition: (rng.u32(0..3) > 0).then(|| Condition::random(rng, 2)),
             group_by: pick(rng, &groupings).to_vec(),
@@ -212,8 +227,12 @@ impl Question {
         let columns: Vec<&str> = self.group_by.iter().map(|column| column.name()).collect();
         let aggregate = &*self.aggregate.to_string();
         let table = if self.every.is_some() { "readings" } else { "latest" };
-        let mut sql = format!("SELECT {} FROM {table}", [&columns[..], &[aggregate]].concat().join(", "));
-        if let Some(condition) = &self.condition {
+        let named = self.aggregates().zip(0..).map(|(it, place)| format!("{it} AS a{place}"));
+        let selected = if self.forms.beside.is_empty() { aggregate.into() } else { Vec::from_iter(named).join(", ") };
+        let mut sql = format!("SELECT {} FROM {table}", [&columns[..], &[&*selected]].concat().join(", "));
+        let conditions =
+            self.condition.iter().map(ToString::to_string).chain(self.forms.filter.map(|it| it.to_string()));
+        if let Some(condition) = conditions.reduce(|a, b| format!("{a} AND {b}")) {
             sql += &format!(" WHERE {condition}");
         }
         if !columns.is_empty() {
@@ -226,7 +245,7 @@ impl Question {
             Bound::Absolute(bound) => Within::Absolute(bound),
             Bound::Percent(percent) => Within::Text(format!("{percent}%")),
         };
-        let seconds = |length: Millis| format!("{}s", length / 1000);
+        let seconds = |length: Millis| if length == MONTH { "1mo".into() } else { format!("{}s", length / 1000) };
         QueryText {
             sql,
             within,
@@ -234,11 +253,22 @@ impl Question {
             over: self.over.map(seconds),
             held_for: self.held_for.map(seconds),
             alarm: None,
+            zone: self.forms.is_local.then(|| "Made/Up".into()),
+            zone_rules: self.forms.is_local.then(forms::zone),
         }
     }
 
+    pub fn aggregates(&self) -> impl Iterator<Item = &Aggregate> {
+        [&self.aggregate].into_iter().chain(&self.forms.beside)
+    }
+
     pub fn accepts(&self, labels: &Labels, fact: &Fact) -> bool {
-        self.passes(labels, fact.logged.reading.value, fact.previous.map(|previous| previous.value))
+        self.admits(labels, fact.logged.reading, fact.previous)
+    }
+
+    fn admits(&self, labels: &Labels, reading: Reading, previous: Option<Reading>) -> bool {
+        self.passes(labels, reading.value, previous.map(|it| it.value))
+            && self.forms.filter.is_none_or(|filter| filter.holds(labels, reading, previous))
     }
 
     /// What a reading that it accepts gives to the aggregate, in thousandths. `None` is NULL.
@@ -248,8 +278,7 @@ impl Question {
 
     /// The same for any reading. It is also `None` for one that is not accepted.
     pub fn gives(&self, labels: &Labels, reading: Reading, previous: Option<Reading>) -> Option<i64> {
-        self.term_of(labels, reading, previous)
-            .filter(|_| self.passes(labels, reading.value, previous.map(|it| it.value)))
+        self.term_of(labels, reading, previous).filter(|_| self.admits(labels, reading, previous))
     }
 
     fn term_of(&self, labels: &Labels, reading: Reading, previous: Option<Reading>) -> Option<i64> {
@@ -258,19 +287,35 @@ impl Question {
                 Some(1000 * i64::from(condition.holds(labels, reading.value, previous.map(|it| it.value))?))
             }
             Aggregate::Elapsed => Some(reading.time - previous?.time),
+            Aggregate::Weighted => {
+                let product =
+                    reading.value as f64 / 1000.0 * ((reading.time - previous?.time) as f64 / 1000.0) * 1000.0;
+                Some(((product * 1000.0).round() as i64).clamp(-1 << 50, 1 << 50))
+            }
+            Aggregate::Rise => Some(reading.value - previous?.value),
+            Aggregate::Kinetic => Some(reading.value).filter(|value| value.abs() < 150_000),
+            Aggregate::Distinct(column) => Some(
+                column.of(labels).bytes().fold(0, |code: i64, byte| code.wrapping_mul(257).wrapping_add(byte.into())),
+            ),
             _ => Some(reading.value),
         }
     }
 
-    /// The aggregate over some terms. Only a percentile needs them one by one.
+    /// The aggregate over some terms. Few need them one by one.
     pub fn result(&self, tally: Tally, terms: impl Iterator<Item = i64>) -> Option<f64> {
         let thousandths = match self.aggregate {
             Aggregate::Count => return Some(tally.count as f64),
-            Aggregate::Sum | Aggregate::Elapsed => tally.sum as f64,
+            Aggregate::Distinct(_) => return Some(std::collections::BTreeSet::from_iter(terms).len() as f64),
+            Aggregate::Sum | Aggregate::Elapsed | Aggregate::Weighted => tally.sum as f64,
             _ if tally.count == 0 => return None,
-            Aggregate::Avg | Aggregate::Share(_) => tally.sum as f64 / tally.count as f64,
+            Aggregate::Avg | Aggregate::Share(_) | Aggregate::Ratio => tally.sum as f64 / tally.count as f64,
             Aggregate::Min => tally.min as f64,
-            Aggregate::Max => tally.max as f64,
+            Aggregate::Max | Aggregate::Rise => tally.max as f64,
+            Aggregate::Spread => (tally.max - tally.min) as f64,
+            Aggregate::Kinetic => {
+                let rates: f64 = terms.map(|it| (-10_000.0 / (it as f64 / 1000.0 + 273.15)).exp()).sum();
+                return Some(-10_000.0 / (rates / tally.count as f64).ln() - 273.15);
+            }
             Aggregate::Percentile(fraction) => {
                 let index = (fraction * (tally.count - 1) as f64) as usize;
                 *terms.collect::<Vec<_>>().select_nth_unstable(index).1 as f64
@@ -287,7 +332,8 @@ impl Question {
     pub fn group_of(&self, labels: &Labels) -> Option<Vec<String>> {
         let values = || (CONSTANTS.start() * 2 - 1..=CONSTANTS.end() * 2 + 1).map(|halves| halves * 500);
         let can_pass = |value| values().map(Some).chain([None]).any(|previous| self.passes(labels, value, previous));
-        values().any(can_pass).then(|| self.group_by.iter().map(|column| column.of(labels).to_owned()).collect())
+        let can_count = values().any(can_pass) && self.forms.filter.is_none_or(|filter| filter.can_hold(labels));
+        can_count.then(|| self.group_by.iter().map(|column| column.of(labels).to_owned()).collect())
     }
 }
 

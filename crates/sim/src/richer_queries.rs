@@ -14,17 +14,26 @@ use super::question::{Aggregate, Bound, Column, Condition, Question, Ranking};
 impl Plan {
     /// The second plan of this seed, if it has one.
     pub fn with_richer_queries(&self) -> Option<Plan> {
-        if self.seed % 3 != 1 {
+        if self.seed % 3 != 1 && !self.has_forms() {
             return None;
         }
         let (rng, mut plan) = (&mut Rng::with_seed(!self.seed), self.clone());
-        plan.questions.values_mut().take(7).for_each(|question| *question = Question::richer(rng));
+        plan.questions.values_mut().take(7).for_each(|question| *question = self.richer_question(rng));
         for (_, action) in &mut plan.steps {
             if let Action::PutQuery { number, seed } = *action {
                 *action = Action::PutRicherQuery { number, seed };
             }
         }
         Some(plan)
+    }
+
+    pub fn richer_question(&self, rng: &mut Rng) -> Question {
+        if self.has_forms() { Question::with_forms(rng) } else { Question::richer(rng) }
+    }
+
+    /// Whether its second plan has those of [`super::forms`].
+    fn has_forms(&self) -> bool {
+        self.seed % 6 == 2
     }
 }
 

@@ -4,14 +4,16 @@ mod coverage;
 mod ranking;
 mod totals;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
-use tiertrack_protocol::answers::{Answer, Row, Source};
+use tiertrack_protocol::answers::{Answer, Numbers, Row, Source};
 use tiertrack_query::{Reading, Time, Version};
 
 use self::totals::Total;
+use super::forms::{DAY, Forms};
 use super::gap::Gaps;
 use super::question::{Aggregate, Bound, Question, Ranking, Tally};
 use super::roster::Roster;
@@ -75,6 +77,8 @@ struct Seen {
 #[derive(Clone)]
 pub struct Watch {
     question: Question,
+    /// One for each further aggregate, as if it were asked alone. They have the same groups, and only work out truths.
+    beside: Vec<Watch>,
     /// The times between which `since` must lie. `None` if it must be null.
     since: Option<(Time, Time)>,
     groups: Vec<Group>,
@@ -102,10 +106,17 @@ pub struct Watch {
 impl Watch {
     /// `added_at` is `None` for a query that the network was founded with.
     pub fn new(question: Question, added_at: Option<Time>, roster: &Roster, forgotten: Vec<Version>) -> Watch {
-        let since = added_at.zip(question.every).map(|(time, every)| (0, (time / every + 1) * every));
+        let since = added_at.zip(question.every).map(|(time, _)| (0, question.window(time).end));
+        let alone = |aggregate: &Aggregate| {
+            let forms = Forms { beside: Vec::new(), ..question.forms.clone() };
+            let question = Question { aggregate: aggregate.clone(), forms, ..question.clone() };
+            Watch::new(question, added_at, roster, forgotten.clone())
+        };
+        let beside = question.forms.beside.iter().map(alone).collect();
         let (groups, whole, group_of, folded, running, heard_at, seen, newest_at_break) = Default::default();
         let mut watch = Watch {
             question,
+            beside,
             since,
             groups,
             numbers: HashMap::default(),
@@ -129,6 +140,7 @@ impl Watch {
 
     /// Takes in the sensors that have joined the fleet. Those that retire later stay, as do their readings.
     pub fn enrol(&mut self, roster: &Roster) {
+        self.beside.iter_mut().for_each(|other| other.enrol(roster));
         self.group_of.resize(roster.depots.len(), Vec::new());
         self.folded.resize(roster.depots.len(), 0);
         for (depot, entry) in roster.depots.iter().enumerate() {
@@ -192,14 +204,16 @@ impl Watch {
                 vec![start]
             }
             (Some(every), None) => {
-                let current = scene.time / every * every;
+                let before = |start: Time| self.question.window(start - 1).start;
+                let current = self.question.window(scene.time).start;
                 let oldest = self
                     .running
                     .keys()
                     .map(|key| key.2)
-                    .filter(|&window| scene.is_complete && window > current - 10_000 * every);
-                let first = oldest.fold(current - 2 * every, Time::min).max(answer.since.unwrap_or(0));
-                (first..=current).step_by(every as usize).map(Some).collect()
+                    .filter(|&window| scene.is_complete && window > current - (10_000 * every).min(400 * DAY));
+                let first = oldest.fold(before(before(current)), Time::min).max(answer.since.unwrap_or(0));
+                let starts = std::iter::successors(Some(first), |&start| Some(self.question.window(start).end));
+                starts.take_while(|&start| start <= current).map(Some).collect()
             }
         };
         let mut due = windows.into_iter().flat_map(|window| (0..self.groups.len()).map(move |group| (window, group)));
@@ -210,7 +224,13 @@ impl Watch {
     }
 
     fn fold_in(&mut self, scene: &Scene) -> Result<()> {
-        let Some(every) = self.question.every else { return Ok(()) };
+        if self.question.every.is_none() {
+            return Ok(());
+        }
+        self.beside.iter_mut().try_for_each(|other| {
+            other.since = self.since;
+            other.fold_in(scene)
+        })?;
         for (depot, truth) in scene.truths.iter().enumerate().take(self.folded.len()) {
             let (entry, new) =
                 (&scene.roster.depots[depot], std::mem::replace(&mut self.folded[depot], truth.facts.len()));
@@ -226,8 +246,9 @@ impl Watch {
                     ensure!(truth.may_have_rebased(), "a retired sensor's reading is in no row: {fact:?}");
                     self.group_of[depot][sensor] = Some(self.join(values, depot, sensor));
                 }
-                let cell =
-                    |it: Reading| Some((self.group_of[depot][usize::from(it.sensor)]?, depot, it.time / every * every));
+                let cell = |it: Reading| {
+                    Some((self.group_of[depot][usize::from(it.sensor)]?, depot, self.question.window(it.time).start))
+                };
                 let term = |it: Reading, previous| {
                     self.question.gives(&entry.sensors[usize::from(it.sensor)].labels, it, previous)
                 };
@@ -247,13 +268,30 @@ impl Watch {
 
     fn check_row(&mut self, group: usize, row: &Row, scene: &Scene) -> Result<()> {
         let seen = self.check_coverage(Some(group), row, scene)?;
-        let truth = self.truth(group, row.window, &seen.coverage, seen.released, scene);
-        if row.superseded {
-            return self.check_superseded(group, row, truth, &seen);
+        let mut has_unproved_end = false;
+        for (watch, row) in self.by_aggregate(row)? {
+            let truth = watch.truth(group, row.window, &seen.coverage, seen.released, scene);
+            if row.superseded && (self.beside.is_empty() || row.value.is_some() && row.low.and(row.high).is_none()) {
+                watch.check_superseded(group, &row, truth, &seen)?;
+                has_unproved_end = true;
+            } else {
+                let is_percentile = matches!(watch.question.aggregate, Aggregate::Percentile(_));
+                watch.check_value(&row, truth, (seen.settled || row.settled) && !is_percentile)?;
+            }
         }
-        let is_exact = (seen.settled || row.settled) && !matches!(self.question.aggregate, Aggregate::Percentile(_));
-        self.check_value(row, truth, is_exact)?;
+        ensure!(row.superseded == has_unproved_end, "a superseded row claims too much");
         self.check_no_readings(group, row, &seen)
+    }
+
+    /// Each aggregate's watch, and the row as if it had only that one.
+    fn by_aggregate<'a>(&self, row: &'a Row) -> Result<Vec<(&Watch, Cow<'a, Row>)>> {
+        let mut all = vec![(self, Cow::Borrowed(row))];
+        ensure!(row.values.len() == self.beside.len() + self.beside.len().min(1), "a row has the wrong `values`");
+        for (watch, place) in [self].into_iter().chain(&self.beside).zip(0..row.values.len()) {
+            let &Numbers { value, low, high } = row.values.get(&format!("a{place}")).context("an alias is missing")?;
+            all.push((watch, Cow::Owned(Row { value, low, high, ..row.clone() })));
+        }
+        Ok(all)
     }
 
     /// "A window's min or max cannot take back a term whose `previous` or `elapsed` a late reading has replaced. If that may have changed a
@@ -265,7 +303,9 @@ impl Watch {
         let totals = seen.coverage.iter().flat_map(own);
         let (unproved, is_proved) = match self.question.aggregate {
             _ if !totals.clone().any(|it| it.0.has_taken_back()) => bail!("a row is superseded for nothing"),
-            Aggregate::Max => (row.low, truth.is_none_or(|truth| row.high.is_some_and(|high| truth <= high + 1e-6))),
+            Aggregate::Max | Aggregate::Rise | Aggregate::Spread => {
+                (row.low, truth.is_none_or(|truth| row.high.is_some_and(|high| truth <= high + 1e-6)))
+            }
             Aggregate::Min => (row.high, truth.is_none_or(|truth| row.low.is_some_and(|low| truth >= low - 1e-6))),
             _ => bail!("a row is superseded for nothing"),
         };
@@ -282,7 +322,7 @@ impl Watch {
             Bound::Absolute(bound) => bound + 1e-6,
             Bound::Percent(percent) => of.abs() * percent / 100.0 + 1e-6,
         };
-        let sign = if self.question.aggregate == Aggregate::Max { 1.0 } else { -1.0 };
+        let sign = if self.question.aggregate == Aggregate::Min { -1.0 } else { 1.0 };
         let is_between =
             sign * (value - furthest) <= bound(furthest) && truth.is_none_or(|it| sign * (it - value) <= bound(it));
         ensure!(is_between, "a row is out of bound: the truth is {truth:?}, and has been {furthest}");
@@ -291,23 +331,24 @@ impl Watch {
 
     /// A depot's part in each window of a row that starts at this time.
     fn totals(&self, group: usize, depot: usize, start: Time) -> impl Iterator<Item = &Total> + Clone {
-        let end = start + self.question.over.or(self.question.every).unwrap_or(0);
+        let end = match (self.question.over, self.question.every) {
+            (None, Some(_)) => self.question.window(start).end,
+            (over, _) => start + over.unwrap_or(0),
+        };
         let first = start.max(self.since.map_or(start, |since| since.0)).min(end);
         self.running.range((group, depot, first)..(group, depot, end)).map(|it| it.1)
     }
 
     /// A settled count or sum of zero must say whether any of its sensors read at all.
     fn check_no_readings(&self, group: usize, row: &Row, seen: &Seen) -> Result<()> {
-        let Some((start, every)) =
-            row.window.zip(self.question.every).filter(|_| row.settled && row.value == Some(0.0))
-        else {
+        let Some(start) = row.window.filter(|_| row.settled && row.value == Some(0.0)) else {
             return Ok(());
         };
         let has_read =
             |&(depot, time): &(usize, Time)| self.heard_at.get(&(group, depot, start)).is_some_and(|&at| at <= time);
         let is_heard = seen.coverage.iter().any(has_read);
         // A row whose sensors are all retired settles before its depots can say.
-        let is_known = seen.coverage.iter().all(|&(_, time)| time > start + every);
+        let is_known = seen.coverage.iter().all(|&(_, time)| time > self.question.window(start).end);
         let is_right = if row.no_readings { !is_heard } else { is_heard || !is_known };
         ensure!(is_right, "a window with no readings is not told from one of zero");
         Ok(())
@@ -319,16 +360,24 @@ impl Watch {
             return Ok(());
         };
         let slack = 1e-6 + truth.abs() * 1e-15;
+        // "Settled to 0.01".
+        let rounding = if self.question.aggregate == Aggregate::Kinetic { 0.01 } else { 0.0 };
         let unit = if self.question.aggregate == Aggregate::Count { 1.0 } else { 0.001 };
         let (bound, spread) = match self.question.bound {
             Bound::Absolute(bound) => (bound, bound),
             // "Give or take the rounding of a relative bound."
             Bound::Percent(percent) => (truth.abs() * percent / 100.0, value.abs() * percent / 100.0 + unit),
         };
-        ensure!(!is_exact || (value - truth).abs() <= slack, "a settled row is not exact: the truth is {truth}");
-        ensure!((value - truth).abs() <= bound + slack, "a row is out of bound: the truth is {truth}");
+        ensure!(
+            !is_exact || (value - truth).abs() <= rounding + slack,
+            "a settled row is not exact: the truth is {truth}"
+        );
+        ensure!((value - truth).abs() <= bound.max(rounding) + slack, "a row is out of bound: the truth is {truth}");
         ensure!(low - slack <= truth && truth <= high + slack, "an interval misses the truth: {truth}");
-        ensure!((value - low).max(high - value) <= spread + slack, "an interval is wider than its bound: {spread}");
+        ensure!(
+            (value - low).max(high - value) <= spread.max(rounding) + slack,
+            "an interval is wider than its bound: {spread}"
+        );
         Ok(())
     }
 

@@ -106,6 +106,7 @@ impl Script {
                     over: None,
                     held_for: None,
                     ranking: None,
+                    forms: crate::forms::Forms::NONE,
                     condition: None,
                     group_by: vec![],
                     bound,

@@ -27,8 +27,8 @@ use tiertrack_protocol::validate::{
 };
 use tiertrack_protocol::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
 
-/// The most that one depot's value can honestly be: 2^36 readings of the greatest size.
-const DEPOT_LIMIT: i128 = 1 << 76;
+/// The most that one depot's value can honestly be: 2^34 terms of the greatest size.
+const DEPOT_LIMIT: i128 = 1 << 84;
 /// With more unacknowledged entries than this, a depot is told to hold. They wait in its log instead.
 const MOST_UNACKNOWLEDGED: usize = 5000;
 /// The root holds the cursor of a hub's last report, or of the one before if that is on its way or was void.
@@ -522,7 +522,7 @@ impl Member {
     /// Whether a sane key is of a window that has ended at `cursor`.
     fn has_ended(&self, key: Key<MeasureNo>, cursor: Cursor) -> bool {
         let window = key.window.zip(self.config.layout.measures[key.id as usize].rule.every);
-        window.is_some_and(|(start, every)| start + every <= cursor.time)
+        window.is_some_and(|(start, every)| every.end_of(start) <= cursor.time)
     }
 
     fn is_entry(&self, key: Key<MeasureNo>, span: Span, cursor: Cursor, horizon: Horizon) -> bool {

@@ -195,6 +195,7 @@ impl World {
         for query in queries.values_mut() {
             query.within = match &query.within {
                 Within::Absolute(bound) => Within::Absolute(bound * args.bounds),
+                Within::Each(_) => unreachable!("a generated query has one aggregate"),
                 Within::Text(text) => {
                     Within::Text(format!("{}%", text.trim_end_matches('%').parse::<f64>()? * args.bounds))
                 }

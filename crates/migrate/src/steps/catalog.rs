@@ -14,7 +14,16 @@ pub const STEPS: Steps = &[
     ("Layout", Step::Drop(&["applied", "moved"])),
     ("Depot", Step::Drop(&["turns_since_restore", "revivals_paid_at"])),
     ("Depot", Step::Rename("may_claim_sensors", "is_unheard")),
+    ("Rule", Step::Rewrite(|rule| rule.get_mut("every").map(|every| every.items_mut().for_each(in_utc)))),
+    ("Watched", Step::Rewrite(|watched| watched.get_mut("every").map(in_utc))),
 ];
+
+/// Windows had only a length, from 10 s to a day.
+fn in_utc(every: &mut Value) {
+    if let Value::Int(length) = *every {
+        *every = Value::record([("length", Value::Int(length.clamp(10_000, 86_400_000)))]);
+    }
+}
 
 fn keep_only_lineage(layout: &mut Value) -> Result<(), Error> {
     let lineage = layout.take("labels")?.take("lineage")?;

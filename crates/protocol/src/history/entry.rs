@@ -166,16 +166,28 @@ impl Entry {
     }
 }
 
-/// A query's text has fields of no fixed type, which postcard cannot hold.
+/// A query's text has fields of no fixed type, which postcard cannot hold. Its zone's rules are written with it, so that every root
+/// goes by those of the first, whatever its own database says.
 pub mod as_json {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde_json::{Map, Value, from_value};
     use tiertrack_query::QueryText;
 
+    const ZONE_RULES: &str = "zone_rules";
+
     pub fn serialize<S: Serializer>(text: &QueryText, serializer: S) -> Result<S::Ok, S::Error> {
-        serde_json::to_string(text).map_err(serde::ser::Error::custom)?.serialize(serializer)
+        let mut fields = serde_json::to_value(text).map_err(serde::ser::Error::custom)?;
+        if let Some(zone) = text.zone.as_ref().and(text.zone().ok()) {
+            fields[ZONE_RULES] = serde_json::to_value(zone).map_err(serde::ser::Error::custom)?;
+        }
+        fields.to_string().serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<QueryText, D::Error> {
-        serde_json::from_str(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        let read = |mut fields: Map<String, Value>| {
+            let zone_rules = fields.remove(ZONE_RULES).map(from_value).transpose()?;
+            Ok(QueryText { zone_rules, ..from_value(fields.into())? })
+        };
+        serde_json::from_str(&String::deserialize(deserializer)?).and_then(read).map_err(serde::de::Error::custom)
     }
 }

@@ -237,7 +237,7 @@ impl Measures {
         });
         *filter = predicates[..].into();
         let (set, predicate) = (sensors.first().copied().unwrap_or(0), filter.first().copied().unwrap_or(0));
-        let rule = context!(recipe.rule.fold, recipe.rule.scale, recipe.rule.every.unwrap_or(0));
+        let rule = context!(recipe.rule.fold, recipe.rule.scale, recipe.rule.every.map_or(0, |it| it.length()));
         self.last = [rule, *tightest, context!(set, sensors.len()), predicate.into()];
     }
 }

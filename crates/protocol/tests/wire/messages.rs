@@ -255,7 +255,7 @@ fn measure() -> impl Strategy<Value = Measure> {
     let rule = (prop_oneof![Just(Fold::Count), Just(Fold::Min)], of(number!(i64))).prop_map(|(fold, every)| Rule {
         fold,
         scale: Scale::Flat,
-        every,
+        every: every.map(|it: i64| tiertrack_query::Every::of(1 + it.rem_euclid(86_400_000))),
     });
     let feeds = vec((cell(), number!(u32)).prop_map(|(cell, born)| Feed { cell, born }), 0..3);
     (rule, number!(u64), feeds, vec(number!(u16), 0..3), vec(number!(u32), 0..2), of(Just(5)), of(Just(9))).prop_map(

@@ -11,6 +11,7 @@
 mod late;
 mod preview;
 mod search;
+mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
+pub use self::trial::{FoundRun, RuleTrial, RunFinder};
 use super::chains::STRETCH;
 use super::past_gap;
 use super::series::{LateNews, Numbered, Series, replay_stays};
@@ -405,7 +407,7 @@ impl Track {
             events.keep_last(monitor.rule, self.number());
             self.logged_as = Some(sensor);
         }
-        if monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
+        if monitor.predicate.holds(reading, previous) {
             let run = self.run.get_or_insert(Run::of(reading));
             let extremes = run.extremes.merge(Extremes::of(reading.value));
             run.is_reported &= extremes == run.extremes;

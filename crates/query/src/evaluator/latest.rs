@@ -101,7 +101,7 @@ impl LatestSearch {
                 let predicate = plan.predicate(watch.predicate);
                 let can_tell = before.is_some() || !predicate.reads_previous();
                 needs_previous |= searching[index] && !can_tell;
-                searching[index] &= can_tell && predicate.holds(reading.value, before.flatten().map(|it| it.value));
+                searching[index] &= can_tell && predicate.holds(reading, before.flatten());
                 if searching[index] {
                     runs[index] = Some(reading.time);
                     searching[index] = !proves(reading.time, last, watch);
@@ -154,7 +154,7 @@ impl Latest {
             *kept = previous;
         }
         for (index, watch) in plan.relabels.stay(&sensor).iter().flat_map(|&no| plan.watches_of(no)) {
-            let passes = plan.predicate(watch.predicate).holds(reading.value, previous.map(|it| it.value));
+            let passes = plan.predicate(watch.predicate).holds(reading, previous);
             self.runs[index] = passes.then(|| previous.and(self.runs[index]).unwrap_or(reading.time));
         }
     }
@@ -182,9 +182,9 @@ impl Latest {
             *since = None;
             while let Some(reading) = next {
                 let needs_previous = predicate.reads_previous()
-                    || predicate.holds(reading.value, None) && !is_proved(Some(reading.time));
+                    || predicate.holds(reading, None::<Logged>) && !is_proved(Some(reading.time));
                 let previous = if needs_previous { series.before(reading.time)? } else { None };
-                let passes = predicate.holds(reading.value, previous.map(|it| it.value));
+                let passes = predicate.holds(reading, previous);
                 *since = passes.then_some(reading.time).or(*since);
                 next = previous.filter(|_| passes && !is_proved(*since));
             }
@@ -215,14 +215,14 @@ impl Latest {
     ) -> Option<Option<i64>> {
         let (last, previous) = (self.last(sensor)?, self.previous[usize::from(sensor)]);
         let counts = match held_for {
-            None => plan.predicate(predicate).holds(last.value, previous.map(|it| it.value)),
+            None => plan.predicate(predicate).holds(last, previous),
             Some(held_for) => {
                 let watch = Watch { sensor, predicate, held_for };
                 let index = plan.watches.binary_search(&watch).expect("the plan watches every member under `for`");
                 self.runs[index].is_some_and(|began| proves(began, last, &watch))
             }
         };
-        counts.then(|| plan.predicate(predicate).term(last.time, last.value, previous))
+        counts.then(|| plan.predicate(predicate).term(last, previous))
     }
 }
 

@@ -22,7 +22,8 @@ use std::sync::Arc;
 pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
-    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, Preview, RunEnd, Stage, as_repeatable,
+    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, FoundRun, Preview, RuleTrial, RunEnd, RunFinder,
+    Stage, as_repeatable,
 };
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
@@ -286,7 +287,7 @@ fn first_unsent(plan: &Plan, version: Version) -> Vec<Time> {
 
 /// By rhythm, the first of its windows that has not ended by `time`.
 fn first_open(plan: &Plan, time: Time) -> Vec<Time> {
-    plan.rhythms.iter().map(|rhythm| (time - time % rhythm.every).max(rhythm.since)).collect()
+    plan.rhythms.iter().map(|rhythm| rhythm.every.start_of(time).max(rhythm.since)).collect()
 }
 
 /// The totals, over the batches logged by `time`, of each rhythm's windows from its entry in `firsts` on.

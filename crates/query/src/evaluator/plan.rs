@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use crate::{Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, Relabels, SensorNo, Time};
+use crate::{
+    Every, Fold, Layout, Measure, MeasureNo, Millis, Monitor, Predicate, PredicateNo, Relabels, SensorNo, Time,
+};
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
 const MOST_TAP_LISTS: usize = 1 << 24;
@@ -30,7 +32,7 @@ pub(super) struct Plan {
 /// The windowed measures that have the same windows.
 #[derive(Debug)]
 pub(super) struct Rhythm {
-    pub every: Millis,
+    pub every: Every,
     pub since: Time,
     /// By slot.
     pub measures: Vec<MeasureNo>,
@@ -77,7 +79,7 @@ impl Plan {
                 }
                 continue;
             };
-            let since = measure.since.unwrap_or(0).max(0);
+            let since = measure.since.unwrap_or(0).max(every.end_of(-1));
             let rhythm = rhythms.entry((every, since)).or_insert_with(|| Rhythm {
                 every,
                 since,
@@ -138,8 +140,7 @@ impl Layout {
 }
 
 fn is_sound(measure: &Measure, layout: &Layout) -> bool {
-    measure.rule.every.is_none_or(|every| (1..=LONGEST).contains(&every))
-        && measure.held_for.is_none_or(|held_for| (0..=LONGEST).contains(&held_for))
+    measure.held_for.is_none_or(|held_for| (0..=LONGEST).contains(&held_for))
         && [1, measure.sensors.len()].contains(&measure.filter.len())
         && measure.sensors.iter().all(|&sensor| usize::from(sensor) < layout.sensors.len())
         && measure.filter.iter().all(|&predicate| (predicate as usize) < layout.predicates.len())

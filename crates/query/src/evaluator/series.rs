@@ -6,7 +6,9 @@ use std::io;
 use std::ops::Deref;
 
 use super::latest::admitted;
-use crate::{Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, SensorNo, Time};
+use crate::{
+    Floor, Log, Logged, Predicate, Reading, Record, RecordVisitor, Relabels, Replayed, Sample, SensorNo, Time,
+};
 
 /// A reading, and the number that it was logged under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,8 +67,8 @@ pub(super) struct LateNews(pub BTreeMap<SensorNo, Changed>);
 
 #[derive(Debug, Default)]
 pub(super) struct Changed {
-    /// By time, each reading that is new or has a new `previous`, with the value of that.
-    pub readings: BTreeMap<Time, (Reading, Option<i64>)>,
+    /// By time, each reading that is new or has a new `previous`, with that.
+    pub readings: BTreeMap<Time, (Reading, Option<Sample>)>,
     /// The time of the newest that the finder of excursions has been given, if newer ones were [held back](LateNews::holds_back).
     pub held_after: Option<Time>,
 }
@@ -78,8 +80,8 @@ impl LateNews {
         for record in records {
             let &Record::Late { reading, before, after } = record else { continue };
             let changed = &mut self.0.entry(relabels.stay(&reading.sensor)[0]).or_default().readings;
-            changed.insert(after.time, (after, Some(reading.value)));
-            changed.insert(reading.time, (reading, before.map(|it| it.value)));
+            changed.insert(after.time, (after, Some(reading.into())));
+            changed.insert(reading.time, (reading, before.map(Sample::from)));
             count += 1;
         }
         count
@@ -89,7 +91,7 @@ impl LateNews {
     #[inline]
     pub fn holds_back(&mut self, relabels: &Relabels, &Replayed { reading, previous }: &Replayed) -> bool {
         let Some(changed) = self.0.get_mut(&relabels.stay(&reading.sensor)[0]) else { return false };
-        changed.readings.entry(reading.time).or_insert((reading, previous.map(|it| it.value)));
+        changed.readings.entry(reading.time).or_insert((reading, previous.map(Sample::from)));
         changed.held_after.get_or_insert(previous.map_or(-1, |it| it.time));
         true
     }
@@ -101,7 +103,7 @@ impl Changed {
     pub fn may_move(&self, since: Option<Time>, is_long: bool, predicate: &Predicate) -> bool {
         let mut within = self.readings.range(since.unwrap_or(Time::MAX)..).map(|it| it.1);
         match is_long {
-            true => within.any(|&(reading, previous)| !predicate.holds(reading.value, previous)),
+            true => within.any(|&(reading, previous)| !predicate.holds(reading, previous)),
             false => within.next().is_some() || predicate.reads_previous(),
         }
     }

@@ -94,7 +94,7 @@ impl Windows {
     pub fn add(&mut self, plan: &Plan, firsts: &[Time], reading: Reading, previous: Option<Logged>) {
         self.each_total(plan, firsts, reading, |tap, total| {
             total.is_heard = true;
-            if let Some(term) = plan.predicate(tap.predicate).term(reading.time, reading.value, previous) {
+            if let Some(term) = plan.predicate(tap.predicate).term(reading, previous) {
                 total.add(tap.fold, term);
             }
         });
@@ -107,7 +107,7 @@ impl Windows {
             let previous = [before, Some(reading)].map(|it| it.map(|it| Numbered::new(it, logged_at).logged));
             self.add(plan, firsts, reading, previous[0]);
             self.each_total(plan, firsts, after, |tap, total| {
-                let [old, new] = previous.map(|it| plan.predicate(tap.predicate).term(after.time, after.value, it));
+                let [old, new] = previous.map(|it| plan.predicate(tap.predicate).term(after, it));
                 if old != new && after != reading {
                     old.into_iter().for_each(|term| total.take_back(tap.fold, term));
                     new.into_iter().for_each(|term| total.add(tap.fold, term));
@@ -124,7 +124,7 @@ impl Windows {
             if taps.is_empty() || reading.time < first {
                 continue;
             }
-            let start = reading.time - reading.time % rhythm.every;
+            let start = rhythm.every.start_of(reading.time);
             let totals = windows.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()]);
             for tap in taps {
                 visit(tap, &mut totals[tap.slot as usize]);
@@ -136,7 +136,7 @@ impl Windows {
     pub fn end(&mut self, plan: &Plan, time: Time, entries: &mut Spans<MeasureNo>) {
         for (rhythm, windows) in plan.rhythms.iter().zip(&mut self.0) {
             while let Some(window) = windows.first_entry()
-                && *window.key() <= time.saturating_sub(rhythm.every)
+                && rhythm.every.end_of(*window.key()) <= time
             {
                 let (start, totals) = window.remove_entry();
                 for (key, fold, span) in spans(plan, &rhythm.measures, start, &totals) {

@@ -1,105 +1,156 @@
-//! Reads the aggregate, and the `ORDER BY` and `LIMIT` that rank by it.
+//! Reads the aggregates that are selected, and any arithmetic on them.
 
-use sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, LimitClause, OrderByKind, OrderBySort,
-};
+use sqlparser::ast::{self, DuplicateTreatment, Expr, FunctionArguments, UnaryOperator};
 
 use super::constant::Constant;
+use super::filter::{self, Filter};
+use super::number::{MAX_OPERATIONS, operator, too_long};
 use super::scope::{Column, Scope};
-use super::{bare, filter};
+use super::{bare, call};
 use crate::aggregate::Aggregate;
-use crate::predicate::Number;
-use crate::{Fold, MAX_PLACES, Ranking};
+use crate::condition::{Condition, Label};
+use crate::expression::Expression;
+use crate::figure::Figure;
+use crate::formula::{Op, Operator};
+use crate::{Fold, kinetic};
 
-pub(super) const AGGREGATES: &str = "use one of count(*), sum(value), avg(value), min(value), max(value), \
-                                     avg(CONDITION), sum(elapsed) and percentile_disc(value, P)";
-pub(super) const RANKING: &str = "to rank, write for example SELECT sensor, max(value) FROM latest GROUP BY sensor \
-                                  ORDER BY max(value) DESC LIMIT 10";
+/// Each costs as much as a query. An `mkt` has five.
+const MAX_PARTS: usize = 32;
 
-pub(super) fn aggregate(function: &ast::Function, scope: &Scope) -> Result<Aggregate, String> {
-    let name = function.name.to_string().to_ascii_lowercase();
-    let refused = || format!("`{function}` is not supported; {}", nearest(&name, function));
-    let FunctionArguments::List(list) = &function.args else { return Err(refused()) };
-    // DISTINCT, FILTER, OVER and the like would all show in the printed call.
-    let printed: Vec<_> = list.args.iter().map(ToString::to_string).collect();
-    if function.to_string() != format!("{}({})", function.name, printed.join(", ")) {
-        return Err(refused());
+pub(super) const AGGREGATES: &str = "use count(*), count(DISTINCT column), sum(value), avg(value), min(value), \
+                                     max(value), mkt(value), avg(CONDITION) or percentile_disc(value, P)";
+
+/// A plain aggregate that has to be tracked.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Part {
+    pub aggregate: Aggregate,
+    /// It is a count, and what is wanted is for how many of this column's texts that is not zero.
+    pub distinct: Option<Label>,
+}
+
+/// Gathers the parts of one query's figures. They are all different.
+pub(super) struct Figures<'a> {
+    scope: &'a Scope<'a>,
+    pub parts: Vec<Part>,
+    operations: usize,
+}
+
+impl<'a> Figures<'a> {
+    pub fn new(scope: &'a Scope<'a>) -> Figures<'a> {
+        Figures { scope, parts: Vec::new(), operations: 0 }
     }
-    let (argument, second) = match &list.args[..] {
-        [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
-            return Ok(Aggregate::Plain(Fold::Count));
+
+    pub fn figure(&mut self, expr: &Expr) -> Result<Figure, String> {
+        self.operations += 1;
+        if self.operations > MAX_OPERATIONS {
+            return Err(too_long());
+        } else if let Some(number) = Constant::of(expr).and_then(|it| it.number()).filter(|it| it.is_finite()) {
+            return Ok(Figure::Constant(number));
         }
-        [FunctionArg::Unnamed(FunctionArgExpr::Expr(only))] => (only, None),
-        [FunctionArg::Unnamed(FunctionArgExpr::Expr(first)), FunctionArg::Unnamed(FunctionArgExpr::Expr(second))] => {
-            (first, Some(second))
+        match bare(expr) {
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+                Ok(Figure::Arithmetic(Operator::Multiply, Figure::Constant(-1.0).into(), self.figure(expr)?.into()))
+            }
+            Expr::BinaryOp { left, op, right } if let Some(operator) = operator(op) => {
+                Ok(Figure::Arithmetic(operator, self.figure(left)?.into(), self.figure(right)?.into()))
+            }
+            Expr::Function(function) => match self.function(function)? {
+                _ if self.parts.len() > MAX_PARTS => Err(format!(
+                    "it has over {MAX_PARTS} aggregates, counting five for an `mkt`; write several queries"
+                )),
+                figure => Ok(figure),
+            },
+            _ => Err(format!("selecting `{expr}` is not supported; {AGGREGATES}")),
         }
-        _ => return Err(refused()),
-    };
-    const VALUE: Option<Column> = Some(Column::Number(Number::Value));
-    match (name.as_str(), scope.column(argument)?, second) {
-        ("sum", VALUE, None) => Ok(Aggregate::Plain(Fold::Sum)),
-        ("avg", VALUE, None) => Ok(Aggregate::Plain(Fold::Mean)),
-        ("min", VALUE, None) => Ok(Aggregate::Plain(Fold::Min)),
-        ("max", VALUE, None) => Ok(Aggregate::Plain(Fold::Max)),
-        ("sum", Some(Column::Elapsed), None) => Ok(Aggregate::Elapsed),
-        ("avg", None, None) => {
-            let side = |not| filter::compile(argument, scope, not);
-            Ok(Aggregate::Share { holds: side(false)?, fails: side(true)? })
+    }
+
+    fn function(&mut self, function: &ast::Function) -> Result<Figure, String> {
+        let refused = || format!("`{function}` is not supported; {}", nearest(function));
+        if function.to_string().eq_ignore_ascii_case("count(*)") {
+            return Ok(self.part(Aggregate::Plain(Fold::Count), None));
         }
-        ("percentile_disc", VALUE, Some(fraction)) => match Constant::of(fraction) {
-            Some(Constant::Integer(whole @ (0 | 1))) => Ok(Aggregate::Percentile(whole as f64)),
-            Some(Constant::Real(real)) if (0.0..=1.0).contains(&real) => Ok(Aggregate::Percentile(real)),
-            _ => Err(format!("`{function}` needs a fraction from 0 to 1; the 95th percentile is 0.95")),
-        },
-        _ => Err(refused()),
+        let mut plain = function.clone();
+        let FunctionArguments::List(list) = &mut plain.args else { return Err(refused()) };
+        let is_distinct = list.duplicate_treatment.take() == Some(DuplicateTreatment::Distinct);
+        let (name, arguments) = call(&plain).ok_or_else(refused)?;
+        let (&argument, rest) = arguments.split_first().ok_or_else(refused)?;
+        let scope = self.scope;
+        let number = || Filter::new(scope).number(argument);
+        let aggregate = match (name.as_str(), rest) {
+            ("count", []) if is_distinct && let Some(Column::Text(label)) = scope.column(argument)? => {
+                // A query's rows are the groups of its first part.
+                if self.parts.is_empty() {
+                    self.part(Aggregate::Plain(Fold::Count), None);
+                }
+                return Ok(self.part(Aggregate::Plain(Fold::Count), Some(label)));
+            }
+            _ if is_distinct => return Err(refused()),
+            ("abs", []) => return Ok(Figure::Abs(self.figure(argument)?.into())),
+            ("mkt", []) => return Ok(self.kinetic(number()?)),
+            ("count", []) if matches!(scope.column(argument)?, Some(Column::Text(_))) => Aggregate::Plain(Fold::Count),
+            ("count", []) if matches!(Constant::of(argument), Some(Constant::Text(_))) => Aggregate::Plain(Fold::Count),
+            // It would count the readings that fail the condition too, which nobody means.
+            ("count", []) if !is_condition(argument) => {
+                let is_null = Condition::Computed(Expression::Apply(Op::IsNull, vec![number()?]));
+                Aggregate::Of(Fold::Count, Expression::choose(is_null, Op::NULL.into(), Op::constant(1.0).into()))
+            }
+            ("avg", []) if is_condition(argument) => {
+                let side = |not| filter::compile(argument, scope, not);
+                Aggregate::Share { holds: side(false)?, fails: side(true)? }
+            }
+            ("sum", []) => Aggregate::new(Fold::Sum, number()?),
+            ("avg", []) => Aggregate::new(Fold::Mean, number()?),
+            ("min", []) => Aggregate::new(Fold::Min, number()?),
+            ("max", []) => Aggregate::new(Fold::Max, number()?),
+            ("percentile_disc", [fraction]) if number()? == Op::Value.into() => match Constant::of(fraction) {
+                Some(Constant::Integer(whole @ (0 | 1))) => Aggregate::Percentile(whole as f64),
+                Some(Constant::Real(real)) if (0.0..=1.0).contains(&real) => Aggregate::Percentile(real),
+                _ => return Err(format!("`{function}` needs a fraction from 0 to 1; the 95th percentile is 0.95")),
+            },
+            _ => return Err(refused()),
+        };
+        Ok(self.part(aggregate, None))
+    }
+
+    fn kinetic(&mut self, degrees: Expression) -> Figure {
+        let bands = (0..kinetic::BANDS).map(|band| self.place(Aggregate::Ageing(band, degrees.clone()), None));
+        Figure::Kinetic(bands.min().expect("there are bands"))
+    }
+
+    fn part(&mut self, aggregate: Aggregate, distinct: Option<Label>) -> Figure {
+        Figure::Part(self.place(aggregate, distinct))
+    }
+
+    fn place(&mut self, aggregate: Aggregate, distinct: Option<Label>) -> usize {
+        let part = Part { aggregate, distinct };
+        self.parts.iter().position(|known| *known == part).unwrap_or_else(|| {
+            self.parts.push(part);
+            self.parts.len() - 1
+        })
+    }
+}
+
+fn is_condition(expr: &Expr) -> bool {
+    match bare(expr) {
+        Expr::BinaryOp { op, .. } => operator(op).is_none(),
+        Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
+        other => matches!(other, Expr::Between { .. } | Expr::In { .. } | Expr::IsNull(_) | Expr::IsNotNull(_)),
     }
 }
 
 /// What to write in place of a call that is refused.
-fn nearest(name: &str, function: &ast::Function) -> &'static str {
-    match name {
+fn nearest(function: &ast::Function) -> &'static str {
+    match function.name.to_string().to_ascii_lowercase().as_str() {
         _ if function.over.is_some() => "for a sliding window, set `over` beside `every`",
-        _ if function.filter.is_some() => "move its condition into WHERE",
+        _ if function.filter.is_some() => {
+            "move its condition into WHERE, or aggregate CASE WHEN condition THEN value END"
+        }
         "median" => "use percentile_disc(value, 0.5)",
         "percentile" | "percentile_cont" | "percentile_disc" | "quantile" => {
             "use percentile_disc(value, P), with P from 0 to 1"
         }
-        "count" => "use count(*), with any condition in WHERE",
+        "count" => "use count(*), with any condition in WHERE, or count(DISTINCT column) of a text column",
         "total" => "use sum(value)",
-        "sum" => "use sum(value) or sum(elapsed), or count(*) with a condition in WHERE",
         _ => AGGREGATES,
     }
-}
-
-/// `None` if the query has neither clause. `selected` is its one aggregate.
-pub(super) fn ranking(query: &ast::Query, scope: &Scope, selected: &Aggregate) -> Result<Option<Ranking>, String> {
-    let (order, limit) = match (&query.order_by, &query.limit_clause) {
-        (None, None) => return Ok(None),
-        (Some(order), Some(limit)) => (order, limit),
-        (Some(_), None) => return Err(format!("ORDER BY is not supported without LIMIT; {RANKING}")),
-        (None, Some(_)) => return Err(format!("LIMIT is not supported without ORDER BY; {RANKING}")),
-    };
-    let refused = || format!("`{order}` is not supported; order by the selected aggregate alone, with ASC or DESC");
-    let OrderByKind::Expressions(keys) = &order.kind else { return Err(refused()) };
-    let [key] = &keys[..] else { return Err(refused()) };
-    let (descending, direction) = match key.options.sort {
-        None => (false, ""),
-        Some(OrderBySort::Desc) => (true, " DESC"),
-        Some(_) => (false, " ASC"),
-    };
-    let is_selected = match scope.selected(&key.expr).unwrap_or(bare(&key.expr)) {
-        Expr::Function(function) => aggregate(function, &Scope { items: &[], ..*scope })? == *selected,
-        _ => false,
-    };
-    if !is_selected || order.to_string() != format!("ORDER BY {}{direction}", key.expr) {
-        return Err(refused());
-    }
-    if let LimitClause::LimitOffset { limit: Some(count), offset: None, limit_by } = limit
-        && limit_by.is_empty()
-        && let Some(Constant::Integer(count)) = Constant::of(count)
-        && (1..=MAX_PLACES as i64).contains(&count)
-    {
-        return Ok(Some(Ranking { limit: count as usize, descending }));
-    }
-    Err(format!("`{}` is not supported; use a LIMIT from 1 to {MAX_PLACES}, and no OFFSET", limit.to_string().trim()))
 }

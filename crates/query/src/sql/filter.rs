@@ -7,25 +7,32 @@ use super::constant::Constant;
 use super::scope::{Column, Scope};
 use crate::Predicate;
 use crate::condition::{Comparison, Condition};
+use crate::expression::Expression;
+use crate::formula::Op;
 
 /// Comparisons with `value` and `previous`. A predicate can have this many steps squared, and goes to every depot.
 const MAX_NUMBERS: usize = 200;
 
-const CONDITIONS: &str = "compare a column with constants, or `value` or `previous` with a label, by = <> < <= > >= IN \
-                          BETWEEN or IS NULL, joined by AND OR NOT";
+const CONDITIONS: &str = "compare a text column with constants, or numbers with each other, by = <> < <= > >= IN BETWEEN \
+                          or IS NULL, joined by AND OR NOT";
 
 /// The condition under which `expr` is true, or with `not`, under which it is false.
 pub(super) fn compile(expr: &Expr, scope: &Scope, not: bool) -> Result<Condition, String> {
-    Filter { scope, numbers: 0 }.condition(expr, not)
+    Filter::new(scope).condition(expr, not)
 }
 
-struct Filter<'a> {
-    scope: &'a Scope<'a>,
+pub(super) struct Filter<'a> {
+    pub scope: &'a Scope<'a>,
     numbers: usize,
+    pub operations: usize,
 }
 
-impl Filter<'_> {
-    fn condition(&mut self, expr: &Expr, not: bool) -> Result<Condition, String> {
+impl<'a> Filter<'a> {
+    pub fn new(scope: &'a Scope<'a>) -> Filter<'a> {
+        Filter { scope, numbers: 0, operations: 0 }
+    }
+
+    pub fn condition(&mut self, expr: &Expr, not: bool) -> Result<Condition, String> {
         let join =
             |all: bool, parts: Vec<_>| if all { Condition::All(parts.into()) } else { Condition::Any(parts.into()) };
         match bare(expr) {
@@ -54,8 +61,8 @@ impl Filter<'_> {
             }
             Expr::In { expr: subject, target: InTarget::List(list), negated, global: false } => {
                 // Here SQLite would turn a listed number into text, and not the label into a number as it does elsewhere.
-                let is_label = matches!(self.scope.column(subject)?.ok_or_else(|| unsupported(expr))?, Column::Text(_));
-                if is_label && list.iter().any(|item| Constant::of(item).is_none()) {
+                let is_label = matches!(self.scope.column(subject)?, Some(Column::Text(_)));
+                if Constant::of(subject).is_some() || is_label && list.iter().any(|item| Constant::of(item).is_none()) {
                     return Err(unsupported(expr));
                 }
                 let outside = *negated != not;
@@ -63,18 +70,23 @@ impl Filter<'_> {
                     list.iter().map(|item| self.compare(expr, subject, Comparison::EQ.negated_if(outside), item));
                 Ok(join(outside, parts.collect::<Result<_, _>>()?))
             }
-            Expr::IsNull(subject) => self.nullness(expr, subject, !not),
-            Expr::IsNotNull(subject) => self.nullness(expr, subject, not),
+            Expr::IsNull(subject) => self.nullness(subject, !not),
+            Expr::IsNotNull(subject) => self.nullness(subject, not),
             _ => Err(unsupported(expr)),
         }
     }
 
-    fn nullness(&self, whole: &Expr, subject: &Expr, null: bool) -> Result<Condition, String> {
-        Ok(match self.scope.column(subject)?.ok_or_else(|| unsupported(whole))? {
-            Column::Text(_) => Condition::constant(!null),
-            Column::Elapsed => return Err(only_summed(whole)),
-            Column::Number(column) if null => Condition::Numbers(Predicate::is_null(column)),
-            Column::Number(column) => Condition::Numbers(Predicate::range(column, i64::MIN, i64::MAX)),
+    fn nullness(&mut self, subject: &Expr, null: bool) -> Result<Condition, String> {
+        Ok(match self.scope.column(subject)? {
+            Some(Column::Text(_)) => Condition::constant(!null),
+            Some(Column::Number(column)) if null => Condition::Numbers(Predicate::is_null(column)),
+            Some(Column::Number(column)) => Condition::Numbers(Predicate::range(column, i64::MIN, i64::MAX)),
+            _ if let Some(constant) = Constant::of(subject) => Condition::constant(constant.number().is_none() == null),
+            _ => {
+                let sides =
+                    vec![Expression::Apply(Op::IsNull, vec![self.number(subject)?]), Op::constant(null.into()).into()];
+                Condition::Computed(Expression::Apply(Op::Compare(Comparison::EQ), sides))
+            }
         })
     }
 
@@ -85,30 +97,33 @@ impl Filter<'_> {
         comparison: Comparison,
         right: &Expr,
     ) -> Result<Condition, String> {
-        let (column, comparison, other, constant) = match (self.scope.column(left)?, self.scope.column(right)?) {
-            (Some(column @ Column::Number(_)), other) | (Some(column), other @ None) => {
-                (column, comparison, other, right)
+        let (column, comparison, other, [left, right]) = match (self.scope.column(left)?, self.scope.column(right)?) {
+            (column @ Some(Column::Number(_)), other) | (column, other @ None) => {
+                (column, comparison, other, [left, right])
             }
-            (other, Some(column)) => (column, comparison.mirrored(), other, left),
-            (None, None) => return Err(unsupported(whole)),
+            (other, column) => (column, comparison.mirrored(), other, [right, left]),
         };
-        let constant = || Constant::of(constant).ok_or_else(|| unsupported(whole));
-        self.numbers += usize::from(matches!(column, Column::Number(_)));
+        let constant = Constant::of(right);
+        self.numbers += usize::from(!matches!((column, &constant), (Some(Column::Text(_)), Some(_))));
         if self.numbers > MAX_NUMBERS {
-            return Err(format!("`value` and `previous` are compared over {MAX_NUMBERS} times; use ranges"));
+            return Err(format!("numbers are compared over {MAX_NUMBERS} times; use ranges"));
         }
-        let condition = match (column, other) {
-            (Column::Text(label), None) => constant()?.text()?.map(|text| Condition::Text(label, comparison, text)),
-            (Column::Number(column), None) => {
-                constant()?.number().map(|number| Condition::Numbers(comparison.against(column, number)))
+        let condition = match (column, other, constant) {
+            (Some(Column::Text(label)), _, Some(constant)) => {
+                constant.text()?.map(|text| Condition::Text(label, comparison, text))
             }
-            (Column::Number(column), Some(Column::Text(label))) => Some(Condition::Limit(column, comparison, label)),
-            (Column::Elapsed, _) | (_, Some(Column::Elapsed)) => return Err(only_summed(whole)),
-            (Column::Number(_), Some(Column::Number(_))) => {
-                let nearest = "compare each with a limit, as in `value > 8 AND previous <= 8`";
-                return Err(format!("`{whole}` is not supported; {nearest}"));
+            (Some(Column::Number(column)), _, Some(constant)) => {
+                constant.number().map(|number| Condition::Numbers(comparison.against(column, number)))
             }
-            (Column::Text(_), Some(_)) => return Err(unsupported(whole)),
+            (Some(Column::Number(column)), Some(Column::Text(label)), _) => {
+                Some(Condition::Limit(column, comparison, label))
+            }
+            (Some(Column::Text(_)), Some(Column::Text(_)), _) => return Err(unsupported(whole)),
+            (.., Some(_)) if Constant::of(left).is_some() => return Err(unsupported(whole)),
+            _ => {
+                let sides = vec![self.side(left, right)?, self.side(right, left)?];
+                Some(Condition::Computed(Expression::Apply(Op::Compare(comparison), sides)))
+            }
         };
         // A comparison with NULL is neither true nor false.
         Ok(condition.unwrap_or_else(|| Condition::constant(false)))
@@ -129,14 +144,14 @@ fn chain<'a>(mut expr: &'a Expr, joiner: &BinaryOperator) -> Vec<&'a Expr> {
     parts
 }
 
-fn only_summed(expr: &Expr) -> String {
-    format!("`{expr}` is not supported; `elapsed` can only be added up, as in sum(elapsed)")
-}
-
 fn unsupported(expr: &Expr) -> String {
     let nearest = match bare(expr) {
         Expr::Like { .. } | Expr::ILike { .. } | Expr::RLike { .. } => {
             "list the texts with IN, or give the sensors a label"
+        }
+        Expr::Subquery(_) | Expr::Exists { .. } | Expr::In { target: InTarget::Subquery(_), .. } => {
+            "a reading cannot be compared with another sensor's; to find a unit that stands out, select max(value) - \
+             avg(value) by depot, and to excuse a defrost, give a rule an `unless`"
         }
         _ => CONDITIONS,
     };

@@ -1,4 +1,4 @@
-//! Reads the SQL of a standing query.
+//! Reads the SQL of a query.
 //!
 //! The parser accepts far more than we can answer, and an ignored clause would be a wrong answer. So besides refusing
 //! the common clauses by name, we print back the parts that we understood and require that to be the whole statement.
@@ -7,28 +7,38 @@
 mod aggregate;
 mod constant;
 mod filter;
+mod number;
+mod order;
 mod scope;
 
 use serde::{Deserialize, Serialize};
-use sqlparser::ast::{self, Expr, GroupByExpr, Select, SelectItem, SetExpr, Statement, TableFactor};
+use sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Select, SelectItem, SetExpr, Statement,
+    TableFactor,
+};
 use sqlparser::dialect::SQLiteDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer, Word};
 
-use self::aggregate::{AGGREGATES, RANKING, aggregate, ranking};
+pub(crate) use self::aggregate::Part;
+use self::aggregate::{AGGREGATES, Figures};
+use self::order::RANKING;
 use self::scope::{Column, Scope};
-use crate::Ranking;
-use crate::aggregate::Aggregate;
+use crate::Zone;
 use crate::condition::{Condition, Label};
+use crate::figure::Figure;
 
 /// Room for an `IN` list of some thousands of sensors.
 const MAX_BYTES: usize = 64 << 10;
 /// Words and operators. This bounds the depth of the syntax tree, which is walked recursively.
 const MAX_WORDS: usize = 1_000;
 
-const SHAPE: &str = "write SELECT [columns,] aggregate FROM latest|readings [WHERE ...] [GROUP BY columns] \
+const SHAPE: &str = "write SELECT [columns,] aggregates FROM latest|readings [WHERE ...] [GROUP BY columns] \
                      [ORDER BY aggregate [DESC] LIMIT k]";
+
+const JOINED: &str = "labels are already columns, and to find units at which two things hold at once, select \
+                      count(DISTINCT kind) WHERE either holds, by unit, with an alarm above 1";
 
 /// The names of a fleet's labels. An empty one is the place of a column that was dropped.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,16 +48,40 @@ pub(crate) struct Schema {
 }
 
 pub(crate) struct Parsed {
-    pub aggregate: Aggregate,
+    /// The first counts no distinct texts.
+    pub parts: Vec<Part>,
+    /// Each with its heading. There is at least one.
+    pub figures: Vec<(String, Figure)>,
+    /// The select list. Each item's heading is its alias, or else its column's name or its own text.
+    pub items: Vec<(String, Item)>,
+    /// The first figure that has no alias.
+    pub unnamed: Option<String>,
     /// Whether it is over `readings` rather than `latest`.
     pub windowed: bool,
     pub condition: Condition,
     pub group_by: Vec<Label>,
-    pub ranking: Option<Ranking>,
+    /// Each key, and whether it is descending.
+    pub order: Vec<(Item, bool)>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Item {
+    /// A place in `group_by`.
+    Group(usize),
+    /// A place in `figures`.
+    Figure(usize),
+}
+
+impl Parsed {
+    /// Whether all that it selects is one part, as it is.
+    pub fn is_plain(&self) -> bool {
+        matches!(self.figures[..], [(_, Figure::Part(0))])
+    }
 }
 
 /// The error says what is wrong, and then how to fix it.
-pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
+pub(crate) fn parse(sql: &str, schema: &Schema, zone: Zone) -> Result<Parsed, String> {
     let query = statement(sql)?;
     let select = plain_select(&query)?;
     let (table, alias) = table(select)?;
@@ -56,7 +90,7 @@ pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
         return Err(format!("there is no table `{table}`; use `latest` or `readings`"));
     }
     let items = select.projection.iter().map(item).collect::<Result<Vec<_>, _>>()?;
-    let scope = Scope { schema, table: alias.unwrap_or(table), items: &items };
+    let scope = Scope { schema, zone: Some(zone), table: alias.unwrap_or(table), items: &items };
 
     let mut group_by = Vec::new();
     for expr in group_exprs(select) {
@@ -65,33 +99,44 @@ pub(crate) fn parse(sql: &str, schema: &Schema) -> Result<Parsed, String> {
             group_by.push(label);
         }
     }
-    let mut aggregates = Vec::new();
     let columns_only = Scope { items: &[], ..scope };
-    for (expr, _) in &items {
-        match (expr, columns_only.column(expr)?) {
-            (Expr::Function(function), _) => aggregates.push(aggregate(function, &columns_only)?),
-            (_, Some(Column::Text(label))) if group_by.contains(&label) => {}
-            (_, Some(_)) if query.order_by.is_some() => {
+    let (mut reader, mut figures, mut headed, mut unnamed) =
+        (Figures::new(&columns_only), Vec::new(), Vec::new(), None);
+    let place_of = |column: Column| group_by.iter().position(|&label| column == Column::Text(label));
+    for (expr, alias) in &items {
+        let heading = |otherwise: &str| alias.map_or(otherwise, |alias| &alias.value).to_owned();
+        match columns_only.column(expr)?.map(place_of) {
+            Some(Some(place)) => headed.push((heading(schema.name(group_by[place])), Item::Group(place))),
+            Some(None) if query.order_by.is_some() => {
                 return Err(format!("selecting `{expr}` without grouping is not supported; {RANKING}"));
             }
-            (_, Some(_)) => return Err(format!("`{expr}` is selected but not grouped; add it to GROUP BY or drop it")),
-            (_, None) => return Err(format!("selecting `{expr}` is not supported; {AGGREGATES}")),
+            Some(None) => return Err(format!("`{expr}` is selected but not grouped; add it to GROUP BY or drop it")),
+            None => {
+                let (figure, text) = (reader.figure(expr)?, expr.to_string());
+                headed.push((heading(&text), Item::Figure(figures.len())));
+                figures.push((heading(&text), figure));
+                unnamed = unnamed.or(alias.is_none().then_some(text));
+            }
         }
     }
-    let [aggregate] = <[Aggregate; 1]>::try_from(aggregates).map_err(|all| {
-        let nearest = if all.is_empty() { AGGREGATES } else { "write one query for each" };
-        format!("a query needs exactly one aggregate, and this has {}; {nearest}", all.len())
-    })?;
-    let ranking = ranking(&query, &scope, &aggregate)?;
-    if ranking.is_some() && windowed {
-        return Err("a ranking over `readings` is not supported; rank `latest`, or drop ORDER BY and LIMIT".into());
+    if reader.parts.is_empty() {
+        return Err(format!("a query needs an aggregate, and this has 0; {AGGREGATES}"));
     }
+    let order = order::order(&query, |key| {
+        let key = scope.selected(key).unwrap_or(key);
+        if let Some(column) = columns_only.column(key)? {
+            return Ok(place_of(column).map(Item::Group));
+        }
+        let wanted = reader.figure(key)?;
+        Ok(figures.iter().position(|(_, figure)| *figure == wanted).map(Item::Figure))
+    })?;
+    let limit = order::limit(&query)?;
     let condition = match &select.selection {
         Some(expr) => filter::compile(expr, &scope, false)?,
         None => Condition::constant(true),
     };
     nothing_else(&query, select)?;
-    Ok(Parsed { aggregate, windowed, condition, group_by, ranking })
+    Ok(Parsed { parts: reader.parts, figures, items: headed, unnamed, windowed, condition, group_by, order, limit })
 }
 
 /// A `WHERE` by itself, as a rule has it.
@@ -101,7 +146,7 @@ pub(crate) fn parse_condition(sql: &str, schema: &Schema) -> Result<Condition, S
     };
     let mut parser = parser(sql, &invalid)?;
     let expr = parser.parse_expr().and_then(|expr| parser.expect_token(&Token::EOF).map(|_| expr));
-    let scope = Scope { schema, table: &ast::Ident::new("readings"), items: &[] };
+    let scope = Scope { schema, zone: None, table: &ast::Ident::new("readings"), items: &[] };
     filter::compile(&expr.map_err(|error| invalid(&error))?, &scope, false)
 }
 
@@ -154,7 +199,7 @@ fn plain_select(query: &ast::Query) -> Result<&Select, String> {
     let clauses = [
         ("WITH", query.with.is_some(), SHAPE),
         ("DISTINCT", select.distinct.is_some(), "GROUP BY gives one row for each label"),
-        ("JOIN", is_join, "a sensor's labels and its depot's are already columns"),
+        ("JOIN", is_join, JOINED),
         ("HAVING", select.having.is_some(), "set an `alarm` on the rows, or rank them with ORDER BY and LIMIT"),
     ];
     match clauses.iter().find(|(_, present, _)| *present) {
@@ -196,6 +241,20 @@ fn bare(mut expr: &Expr) -> &Expr {
         expr = inner;
     }
     expr
+}
+
+/// A function's name in lower case, and its arguments, if that is all there is to the call.
+fn call(function: &ast::Function) -> Option<(String, Vec<&Expr>)> {
+    let FunctionArguments::List(list) = &function.args else { return None };
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    let arguments: Vec<&Expr> = arguments.collect::<Option<_>>()?;
+    // DISTINCT, FILTER, OVER and the like would all show in the printed call.
+    let printed = Vec::from_iter(arguments.iter().map(ToString::to_string));
+    let is_plain = function.to_string() == format!("{}({})", function.name, printed.join(", "));
+    is_plain.then(|| (function.name.to_string().to_ascii_lowercase(), arguments))
 }
 
 fn group_exprs(select: &Select) -> &[Expr] {

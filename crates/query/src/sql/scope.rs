@@ -3,29 +3,35 @@
 use sqlparser::ast::{Expr, Ident, Value};
 
 use super::{Schema, bare};
+use crate::Zone;
 use crate::condition::Label;
+use crate::formula::Op;
 use crate::predicate::Number;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Column {
     Text(Label),
     Number(Number),
-    Elapsed,
+    /// A number that is worked out from times.
+    Derived(Op),
 }
 
 impl Schema {
-    fn columns(&self) -> impl Iterator<Item = (&str, Column)> {
+    fn columns(&self, zone: Option<Zone>) -> impl Iterator<Item = (&str, Column)> {
         let fixed = [
             ("sensor", Column::Text(Label::Sensor)),
             ("depot", Column::Text(Label::Depot)),
             ("value", Column::Number(Number::Value)),
             ("previous", Column::Number(Number::Previous)),
-            ("elapsed", Column::Elapsed),
+            ("elapsed", Column::Derived(Op::Elapsed)),
         ];
         let labels = (0..self.sensor_labels.len()).map(Label::OfSensor);
         let labels = labels.chain((0..self.depot_labels.len()).map(Label::OfDepot));
         let labels = labels.map(|label| (self.name(label), Column::Text(label)));
-        fixed.into_iter().chain(labels.filter(|(name, _)| !name.is_empty()))
+        // These come last, so that a label with one of their names keeps its meaning.
+        let local = zone.map(|zone| [("local_hour", Op::LocalHour(zone)), ("local_weekday", Op::LocalWeekday(zone))]);
+        let local = local.into_iter().flatten().map(|(name, op)| (name, Column::Derived(op)));
+        fixed.into_iter().chain(labels.filter(|(name, _)| !name.is_empty())).chain(local)
     }
 
     /// A column's name as the fleet spells it.
@@ -42,6 +48,8 @@ impl Schema {
 #[derive(Clone, Copy)]
 pub(super) struct Scope<'a> {
     pub schema: &'a Schema,
+    /// `None` in a rule, which has no local time.
+    pub zone: Option<Zone>,
     /// What the table is called in this query.
     pub table: &'a Ident,
     /// The select list, with its aliases.
@@ -75,13 +83,13 @@ impl<'a> Scope<'a> {
             },
             _ => return Ok(None),
         };
-        if let Some((_, column)) = self.schema.columns().find(|(column, _)| same(name, column)) {
+        if let Some((_, column)) = self.schema.columns(self.zone).find(|(column, _)| same(name, column)) {
             return Ok(Some(column));
         }
         if let Some((aliased, _)) = aliases.iter().find(|(_, alias)| alias.is_some_and(|a| same(a, &name.value))) {
             return Scope { items: &[], ..*self }.column(aliased);
         }
-        let known: Vec<_> = self.schema.columns().map(|(name, _)| name).collect();
+        let known: Vec<_> = self.schema.columns(self.zone).map(|(name, _)| name).collect();
         Err(format!("there is no column `{name}`; use one of {}, or put text in single quotes", known.join(", ")))
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 pub(crate) use self::misspellings::Usage;
 use crate::condition::{Condition, Label, as_number};
 use crate::rules::Residues;
-use crate::{AlarmText, Catalog, QueryText, RuleText, sql};
+use crate::{AlarmText, Catalog, QueryText, RuleText, Zone, sql};
 
 /// One wrong column can have a different text for every sensor.
 const MAX_WARNINGS: usize = 20;
@@ -48,8 +48,8 @@ impl Catalog {
 
     /// A query's `WHERE`, and then any inside its aggregate. There are none if it does not parse.
     pub(crate) fn conditions_of(&self, text: &QueryText) -> Vec<Condition> {
-        let Ok(parsed) = sql::parse(&text.sql, &self.schema) else { return Vec::new() };
-        [&parsed.condition].into_iter().chain(parsed.aggregate.conditions()).cloned().collect()
+        let Ok(parsed) = sql::parse(&text.sql, &self.schema, Zone::UTC) else { return Vec::new() };
+        [parsed.condition].into_iter().chain(parsed.parts.iter().flat_map(|it| it.aggregate.conditions())).collect()
     }
 
     pub(crate) fn conditions_of_rule(&self, text: &RuleText) -> Vec<Condition> {
@@ -107,7 +107,7 @@ impl Catalog {
             return Vec::new();
         }
         // For each label and text, the first sensor that has it and how many do.
-        let mut found = BTreeMap::<(Label, &str), (&str, usize)>::new();
+        let mut found = BTreeMap::<((Label, bool), &str), (&str, usize)>::new();
         for depot in &self.depots {
             for (number, sensor) in depot.sensors.iter().enumerate().filter(|(_, sensor)| sensor.retired.is_none()) {
                 crate::effort::check();
@@ -117,16 +117,17 @@ impl Catalog {
                 }
                 labels.sort_unstable();
                 labels.dedup();
-                labels.into_iter().for_each(|it| found.entry((it, text(it))).or_insert((&sensor.name, 0)).1 += 1);
+                labels.into_iter().for_each(|it| found.entry((it, text(it.0))).or_insert((&sensor.name, 0)).1 += 1);
             }
         }
-        let describe = |(&(label, text), &(sensor, count)): (&(Label, &str), &(&str, usize))| {
+        let describe = |(&((label, is_null), text), &(sensor, count)): (&(_, &str), &(&str, usize))| {
             let others = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
             let has_comma = as_number(&text.replace(',', ".")).is_some();
             let (column, advice) =
                 (self.schema.name(label), if has_comma { "; write it with a point, and no comma" } else { "" });
+            let effect = if is_null { "arithmetic on it is NULL" } else { "it is above every value" };
             let text = format!(
-                "label `{column}` is '{text}' for sensor `{sensor}`{others}; that is no number, so it is above every value{advice}"
+                "label `{column}` is '{text}' for sensor `{sensor}`{others}; that is no number, so {effect}{advice}"
             );
             Warning { text, blames: Some((label, sensor.to_owned())) }
         };

@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use rusqlite::{Connection, params};
 use tiertrack_query::{
-    Catalog, Cell, Estimate, Evaluator, Fleet, Floor, Fold, Layout, MeasureNo, Query, QueryId, Span, Spans, Time,
+    Catalog, Cell, Estimate, Evaluator, Fleet, Floor, Layout, MeasureNo, Query, QueryId, Readout, Span, Spans, Time,
 };
 
 use crate::random::{self, Asked, DEPOTS, History, SENSORS_EACH};
@@ -19,9 +19,12 @@ pub type Cells = BTreeMap<(Cell, Option<Time>), Span>;
 
 pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> rusqlite::Result<Connection> {
     let db = Connection::open_in_memory()?;
+    for (name, function) in [("exp", f64::exp as fn(f64) -> f64), ("ln", f64::ln)] {
+        db.create_scalar_function(name, 1, Default::default(), move |it| Ok(it.get::<Option<f64>>(0)?.map(function)))?;
+    }
     db.execute_batch(
         "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL,
-                           previous REAL, elapsed REAL)",
+                           previous REAL, elapsed REAL, local_hour REAL, local_weekday REAL)",
     )?;
     for (d, history) in histories.iter().enumerate() {
         for (logged_at, readings) in &history.0 {
@@ -32,7 +35,7 @@ pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) 
                     (&fleet.depots[d], &fleet.sensors[d * SENSORS_EACH + usize::from(reading.sensor)]);
                 let (labels, value) = (&sensor.labels, reading.value as f64 / 1000.0);
                 db.execute(
-                    "INSERT INTO log VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, NULL, NULL)",
+                    "INSERT INTO log VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, NULL, NULL, NULL, NULL)",
                     params![sensor.name, depot.name, depot.labels[0], labels[0], labels[1], reading.time, value],
                 )?;
             }
@@ -47,8 +50,8 @@ pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) 
     Ok(db)
 }
 
-/// Over `latest`, or else over the readings of these `times`. Null rows are left out.
-fn truth(db: &Connection, asked: &Asked, times: Option<Range<Time>>) -> rusqlite::Result<Rows<f64>> {
+/// Over `latest`, or else over the readings of these `times`. Each row has every aggregate.
+fn truth(db: &Connection, asked: &Asked, times: Option<Range<Time>>) -> rusqlite::Result<Rows<Vec<Option<f64>>>> {
     let is_last = "time = (SELECT max(time) FROM log WHERE sensor = last.sensor)";
     let view = match (times, asked.held_for) {
         (None, None) => format!("latest AS SELECT * FROM log last WHERE {is_last}"),
@@ -68,13 +71,14 @@ fn truth(db: &Connection, asked: &Asked, times: Option<Range<Time>>) -> rusqlite
         }
     };
     db.execute_batch(&format!("DROP VIEW IF EXISTS latest; DROP VIEW IF EXISTS readings; CREATE VIEW {view}"))?;
-    db.prepare(&asked.text.sql)?;
     let (mut statement, mut truth) = (db.prepare(&asked.unranked)?, Rows::new());
-    let columns = statement.column_count();
+    let is_group = |&column: &usize| statement.column_name(column).is_ok_and(|name| name.starts_with('g'));
+    let (labels, numbers): (Vec<_>, Vec<_>) = (0..statement.column_count()).partition(is_group);
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
-        let group = (1..columns).map(|column| row.get(column)).collect::<Result<_, _>>()?;
-        truth.extend(row.get::<_, Option<f64>>(0)?.map(|value| (group, value)));
+        let group =
+            labels.iter().map(|&column| row.get(column).map(Option::unwrap_or_default)).collect::<Result<_, _>>()?;
+        truth.insert(group, numbers.iter().map(|&column| row.get(column)).collect::<Result<_, _>>()?);
     }
     Ok(truth)
 }
@@ -108,12 +112,27 @@ fn span_of(cells: &Cells, cell: Cell, query: &Query, times: &Option<Range<Time>>
     panes.map(|(_, &span)| span).reduce(|a, b| query.rule.fold.merge(a, b))
 }
 
-/// By group number, over `latest` or over the windows that start at these `times`. Null rows are left out.
-fn estimates(cells: &Cells, id: QueryId, query: &Query, times: Option<Range<Time>>) -> Vec<(u32, Estimate)> {
-    let size = query.cells_per_group() as u32;
-    let span = |group| span_of(cells, Cell { query: id, group }, query, &times);
-    let estimate = |group: u32| query.estimate(&(group * size..(group + 1) * size).map(span).collect::<Vec<_>>());
-    (0..query.groups.len() as u32).filter_map(|group| Some((group, estimate(group)?))).collect()
+/// By group number, over `latest` or over the windows that start at these `times`.
+fn readouts(cells: &Cells, catalog: &Catalog, id: QueryId, times: Option<Range<Time>>) -> Vec<Readout> {
+    let (shape, span) =
+        (catalog.row_shape(id), |cell: Cell| span_of(cells, cell, &catalog.queries[&cell.query], &times));
+    let rows = 0..catalog.queries[&id].groups.len();
+    rows.map(|row| shape.read(row, &Vec::from_iter(shape.cells(row).map(span)))).collect()
+}
+
+fn agrees(ours: Option<Estimate>, truth: Option<f64>, asked: &Asked, is_superseded: bool) -> bool {
+    let Some(Estimate { low, value, high }) = ours else { return truth.is_none() };
+    // A superseded term is at the row's extreme. The truth may then be anything that is no further out.
+    let is_in_doubt = is_superseded && (high - low).is_infinite();
+    truth.map_or(is_in_doubt, |truth| {
+        // Rounding in SQLite's own sums grows with their terms, and in a mean kinetic temperature, with its square.
+        let (is_kinetic, has_arithmetic) = (asked.text.sql.contains("mkt"), asked.unranked.contains("(max(-"));
+        let slack = 1e-6 + 1e-15 * truth.abs() + if is_kinetic { 1e-18 * truth * truth } else { 0.0 };
+        let slack = slack + if has_arithmetic && truth.abs() > 1e8 { 1e-2 } else { 0.0 };
+        let bound = asked.bound.max(if is_kinetic { 0.01 } else { 0.0 });
+        (low - slack..=high + slack).contains(&truth)
+            && (is_in_doubt || (value - low).max(high - value) <= bound + slack)
+    })
 }
 
 /// Each window that either side has anything in, alone and as the last of three that slide.
@@ -143,34 +162,30 @@ proptest! {
 }
 
 pub fn compare(catalog: &Catalog, asked: &[Asked], db: &Connection, cells: &Cells) -> Result<(), TestCaseError> {
-    for (&id, query) in &catalog.queries {
+    for (id, query) in catalog.standing() {
         let asked = &asked[query.name.parse::<usize>()?];
-        let over_nothing = matches!(query.row_fold(), Fold::Count | Fold::Sum).then_some(0.0);
-        for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(db, cells, every))? {
-            let (estimates, truth) = (estimates(cells, id, query, times.clone()), truth(db, asked, times.clone())?);
-            let name = |group: u32| &query.groups[group as usize];
-            let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
-            let truth_of = |group: &Vec<String>| truth.get(group).copied().or(over_nothing);
-            // A superseded term is at the row's extreme. The truth may then be anything that is no further out.
-            let is_superseded = |&group: &u32| {
-                query.rule.fold.is_extreme()
-                    && span_of(cells, Cell { query: id, group }, query, &times).is_some_and(Span::is_superseded)
-            };
-            let in_doubt: BTreeSet<_> = estimates.iter().map(|it| it.0).filter(is_superseded).map(name).collect();
-            for &group in &in_doubt {
-                let sign = if query.rule.fold == Fold::Max { 1.0 } else { -1.0 };
-                prop_assert!(truth_of(group).is_none_or(|it| sign * it <= sign * ours[group].value));
-            }
-            for group in ours.keys().chain(truth.keys()).filter(|group| !in_doubt.contains(group)) {
-                let (ours, truth) = (ours.get(group), truth_of(group));
-                let agree = ours.zip(truth).is_some_and(|(&Estimate { low, value, high }, truth)| {
-                    let slack = 1e-6 + 1e-15 * truth.abs();
-                    (low - slack..=high + slack).contains(&truth)
-                        && (value - low).max(high - value) <= asked.bound + slack
-                });
+        let local = if asked.text.zone.is_some() { "time / 1000 - 8 * 3600" } else { "time / 1000" };
+        db.execute_batch(&format!(
+            "UPDATE log SET local_hour = strftime('%H', {local}, 'unixepoch'), local_weekday = strftime('%u', {local}, 'unixepoch')"
+        ))?;
+        let ungrouped = format!("{} WHERE 0", asked.unranked.split(" WHERE ").next().unwrap());
+        let over_nothing = truth(db, &Asked { unranked: ungrouped, ..asked.clone() }, query.rule.every.map(|_| 0..0))?;
+        let over_nothing = over_nothing.into_values().next().unwrap();
+        for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(db, cells, every.length()))? {
+            let (readouts, truth) = (readouts(cells, catalog, id, times.clone()), truth(db, asked, times.clone())?);
+            prop_assert!(truth.keys().all(|group| query.groups.contains(group)), "{:?}", query.text());
+            for (group, ours) in query.groups.iter().zip(&readouts) {
+                let truth = truth.get(group).unwrap_or(&over_nothing);
+                let all = Vec::from_iter([ours.estimate].into_iter().chain(ours.values.iter().skip(1).copied()));
+                let agree = all.len() == truth.len()
+                    && all.iter().zip(truth).all(|it| agrees(*it.0, *it.1, asked, ours.is_superseded));
                 prop_assert!(agree, "{:?}, {group:?} in {times:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
             }
 
+            let estimates = Vec::from_iter((0..).zip(&readouts).filter_map(|(row, it)| Some((row, query.merit(it)?))));
+            let name = |group: u32| &query.groups[group as usize];
+            let ours: Rows<_> = estimates.iter().map(|&(group, estimate)| (name(group).clone(), estimate)).collect();
+            let truth_of = |group: &Vec<String>| truth.get(group).unwrap_or(&over_nothing)[0];
             let Some(ranking) = query.ranking else { continue };
             let (places, sign) = (ranking.places(estimates), if asked.text.sql.contains(" desc") { 1.0 } else { -1.0 });
             let merit = |group| sign * truth_of(group).unwrap();

@@ -58,7 +58,7 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
         let all = history.0.iter().flat_map(|(logged_at, batch)| batch.iter().map(move |it| (*logged_at, it)));
         let own = all.filter(|(at, it)| it.sensor == sensor && *at <= time && floor.admits(*at, it.time));
         let own: Vec<_> = own.map(|(logged_at, it)| Logged { logged_at, time: it.time, value: it.value }).collect();
-        let holds = |at: &usize| monitor.predicate.holds(own[*at].value, at.checked_sub(1).map(|at| own[at].value));
+        let holds = |at: &usize| monitor.predicate.holds(own[*at], at.checked_sub(1).map(|at| own[at]));
         let places: Vec<_> = (0..own.len()).filter(holds).collect();
         for run in places.chunk_by(|a, b| a + 1 == *b) {
             let (first, last, end) = (own[run[0]], own[run[run.len() - 1]], own.get(run[run.len() - 1] + 1));

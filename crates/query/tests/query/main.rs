@@ -41,5 +41,5 @@ const SENSORS: [&str; 3] = ["s1 d1 temperature dairy", "s2 d1 door dairy", "s3 d
 /// An exact query, with windows of ten seconds if it needs any.
 fn exact(sql: &str) -> QueryText {
     let every = sql.to_lowercase().contains("readings").then(|| "10s".into());
-    QueryText { sql: sql.into(), within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None }
+    QueryText { sql: sql.into(), within: Within::Absolute(0.0), every, ..QueryText::default() }
 }

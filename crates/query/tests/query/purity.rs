@@ -256,7 +256,7 @@ fn a_malformed_layout_is_refused() {
         |layout| layout.sensors.clear(),
         |layout| layout.predicates.clear(),
         |layout| layout.measures[0].filter.clear(),
-        |layout| Arc::make_mut(&mut layout.measures[0].recipe).rule.every = Some(0),
+        |layout| Arc::make_mut(&mut layout.measures[0].recipe).held_for = Some(-1),
     ];
     for breakage in breakages {
         let mut layout = Layout::clone(&sound);

@@ -1,4 +1,6 @@
 //! Random fleets, queries and logs, drawn from small sets so that boundaries are often hit.
+//!
+//! Where the contract's meaning has to be spelt out for SQLite, SQL is drawn as `⟨ours¦SQLite's⟩`.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -7,6 +9,8 @@ use tiertrack_query::{Fleet, Floor, Log, MAX_VALUE, MemoryLog, QueryText, Readin
 
 pub const DEPOTS: usize = 2;
 pub const SENSORS_EACH: usize = 4;
+/// Eight hours behind UTC.
+const ZONE: &str = "Pacific/Pitcairn";
 
 const LABELS: &[&str] = &["", "a", "A", "b", "é", "1", "10", "2", "1.5", "-3", "100.0", "it's", "\t8", "1e0"];
 const VALUES: &[i64] =
@@ -43,6 +47,36 @@ pub fn fleet() -> impl Strategy<Value = Fleet> {
     )
 }
 
+/// Ours, and SQLite's.
+fn both_ways(sql: &str) -> [String; 2] {
+    [1, 2].map(|side| {
+        sql.split(['⟨', '¦', '⟩'])
+            .zip([0, 1, 2].iter().cycle())
+            .filter(|it| [0, side].contains(it.1))
+            .map(|it| it.0)
+            .collect()
+    })
+}
+
+/// "All are REAL, and a label that is no number is NULL there. Each reading's result is rounded to 0.001."
+fn arithmetic() -> impl Strategy<Value = String> {
+    #[rustfmt::skip]
+    const OPERANDS: &[&str] = &[
+        "value", "value", "previous", "elapsed", "local_hour", "local_weekday", "0.3", "2⟨¦.0⟩", "3⟨¦.0⟩", "0.0", "NULL",
+        "⟨kind¦iif(kind = CAST(kind AS REAL), CAST(kind AS REAL), NULL)⟩",
+    ];
+    let operator = || select(&["+", "-", "*", "/"][..]);
+    let operand = select(OPERANDS).prop_map(String::from).prop_recursive(2, 4, 2, move |inner| {
+        prop_oneof![
+            3 => (inner.clone(), operator(), inner.clone()).prop_map(|(a, op, b)| format!("({a} {op} {b})")),
+            1 => (select(&["abs", "-"][..]), inner.clone()).prop_map(|(op, a)| format!("{op}({a})")),
+            1 => (inner.clone(), inner).prop_map(|(a, b)| format!("CASE WHEN value > 1 THEN {a} WHEN line = 'a' THEN {b} END")),
+            1 => Just("((previous < 1 OR line = 'A')⟨¦ * 1.0⟩)".to_owned()),
+        ]
+    });
+    (operand.clone(), operator(), operand).prop_map(|(a, op, b)| format!("⟨¦round⟩({a} {op} {b}⟨¦, 3⟩)"))
+}
+
 fn condition() -> impl Strategy<Value = String> {
     let (column, constant, not) = (|| select(COLUMNS), || select(CONSTANTS), || select(&["", "NOT "][..]));
     let (number, label) = (|| select(NUMBER_COLUMNS), || select(&TEXT_COLUMNS[1..]));
@@ -56,6 +90,11 @@ fn condition() -> impl Strategy<Value = String> {
         2 => (number(), operator(), label()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
         1 => (label(), operator(), number()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
         1 => (number(), not(), label(), label()).prop_map(|(a, not, b, c)| format!("{a} {not}BETWEEN {b} AND {c}")),
+        2 => (arithmetic(), operator(), select(&["0", "1", "0.3", "8.0005", "value"][..])).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
+        1 => (number(), operator(), arithmetic()).prop_map(|(a, op, b)| format!("{a} {op} {b}")),
+        1 => (arithmetic(), not()).prop_map(|(a, not)| format!("{a} IS {not}NULL")),
+        2 => (select(&["elapsed", "local_hour", "local_weekday", "value"][..]), operator(), select(&["previous", "kind", "1", "'4'", "'a'"][..]))
+            .prop_map(|(a, op, b)| format!("{a} {op} {b}")),
         1 => (column(), not()).prop_map(|(a, not)| format!("{a} IS {not}NULL")),
     ];
     comparison.prop_recursive(3, 8, 2, |inner| {
@@ -70,9 +109,9 @@ fn condition() -> impl Strategy<Value = String> {
 
 #[derive(Clone, Debug)]
 pub struct Asked {
-    /// Selects the aggregate, and then the group.
+    /// Selects the aggregate, then the group, and then any other aggregate.
     pub text: QueryText,
-    /// The same without `ORDER BY` and `LIMIT`.
+    /// The same for SQLite, without `ORDER BY` and `LIMIT`.
     pub unranked: String,
     pub filter: String,
     pub held_for: Option<Time>,
@@ -80,9 +119,28 @@ pub struct Asked {
     pub bound: f64,
 }
 
+/// Arithmetic in an aggregate or on some, a mean kinetic temperature, or a count of distinct texts.
+fn figure() -> impl Strategy<Value = String> {
+    const HELD: &str = "1125899906842.624";
+    let of_arithmetic = (select(&["avg", "min", "max", "count", "⟨sum¦total⟩"][..]), arithmetic());
+    let of_several = [
+        "max(value) - min(value)",
+        "⟨sum¦total⟩(value) / ⟨sum¦total⟩(elapsed)",
+        "abs(avg(previous)) * -2 + count(*) / 2⟨¦.0⟩",
+        "⟨mkt(value)¦-10000 / ln(avg(iif(value > -273.15, exp(-10000 / (value + 273.15)), NULL))) - 273.15⟩",
+    ];
+    prop_oneof![
+        2 => of_arithmetic.prop_map(|(name, of)| format!("{name}(⟨¦max(-{HELD}, min({HELD}, ⟩{of}⟨¦))⟩)")),
+        2 => select(of_several.to_vec()).prop_map(String::from),
+        1 => select(TEXT_COLUMNS).prop_map(|column| format!("count(DISTINCT {column})")),
+    ]
+}
+
 /// An aggregate, with what it adds to the `WHERE` and its bound.
 fn aggregate() -> impl Strategy<Value = (String, &'static str, f64)> {
-    let plain = select(&["count(*)", "SUM(value)", "avg(t.value)", "min(value)", "max(Value)", "sum(elapsed)"][..]);
+    let plain = select(
+        &["count(*)", "⟨SUM¦total⟩(value)", "avg(t.value)", "min(value)", "max(Value)", "⟨sum¦total⟩(elapsed)"][..],
+    );
     let fraction = select(&["0", "1", "0.5", "0.95", ".3", "0.1", "1.0"][..]);
     let ranges = [
         ("value BETWEEN -3 AND 8 AND ", 0.5),
@@ -92,6 +150,7 @@ fn aggregate() -> impl Strategy<Value = (String, &'static str, f64)> {
     ];
     prop_oneof![
         5 => plain.prop_map(|call| (call.to_owned(), "", 0.0)),
+        5 => figure().prop_map(|figure| (figure, "", 0.0)),
         2 => condition().prop_map(|condition| (format!("avg({condition})"), "", 0.0)),
         2 => (fraction, select(ranges.to_vec()))
             .prop_map(|(fraction, (range, bound))| (format!("percentile_disc(value, {fraction})"), range, bound)),
@@ -103,8 +162,9 @@ pub fn query() -> impl Strategy<Value = Asked> {
     let held_for = select(&[None, None, None, Some(0), Some(2_000), Some(9_000), Some(90_000)][..]);
     let groups = subsequence(TEXT_COLUMNS, 0..3).prop_shuffle();
     let ranking = proptest::option::weighted(0.4, (select(&["", " ASC", " desc"][..]), 1..5));
-    (aggregate(), every, held_for, condition(), groups, 0..3_usize, ranking).prop_map(
-        |((aggregate, range, bound), every, held_for, filter, groups, style, ranking)| {
+    let (other, zone) = (proptest::option::weighted(0.3, figure()), proptest::bool::ANY);
+    (aggregate(), every, held_for, condition(), groups, 0..3_usize, ranking, other, zone).prop_map(
+        |((aggregate, range, bound), every, held_for, filter, groups, style, ranking, other, is_local)| {
             let (held_for, ranking) = (held_for.filter(|_| every.is_none()), ranking.filter(|_| every.is_none()));
             let filter = if range.is_empty() { filter } else { format!("{range}({filter})") };
             let selected: String = groups.iter().enumerate().map(|(n, column)| format!(", {column} AS g{n}")).collect();
@@ -116,15 +176,18 @@ pub fn query() -> impl Strategy<Value = Asked> {
             let group_by =
                 if groups.is_empty() { "" } else { " GROUP BY " }.to_owned() + &grouped.collect::<Vec<_>>().join(", ");
             let table = if every.is_some() { "readings" } else { "Latest" };
-            let unranked = format!("SELECT {aggregate} n{selected} FROM {table} t WHERE {filter}{group_by}");
+            let other = other.map(|it| format!(", {it} AS other")).unwrap_or_default();
+            let unranked = format!("SELECT {aggregate} n{selected}{other} FROM {table} t WHERE {filter}{group_by}");
             let key = [&aggregate, "n", "1"][style];
             let ranking = ranking.map(|(direction, limit)| format!(" ORDER BY {key}{direction} LIMIT {limit}"));
             let text = QueryText {
                 within: Within::Absolute(bound),
                 every: every.map(Into::into),
                 held_for: held_for.map(|millis| format!("{millis}ms")),
-                ..crate::exact(&format!("{unranked}{};", ranking.unwrap_or_default()))
+                zone: is_local.then(|| ZONE.into()),
+                ..crate::exact(&both_ways(&format!("{unranked}{};", ranking.unwrap_or_default()))[0])
             };
+            let [[_, unranked], [_, filter]] = [unranked, filter].map(|sql| both_ways(&sql));
             Asked { text, unranked, filter, held_for, bound }
         },
     )

@@ -27,15 +27,16 @@ fn unsupported_sql() {
         ("SELECT count(*) FROM latest(1)", "`FROM latest(1)`"),
         ("SELECT * FROM latest", "`SELECT *`"),
         ("SELECT region FROM latest GROUP BY region", "this has 0"),
-        ("SELECT min(value), max(value) FROM latest", "this has 2"),
+        ("SELECT min(value), max(value) FROM latest", "needs an alias"),
+        ("SELECT min(value) a, max(value) A FROM latest", "the same alias"),
         ("SELECT sensor, max(value) FROM latest", "`sensor` is selected but not grouped"),
         ("SELECT count(DISTINCT value) FROM latest", "`count(DISTINCT value)`"),
         ("SELECT sum(DISTINCT value) FROM latest", "`sum(DISTINCT value)`"),
-        ("SELECT count(previous) FROM latest", "`count(previous)`"),
-        ("SELECT sum(previous) FROM latest", "`sum(previous)`"),
+        ("SELECT sum(max(value)) FROM latest", "`max(value)`"),
+        ("SELECT sum(value % 2) FROM latest", "`value % 2`"),
         ("SELECT max(value, 0) FROM latest", "`max(value, 0)`"),
         ("SELECT total(value) FROM latest", "`total(value)`"),
-        ("SELECT sum(value) * 2 FROM latest", "`sum(value) * 2`"),
+        ("SELECT sum(value) * value FROM latest", "selecting `value`"),
         ("SELECT count(*) FILTER (WHERE value > 1) FROM latest", "FILTER"),
         ("SELECT count(*) OVER () FROM latest", "OVER"),
     ];
@@ -61,11 +62,11 @@ fn unsupported_sql() {
         ("WHERE kind = 'DOOR' COLLATE NOCASE", "COLLATE"),
         ("WHERE kind = 1e20", "single quotes"),
         ("WHERE value", "`value` is not"),
-        ("WHERE value > previous", "`value > previous`"),
-        ("WHERE value > 1 + 1", "`value > 1 + 1`"),
-        ("WHERE value > ?", "`value > ?`"),
-        ("WHERE abs(value) > 1", "`abs(value) > 1`"),
-        ("WHERE +kind = 1", "`+kind = 1`"),
+        ("WHERE value - previous", "`value - previous` is not"),
+        ("GROUP BY local_hour", "`GROUP BY local_hour`"),
+        ("WHERE value > ?", "`?` is not"),
+        ("WHERE round(value) > 1", "`round(value)`"),
+        ("WHERE +kind = 1", "`+kind`"),
         ("WHERE 1 IN (kind)", "`1 IN (kind)`"),
         ("WHERE kind IN (SELECT 1)", "IN (SELECT 1)"),
     ];
@@ -81,7 +82,7 @@ fn a_refusal_names_the_nearest_thing_that_works() {
     let selected = |call: &str| format!("SELECT {call} FROM latest");
     let cases = [
         ("SELECT sensor, value FROM latest ORDER BY value DESC LIMIT 10".into(), "ORDER BY max(value) DESC LIMIT 10"),
-        ("SELECT depot, count(*) FROM readings GROUP BY depot ORDER BY 2 LIMIT 3".into(), "rank `latest`"),
+        ("SELECT depot, count(*) FROM readings GROUP BY depot ORDER BY 2 LIMIT 3".into(), "tiertrack ask"),
         (ranked("ORDER BY sensor LIMIT 3"), "order by the selected aggregate"),
         (ranked("ORDER BY min(value) LIMIT 3"), "order by the selected aggregate"),
         (ranked("ORDER BY 2, 1 LIMIT 3"), "order by the selected aggregate"),
@@ -95,14 +96,11 @@ fn a_refusal_names_the_nearest_thing_that_works() {
         (selected("percentile_cont(value, 0.5)"), "percentile_disc(value, P)"),
         (selected("percentile_disc(value, 95)"), "is 0.95"),
         (selected("count(value > 8)"), "condition in WHERE"),
-        (selected("sum(value > 8)"), "condition in WHERE"),
-        (selected("avg(elapsed)"), "sum(elapsed)"),
-        (selected("avg(previous)"), "avg(value)"),
-        (selected("avg(value * 2)"), "`value * 2` is not supported"),
+        (selected("sum(value) FILTER (WHERE value > 8)"), "CASE WHEN"),
         (selected("avg(value) OVER ()"), "set `over`"),
-        (selected("min(value), max(value)"), "one query for each"),
-        (counted("WHERE elapsed > 60"), "sum(elapsed)"),
-        (counted("WHERE value > previous"), "previous <= 8"),
+        (selected("min(value), max(value)"), "min(value) AS name"),
+        (counted("WHERE value > (SELECT avg(value) FROM latest)"), "max(value) - avg(value)"),
+        (counted("a JOIN latest b ON a.depot = b.depot"), "count(DISTINCT kind)"),
         (counted("WHERE kind = line"), "`kind = line` is not"),
         (counted("WHERE kind LIKE 'd%'"), "with IN"),
     ];
@@ -201,5 +199,9 @@ fn bad_settings() {
     for within in texts.into_iter().chain([-1.0, f64::NAN].map(Within::Absolute)) {
         assert_refused(QueryText { within, ..latest() }, "`within` is not a bound");
     }
+    assert_refused(QueryText { zone: Some("London".into()), ..readings() }, "no zone named");
+    assert_refused(QueryText { every: Some("1mo".into()), over: Some("62d".into()), ..readings() }, "do not slide");
+    let several = exact("SELECT min(value) AS least, max(value) AS most FROM latest");
+    assert_refused(QueryText { within: "least=1".into(), ..several }, "each of least, most");
     assert_refused(QueryText { alarm: Some(AlarmText { above: None, below: None }), ..latest() }, "`alarm` needs");
 }

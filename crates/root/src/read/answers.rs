@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Estimate, Fold, Key, Query, QueryId, SensorNo, Span, Time, Version};
+use tiertrack_query::{Cell, DepotId, Key, Query, QueryId, Readout, SensorNo, Time, Version};
 
 use super::snapshot::ReadSnapshot;
 use crate::state::derived::index::{Group, SensorVersions};
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
+use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row, Source};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::STALE_AFTER;
 
@@ -284,19 +284,15 @@ impl<'a> View<'a> {
         left.map(|(id, _)| *id).collect()
     }
 
-    /// `key` is that of the first of the row's `cells`. If they are `held`, they are as they were at that coverage.
-    fn row(
-        &self,
-        query: &Query,
-        group: &Group,
-        key: Key<Cell>,
-        cells: &[Option<Span>],
-        held: Option<&Coverage>,
-    ) -> Row {
+    /// `key` is that of the first of the row's cells. If they are `held`, they are as they were at that coverage.
+    fn row(&self, query: &Query, group: &Group, key: Key<Cell>, readout: &Readout, held: Option<&Coverage>) -> Row {
         let snapshot = self.snapshot;
         let contributors = &snapshot.index.sets[group.set];
         let silent = self.silent.get(&key.id).map_or(&[][..], Vec::as_slice);
-        let window_end = key.window.zip(query.over.or(query.rule.every)).map(|(start, length)| start + length);
+        let window_end = key
+            .window
+            .zip(query.rule.every)
+            .map(|(start, every)| every.end_of(query.over.map_or(start, |_| snapshot.time)));
         let mut summary = self.summary(group);
         summary.stale += silent.len() as u32;
         let (mut coverage, mut lacks) = (BTreeMap::new(), Vec::new());
@@ -353,8 +349,7 @@ impl<'a> View<'a> {
             }
         }
 
-        let estimate = query.estimate(cells);
-        let no_readings = window_end.is_some_and(|end| summary.time > end) && cells.iter().all(Option::is_none);
+        let no_readings = window_end.is_some_and(|end| summary.time > end) && readout.is_blank;
         // A depot says that its sensors read only when the window ends. One that was cut short may have had that to say.
         let was_open = |(at, newest): (Time, Time)| Some(at) < window_end && key.window <= Some(newest);
         let is_cut_short = |id: &DepotId| {
@@ -369,17 +364,16 @@ impl<'a> View<'a> {
         // Neither a zero nor `no_readings` would be known to be true, so the row does not settle. If a retired depot is the
         // cause, `lacks` says so instead.
         let is_owed = departed.iter().any(is_cut_short);
-        let is_in_doubt = no_readings && estimate.is_some() && (lost_before(Time::MAX) || is_owed);
+        let is_in_doubt = no_readings && readout.has_number() && (lost_before(Time::MAX) || is_owed);
         let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
         // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
         let no_readings =
             no_readings && !contributors.iter().any(|id| snapshot.depots[*id as usize].released && is_cut_short(id));
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
-        let is_empty = estimate == query.estimate(&[None]);
         if held.is_none()
             && self.has_retired(group)
-            && key.window.is_none_or(|start| is_empty && start >= snapshot.retired_at(group))
+            && key.window.is_none_or(|start| readout.is_empty && start >= snapshot.retired_at(group))
         {
             summary = CoverageSummary::NOBODY;
         }
@@ -391,9 +385,6 @@ impl<'a> View<'a> {
             Time::MAX => snapshot.time > end,
             covered_to => covered_to > end && end <= snapshot.latest_end,
         };
-        let fold = query.rule.fold;
-        let superseded = fold.is_extreme() && cells.iter().flatten().any(|span| span.is_superseded());
-        let is_exact = || !superseded && cells.iter().flatten().all(|span| span.width() == 0);
         // Restored roots may lack the return of a retired sensor. Its depot reports only once they have that.
         let may_return = |&id: &DepotId| {
             let depot = &snapshot.depots[id as usize];
@@ -401,18 +392,23 @@ impl<'a> View<'a> {
         };
         let is_awaited =
             || if summary.time == Time::MAX { &contributors[..] } else { &departed }.iter().any(may_return);
-        let settled =
-            query.over.is_none() && window_end.is_some_and(is_past) && is_exact() && !is_in_doubt && !is_awaited();
-        let [low, value, high] = numbers(estimate);
+        let settled = query.over.is_none()
+            && window_end.is_some_and(is_past)
+            && readout.is_exact
+            && !is_in_doubt
+            && !is_awaited();
+        let Numbers { low, value, high } = readout.estimate.into();
         Row {
             group: group.labels.clone(),
             window: key.window,
             value,
-            low: low.filter(|_| !superseded || fold == Fold::Min),
-            high: high.filter(|_| !superseded || fold == Fold::Max),
+            window_end: window_end.filter(|_| query.rule.every.is_some_and(|every| !every.is_regular())),
+            low,
+            high,
+            values: values(query, readout),
             settled,
-            superseded,
-            no_readings: no_readings && !is_in_doubt && settled && value.is_some(),
+            superseded: readout.is_superseded,
+            no_readings: no_readings && !is_in_doubt && settled && readout.has_number(),
             certain: None,
             held: held.is_some(),
             covered_to: (0..Time::MAX).contains(&summary.time).then_some(summary.time),
@@ -424,7 +420,6 @@ impl<'a> View<'a> {
     }
 }
 
-/// The lower limit, the value and the upper limit.
-fn numbers(estimate: Option<Estimate>) -> [Option<f64>; 3] {
-    estimate.map_or([None; 3], |Estimate { low, value, high }| [low, value, high].map(Some))
+fn values(query: &Query, readout: &Readout) -> BTreeMap<String, Numbers> {
+    query.aliases().zip(&readout.values).map(|(alias, &estimate)| (alias.into(), estimate.into())).collect()
 }

@@ -79,6 +79,8 @@ pub(super) struct QueryView {
     pub windows: Vec<Option<Time>>,
     pub pages: Vec<Option<Shared<Page>>>,
     pub open: Vec<(Key<Cell>, Span)>,
+    /// The same for each further part of a compound query, without the windows.
+    pub parts: Vec<QueryView>,
 }
 
 impl ReadSnapshot {
@@ -99,7 +101,8 @@ impl ReadSnapshot {
         let query_view = |it: &QueryView| size_of_val(&*it.windows) + size_of_val(&*it.pages) + size_of_val(&*it.open);
         let depot = |it: &DepotView| size_of::<DepotView>() + 32 * it.silent.0.len();
         let holds = self.holds.keys().len() * size_of::<(Key<Cell>, Option<Span>, u64)>();
-        self.query_views.iter().map(query_view).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
+        let parts = self.query_views.iter().flat_map(|it| &it.parts);
+        self.query_views.iter().chain(parts).map(query_view).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
     }
 }
 
@@ -116,7 +119,7 @@ impl State {
         leaders: &[LeaderClock],
     ) -> Result<ReadSnapshot, SelectionError> {
         let mut queries: Vec<(QueryId, &Query)> = match &selection.queries {
-            None => self.catalog.queries.iter().map(|(&id, query)| (id, query)).collect(),
+            None => self.catalog.standing().collect(),
             Some(names) => {
                 let find =
                     |name: &String| self.catalog.query(name).ok_or_else(|| SelectionError::UnknownQuery(name.clone()));
@@ -155,10 +158,14 @@ impl State {
             lost: depot.losses.ranges().to_vec(),
             released: depot.released,
         };
-        let query_view = |(&(query, _), windows): (&(QueryId, _), Vec<Option<Time>>)| {
+        let part = |query: QueryId, windows: &[Option<Time>]| {
             let pages = windows.iter().map(|&window| self.ledger.page(query, window?).cloned()).collect();
             let open = self.totals.of_query(query).collect();
-            QueryView { query, windows, pages, open }
+            QueryView { query, windows: Vec::new(), pages, open, parts: Vec::new() }
+        };
+        let query_view = |(&(id, query), windows): (&(QueryId, &Query), Vec<Option<Time>>)| {
+            let (first, parts) = (part(id, &windows), (id + 1..id + query.parts()).map(|id| part(id, &windows)));
+            QueryView { parts: parts.collect(), windows, ..first }
         };
         let depots: Vec<_> = self.depots.iter().map(view_of).collect();
         // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
@@ -216,30 +223,24 @@ impl State {
 
     fn windows(&self, id: QueryId, query: &Query, selection: &Selection, time: Time) -> Vec<Option<Time>> {
         let Some(every) = query.rule.every else { return vec![None] };
-        let (current, horizon) = (time.div_euclid(every) * every, self.ledger.horizon(every));
+        let (current, horizon) = (every.start_of(time), self.ledger.horizon(every));
         if let Some(over) = query.over {
-            let first = (current + every - over).max(query.since.unwrap_or(0));
-            return (first..=current).step_by(every as usize).map(Some).collect();
+            let first = every.slid_to(time, over).max(query.since.unwrap_or(0));
+            return every.starts(first, current).map(Some).collect();
         }
-        let recent = current - 2 * every;
+        let (recent, length) = (every.shift(time, -2), every.length());
         let first = match selection.from.or(selection.to.map(|_| 0)) {
             None => recent,
-            Some(from) if from >= horizon.max(current - KEPT_WINDOWS * every) => {
-                (from.min(time + every) + every - 1) / every * every
-            }
+            Some(from) if from >= horizon.max(current - KEPT_WINDOWS * length) => from.min(time + length),
             // From the beginning, but not thousands of empty windows from before there was any data.
             Some(from) => {
-                let founded = self.founded_at.unwrap_or(time).div_euclid(every) * every;
+                let founded = every.start_of(self.founded_at.unwrap_or(time));
                 let oldest = self.ledger.first_window(id).unwrap_or(recent).min(recent).min(founded);
                 // The horizon is 1970 until depots have agreed on the date, and an unset clock can put a reading there.
-                oldest.max((from.max(0) + every - 1) / every * every).max(current - (KEPT_WINDOWS + 2) * every)
+                oldest.max(from).max(current - (KEPT_WINDOWS + 2) * length)
             }
         };
         let first = first.max(horizon).max(query.since.unwrap_or(0));
-        (first..=current.min(selection.to.unwrap_or(current)))
-            .step_by(every as usize)
-            .take(MOST_ROWS + 1)
-            .map(Some)
-            .collect()
+        every.starts(first, current.min(selection.to.unwrap_or(current))).take(MOST_ROWS + 1).map(Some).collect()
     }
 }

@@ -392,7 +392,7 @@ impl State {
         for (id, old) in before.queries.iter().filter(|(_, query)| query.alarm.is_some()) {
             let from = match (old.rule.every, self.catalog.queries.get(id)) {
                 (Some(_), None) => Time::MIN,
-                (Some(every), Some(new)) if new.alarm != old.alarm => time - time.rem_euclid(every),
+                (Some(every), Some(new)) if new.alarm != old.alarm => every.start_of(time),
                 _ => continue,
             };
             self.alarms.reported.retain(|trouble, windows| {
@@ -411,7 +411,7 @@ impl State {
         self.alarms.reported.retain(|trouble, windows| {
             let Subject::Row(row) = trouble.describe().subject else { return false };
             let Some(&every) = lengths.get(row.query.as_str()) else { return false };
-            windows.remove(Time::MIN..self.ledger.today(every) - kept_for(every) - 3 * every);
+            windows.remove(Time::MIN..self.ledger.today(every) - kept_for(every) - 3 * every.length());
             !windows.is_empty()
         });
     }
@@ -438,7 +438,7 @@ mod tests {
         let put = |every: &str, limit| {
             let (sql, within) = ("SELECT max(value) FROM readings".into(), Within::Absolute(0.0));
             let (every, alarm) = (Some(every.into()), Some(AlarmText { above: Some(limit), below: None }));
-            let text = QueryText { sql, within, every, over: None, held_for: None, alarm };
+            let text = QueryText { sql, within, every, alarm, ..QueryText::default() };
             Command::Admin { who: "admin".into(), time: NOON, change: Change::PutQuery { name: "q".into(), text } }
         };
         let trouble = Trouble::Breached(RowName::whole("q"));

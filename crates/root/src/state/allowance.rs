@@ -326,7 +326,7 @@ impl State {
     fn widest_unknown(&self, cell: Cell) -> Allowance {
         let every = self.rule(cell).and_then(|rule| rule.every);
         let unended = every.zip(self.ticked_at).into_iter().flat_map(|(every, now)| {
-            let windows = self.ledger.windows(cell.query, now - GRACE - every..=now);
+            let windows = self.ledger.windows(cell.query, every.start_of(now - GRACE - 1)..=now);
             windows.map(|window| Key { id: cell, window: Some(window) })
         });
         let unknowns = self.open_keys(cell).chain(unended).filter_map(|key| self.ledger.get(key));

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Millis, QueryId, Time};
+use tiertrack_query::{Catalog, Every, QueryId, Time};
 
 use tiertrack_protocol::timing::GRACE;
 
@@ -23,7 +23,7 @@ pub(super) struct Backlog {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Watched {
-    every: Millis,
+    every: Every,
     /// When it was given a limit.
     since: Time,
     /// Runs of whole windows, each with the state's version when it last entered.
@@ -42,7 +42,7 @@ pub struct WindowRun {
 impl Watched {
     /// Adds the windows that end after `after`, and no later than `until`.
     fn add(&mut self, after: Time, until: Time, version: u64) {
-        let [start, end] = [after, until].map(|time| time - time.rem_euclid(self.every));
+        let [start, end] = [after, until].map(|time| self.every.start_of(time));
         if start < end {
             self.windows.insert(start..end, version);
         }
@@ -73,7 +73,7 @@ impl Backlog {
     /// A row of this window has changed.
     pub fn amend(&mut self, query: QueryId, window: Time, version: u64) {
         if let Some(watched) = self.queries.get_mut(&query) {
-            watched.add(window, self.swept_to.min(window + watched.every), version);
+            watched.add(window, self.swept_to.min(watched.every.end_of(window)), version);
         }
     }
 
@@ -114,7 +114,7 @@ mod tests {
 
     /// One query with windows of 10 s, watched from 100 s, and swept to 135 s.
     fn backlog() -> Backlog {
-        let watched = Watched { every: 10_000, since: 100_000, windows: RangeMap::new() };
+        let watched = Watched { every: Every::of(10_000), since: 100_000, windows: RangeMap::new() };
         let mut backlog = Backlog { swept_to: 0, queries: [(0, watched)].into() };
         backlog.sweep(135_000 + GRACE, 1);
         backlog

@@ -249,7 +249,8 @@ impl State {
                         continue; // Its sensors here all came after the break.
                     }
                     // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
-                    let others = self.index.contributors(cell).iter().filter(|_| over.is_some());
+                    let others =
+                        over.map_or(&[][..], |_| self.index.contributors(self.catalog.first_of_row(cell))).iter();
                     let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);
                     self.hold_for_good(cell, since..=last);
                 }

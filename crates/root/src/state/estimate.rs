@@ -52,7 +52,7 @@ mod tests {
         let estimate = |within| {
             let sql = "SELECT sensor, avg(value) FROM latest GROUP BY sensor".into();
             let within = Within::Absolute(within);
-            let text = QueryText { sql, within, every: None, over: None, held_for: None, alarm: None };
+            let text = QueryText { sql, within, ..QueryText::default() };
             state.estimate_cost("each", &text).unwrap()
         };
         let (exact, loose) = (estimate(0.0), estimate(1.0));

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{Cell, DepotId, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, Every, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
 
 use super::State;
 use super::cohort::Cohort;
@@ -183,7 +183,7 @@ impl State {
         let is_residue = |(key, _): &(Key<Cell>, Span)| {
             let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
             let has_it = |depot: &DepotId, cursor: Cursor| {
-                let is_open = |(start, every)| cursor.time < start + every && start <= cursor.newest;
+                let is_open = |(start, every)| cursor.time < Every::end_of(every, start) && start <= cursor.newest;
                 self.index.is_in(key.id, cursor.covered())
                     && key.window.zip(query.rule.every).is_none_or(is_open)
                     && contributors.binary_search(depot).is_ok()

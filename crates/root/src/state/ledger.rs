@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Cell, Fold, Key, Millis, QueryId, Span, Time};
+use tiertrack_query::{Cell, Every, Fold, Key, QueryId, Span, Time};
 
 use super::State;
 use tiertrack_protocol::calendar::Calendar;
@@ -60,7 +60,7 @@ impl Page {
 
 impl Ledger {
     /// The date that windows of this length are forgotten by.
-    pub fn today(&self, every: Millis) -> Time {
+    pub fn today(&self, every: Every) -> Time {
         let is_too_quick = |no: &u32| LEAD_BELIEVED_AFTER.as_millis() << no < kept_for(every);
         let slower = self.slower.iter().take((0..).take_while(is_too_quick).count());
         slower.map(|calendar| calendar.passed()).fold(self.today, Time::min)
@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     /// The start of the oldest window that is kept.
-    pub fn horizon(&self, every: Millis) -> Time {
+    pub fn horizon(&self, every: Every) -> Time {
         oldest_kept(self.today(every), every)
     }
 
@@ -162,7 +162,7 @@ impl State {
         self.holds.retain(|key| key.window.is_none_or(|window| is_kept(key.id.query, window)));
         self.ledger.pages.retain(|&(query, window), page| {
             if let Page::Open(spans) = &**page
-                && every(query).is_some_and(|every| window + 3 * every < today)
+                && every(query).is_some_and(|every| window + 3 * every.length() < today)
             {
                 *page = Page::pack(spans).into();
             }
@@ -182,8 +182,8 @@ mod tests {
         for age in (0..4000 * 24).map(|hours| hours * hour) {
             let wrong = start + age + 100_000 * hour;
             ledger.today = ledger.advance_calendars(Mono::ZERO + Duration::from_millis(age), wrong, wrong);
-            for every in [10_000, 120_000, hour, 24 * hour] {
-                assert!(age >= kept_for(every) || ledger.horizon(every) < start, "{every} at {age}");
+            for every in [10_000, 120_000, hour, 24 * hour].map(Every::of) {
+                assert!(age >= kept_for(every) || ledger.horizon(every) < start, "{every:?} at {age}");
                 assert!(age < 3 * kept_for(every).max(168 * hour) || ledger.today(every) > wrong - 48 * hour);
             }
         }

@@ -91,7 +91,8 @@ impl State {
                 budget_bytes_per_s: self.limit().share() / 60,
             })
             .collect();
-        let cost = |id| self.meter.per_second(|bucket| bucket.queries.get(id)) / 1000.0;
+        let of_part = |id| self.meter.per_second(|bucket| bucket.queries.get(&id)) / 1000.0;
+        let costs = self.catalog.standing().map(|(id, it)| (it.name.clone(), (id..id + it.parts()).map(of_part).sum()));
         let (raw, ingress) =
             ((self.index.sensors * RAW_BYTES) as f64, hubs.iter().map(|hub| hub.bytes_per_s).sum::<f64>());
         Status {
@@ -100,7 +101,7 @@ impl State {
             share: ingress / raw.max(1.0),
             limit: self.limit().bytes_per_s as f64 / raw.max(1.0),
             hubs,
-            query_bytes_per_s: self.catalog.queries.iter().map(|(id, query)| (query.name.clone(), cost(id))).collect(),
+            query_bytes_per_s: costs.collect(),
             held_rows: self.holds.keys().len(),
         }
     }

@@ -142,7 +142,7 @@ impl State {
         let (outline, new) = (self.index.outline(member.depot), member.cursor);
         let passed = self.cursor(member.depot).time + 1..=new.time;
         let is_outrun = |(&id, query): (&QueryId, &Query)| {
-            query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&(since + every)))
+            query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&every.end_of(since)))
                 && outline.cells().iter().any(|cell| cell.query == id)
         };
         let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);
@@ -198,7 +198,8 @@ impl State {
             _ => report.members.iter().map(|member| member.cursor.time).max(),
         };
         let has_ended = |key: Key<Cell>| {
-            let end = key.window.zip(self.rule(key.id).and_then(|rule| rule.every)).map(|(start, every)| start + every);
+            let end =
+                key.window.zip(self.rule(key.id).and_then(|rule| rule.every)).map(|(start, every)| every.end_of(start));
             end.is_some() && end <= covered_to
         };
         report.members.is_sorted_by(|a, b| a.depot < b.depot)

@@ -2,7 +2,7 @@
 //!
 //! A row is the merge of every cohort's part, and of the ledger's. If a command leaves it wider than its bound, the row
 //! is **held**: it keeps the value *and the coverage* that it had before that command, until it can be proved again.
-//! A ranking's rows are compared with each other, so they are held together.
+//! A ranking's rows are compared with each other, so they are held together. So are the cells of one row.
 //! Holds are decided here, after every command, so they are the same on every root and after any restart.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -185,6 +185,16 @@ impl State {
     /// Holds a cell's windows for good, as they were before this command. There may be millions, so only those that
     /// have something to show are held one by one.
     pub(super) fn hold_for_good(&mut self, cell: Cell, windows: RangeInclusive<Time>) {
+        if !self.index.terms(cell).is_some_and(|terms| terms.is_compound) {
+            return self.hold_cell_for_good(cell, windows);
+        }
+        let shape = self.catalog.row_shape(cell.query);
+        for cell in Vec::from_iter(shape.cells(shape.row_of(cell))) {
+            self.hold_cell_for_good(cell, windows.clone());
+        }
+    }
+
+    fn hold_cell_for_good(&mut self, cell: Cell, windows: RangeInclusive<Time>) {
         let ranges = self.holds.ranges.get(&cell).into_iter().flatten();
         let mut ranges =
             ranges.map(|range| &range.0).chain(self.edit.unknowable.iter().filter(|it| it.0 == cell).map(|it| &it.1));
@@ -212,14 +222,16 @@ impl State {
         }
         edit.cursors.iter().for_each(|(&depot, before)| self.note_coverage(depot, before.time));
         let (mut held, mut freed) = (false, false);
-        let mut rankings = BTreeSet::new();
+        let (mut rankings, mut compounds) = (BTreeSet::new(), Vec::new());
         for (&key, &before) in &edit.rows {
             let Some(query) = self.index.terms(key.id) else { continue };
             if self.holds.held_for_good(key).is_some() {
                 continue;
             }
             let is_provable = is_provable(query, self.row(key, query.rule.fold));
-            if query.is_ranked {
+            if query.is_compound {
+                compounds.extend((!is_provable || self.holds.rows.contains_key(&key)).then_some(key));
+            } else if query.is_ranked {
                 rankings.extend((!is_provable || self.holds.has_ranking(key.id.query)).then_some(key.id.query));
             } else if is_provable {
                 if self.holds.rows.remove(&key).is_some() {
@@ -231,6 +243,9 @@ impl State {
                 self.unsettled.insert(key.id);
                 held = true;
             }
+        }
+        for is_held in self.hold_compound_rows(compounds, &edit.rows) {
+            (held, freed) = (held || is_held, freed || !is_held);
         }
         for query in rankings {
             let was_held = self.holds.has_ranking(query);
@@ -262,6 +277,46 @@ impl State {
         if self.holds.coverage.is_empty() && !self.holds.before_sensors.keys().all(is_needed) {
             self.holds.before_sensors.retain(|depot, _| is_needed(depot));
         }
+    }
+
+    /// Holds each row that has one of these cells if any of it is too wide, and otherwise frees it. Returns whether each that it has changed
+    /// is now held. `before` has the cells that this command touched, as they were.
+    fn hold_compound_rows(
+        &mut self,
+        mut keys: Vec<Key<Cell>>,
+        before: &foldhash::HashMap<Key<Cell>, Option<Span>>,
+    ) -> Vec<bool> {
+        keys.sort_unstable();
+        let (catalog, mut changes) = (self.catalog.clone(), Vec::new());
+        for keys in keys.chunk_by(|a, b| a.id.query == b.id.query) {
+            let (shape, part) = (catalog.row_shape(keys[0].id.query), &catalog.queries[&keys[0].id.query]);
+            let all = part.ranking.map(|_| (0, catalog.queries[&(keys[0].id.query - part.part)].groups.len()));
+            let rows = keys.iter().map(|key| (key.window, all.unwrap_or((shape.row_of(key.id), 1))));
+            for (window, (first, count)) in BTreeSet::from_iter(rows) {
+                let cells = (first..first + count).flat_map(|row| shape.cells(row));
+                let now = Vec::from_iter(cells.filter_map(|id| {
+                    let (key, terms) = (Key { id, window }, self.index.terms(id)?);
+                    let span = self.row(key, terms.rule.fold);
+                    Some((key, span, is_provable(terms, span)))
+                }));
+                if self.holds.held_for_good(now[0].0).is_some() {
+                    continue;
+                }
+                let (held_at, is_wide) = (self.holds.rows.get(&now[0].0).map(|it| it.1), now.iter().any(|it| !it.2));
+                changes.extend((is_wide != held_at.is_some()).then_some(is_wide));
+                for (key, span, is_provable) in now {
+                    if !is_wide {
+                        self.holds.rows.remove(&key);
+                        continue;
+                    }
+                    // A cell that a held row has gained since was empty then.
+                    let then = held_at.map_or((before.get(&key).map_or(span, |it| *it), self.version), |at| (None, at));
+                    self.holds.rows.entry(key).or_insert(then);
+                    self.unsettled.extend((!is_provable).then_some(key.id));
+                }
+            }
+        }
+        changes
     }
 
     /// Holds all of a ranking if any of it is too wide, and otherwise frees it. Returns whether it is held. `before` has the
@@ -386,7 +441,7 @@ mod tests {
     #[test]
     fn a_held_rows_coverage_of_a_depot_does_not_move_back_when_it_gains_its_first_sensor() {
         let (sql, every) = ("SELECT count(*) FROM readings WHERE sensor >= 't'".into(), Some("1m".into()));
-        let text = QueryText { sql, within: Within::Absolute(0.0), every, over: None, held_for: None, alarm: None };
+        let text = QueryText { sql, within: Within::Absolute(0.0), every, ..QueryText::default() };
         let catalog = Catalog::found(&fleet(&["t0", "d1"]), &[("q".into(), text)].into()).unwrap().into();
         let mut state = State::default();
         state.apply(Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: T });

@@ -141,7 +141,7 @@ mod tests {
 
     fn put(sql: &str, every: Option<&str>) -> Command {
         let (within, every) = (Within::Absolute(0.1), every.map(Into::into));
-        let text = QueryText { sql: sql.into(), within, every, over: None, held_for: None, alarm: None };
+        let text = QueryText { sql: sql.into(), within, every, ..QueryText::default() };
         admin(Change::PutQuery { name: "q".into(), text })
     }
 

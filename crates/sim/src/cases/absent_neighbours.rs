@@ -20,7 +20,8 @@ const ABSENT: Node = Node::Depot(1);
 fn network() -> World {
     let (aggregate, bound) = (Aggregate::Sum, Bound::Absolute(0.0));
     let (every, over, held_for, ranking, condition, group_by) = Default::default();
-    let both = Question { aggregate, every, over, held_for, ranking, condition, group_by, bound };
+    let both =
+        Question { aggregate, every, over, held_for, ranking, condition, group_by, bound, forms: Default::default() };
     let each = Question { group_by: vec![Column::Depot], ..both.clone() };
     let hourly = Question { every: Some(3_600_000), ..both.clone() };
     let questions = [("q0".into(), both), ("q1".into(), each), ("q2".into(), hourly)].into();

@@ -168,8 +168,17 @@ fn a_second_lost_disk_holds_no_window_for_what_the_first_had() {
 fn lose_two_disks(makes_holes: bool) {
     let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
     let (over, held_for, ranking, condition) = Default::default();
-    let question =
-        Question { aggregate, every, over, held_for, ranking, condition, group_by: vec![Column::Region], bound };
+    let question = Question {
+        aggregate,
+        every,
+        over,
+        held_for,
+        ranking,
+        condition,
+        group_by: vec![Column::Region],
+        bound,
+        forms: Default::default(),
+    };
     let (mut world, node) = (network(1, 1), Node::Depot(0));
     let batch = [Reading { sensor: 0, time: EPOCH + world.now + 59_000, value: 1 }];
     world.send(0, &batch).unwrap();

@@ -29,6 +29,7 @@ fn in_an_outage_from(start: Millis) -> World {
         held_for: None,
         over: None,
         ranking: None,
+        forms: crate::forms::Forms::NONE,
         condition,
         group_by,
         bound,

@@ -43,6 +43,7 @@ fn latest(aggregate: Aggregate, condition: Option<Condition>, bound: Bound) -> Q
         over: None,
         held_for: None,
         ranking: None,
+        forms: crate::forms::Forms::NONE,
         condition,
         group_by: Vec::new(),
         bound,

@@ -21,7 +21,8 @@ const DEPOT: Node = Node::Depot(0);
 fn with_count(plan: Plan, every: Option<i64>, condition: Condition) -> World {
     let (aggregate, condition, bound) = (Aggregate::Count, Some(condition), Bound::Absolute(0.0));
     let (over, held_for, ranking, group_by) = Default::default();
-    let question = Question { aggregate, every, over, held_for, ranking, condition, group_by, bound };
+    let question =
+        Question { aggregate, every, over, held_for, ranking, condition, group_by, bound, forms: Default::default() };
     World::new(Plan { questions: [("q0".to_owned(), question)].into(), ..plan }, false).unwrap()
 }
 

@@ -96,6 +96,7 @@ fn a_sensor_that_counts_at_two_depots_has_both_values_in_its_row() {
             condition: Some(Condition::Between(-2, 6)),
             group_by: vec![Column::Sensor],
             bound: Bound::Absolute(if is_percentile { 0.5 } else { 0.0 }),
+            forms: Default::default(),
         };
         let mut world = hushed([("q0".to_owned(), question)].into(), None);
         read(&mut world, (0, 0), 2000, 5000);
@@ -135,6 +136,7 @@ fn a_relabel_that_gives_a_trimmed_depot_its_first_part_in_a_window_causes_no_res
         over: None,
         held_for: None,
         ranking: None,
+        forms: crate::forms::Forms::NONE,
         condition: Some(Condition::Is(Column::Kind, KINDS[1])),
         group_by: Vec::new(),
         bound: Bound::Absolute(0.0),
@@ -170,7 +172,17 @@ fn a_reading_counts_in_a_query_that_was_added_while_its_depot_was_briefly_retire
 fn retiring_a_depot_does_not_empty_a_window_that_was_open_when_its_disk_was_lost() {
     let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), vec![Column::Depot]);
     let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
-    let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
+    let question = Question {
+        aggregate,
+        every,
+        over: None,
+        held_for: None,
+        ranking: None,
+        condition,
+        group_by,
+        bound,
+        forms: Default::default(),
+    };
     let mut world = hushed([("q0".to_owned(), question)].into(), None);
     world.run_for(61_000 - world.now % 30_000).unwrap();
     let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: 0 }];
@@ -185,7 +197,17 @@ fn retiring_a_depot_does_not_empty_a_window_that_was_open_when_its_disk_was_lost
 fn a_window_that_a_fast_sensor_read_into_before_its_depot_was_retired_had_a_reading() {
     let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), vec![Column::Depot]);
     let (aggregate, every, bound) = (Aggregate::Count, Some(10_000), Bound::Absolute(0.0));
-    let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
+    let question = Question {
+        aggregate,
+        every,
+        over: None,
+        held_for: None,
+        ranking: None,
+        condition,
+        group_by,
+        bound,
+        forms: Default::default(),
+    };
     let mut world = hushed([("q0".to_owned(), question)].into(), None);
     let batch = [Reading { sensor: 0, time: EPOCH + world.now + 35_000, value: 0 }];
     world.send(1, &batch).unwrap();
@@ -198,7 +220,17 @@ fn a_window_that_a_fast_sensor_read_into_before_its_depot_was_retired_had_a_read
 fn a_window_that_a_retired_sensor_read_into_is_not_empty_once_the_rows_other_depots_are_retired() {
     let (condition, group_by) = (Some(Condition::Value(Ordering::Greater, 5)), Vec::new());
     let (aggregate, every, bound) = (Aggregate::Count, Some(30_000), Bound::Absolute(0.0));
-    let question = Question { aggregate, every, over: None, held_for: None, ranking: None, condition, group_by, bound };
+    let question = Question {
+        aggregate,
+        every,
+        over: None,
+        held_for: None,
+        ranking: None,
+        condition,
+        group_by,
+        bound,
+        forms: Default::default(),
+    };
     let (mut world, node) = (hushed([("q0".to_owned(), question)].into(), None), Node::Depot(0));
     after(&mut world, Action::cut(node, None), 0);
     after(&mut world, Action::RetireSensor { depot: 0, sensor: 0 }, 2000);

@@ -36,7 +36,7 @@ pub(super) fn plan() -> Plan {
 pub(super) fn count(every: Millis) -> Question {
     let (over, held_for, ranking, condition, group_by) = Default::default();
     let (aggregate, every, bound) = (Aggregate::Count, Some(every), Bound::Absolute(0.0));
-    Question { aggregate, every, over, held_for, ranking, condition, group_by, bound }
+    Question { aggregate, every, over, held_for, ranking, condition, group_by, bound, forms: Default::default() }
 }
 
 pub(super) fn running(plan: Plan) -> World {

@@ -21,6 +21,7 @@ const COUNT: Question = Question {
     over: None,
     held_for: None,
     ranking: None,
+    forms: crate::forms::Forms::NONE,
     condition: None,
     group_by: Vec::new(),
     bound: Bound::Absolute(1.0),
@@ -28,6 +29,24 @@ const COUNT: Question = Question {
 
 fn rows(world: &World) -> &[Row] {
     &world.shown.0.answers.last().expect("there is a query").rows
+}
+
+/// As for the ranking below, the mean's bound shrinks. The count could go on, but a row has one coverage.
+#[test]
+fn a_row_with_several_aggregates_is_held_as_a_whole_and_freed_as_a_whole() {
+    let forms =
+        crate::forms::Forms { beside: vec![Aggregate::Avg, Aggregate::Distinct(Column::Sensor)], ..COUNT.forms };
+    let question = Question { condition: Some(Condition::Value(Ordering::Greater, 1)), forms, ..COUNT };
+    let mut world = World::new(Plan::quiet(&[12, 0], 6, [("q0".to_owned(), question)].into()), false).unwrap();
+    (0..12).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+    world.run_for(60_000).unwrap();
+    after(&mut world, Action::Unplug { node: Node::Depot(0) }, 0);
+    after(&mut world, Action::Kill { node: HOME }, 15_000);
+    (1..12).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Door }, 3000));
+    world.run_for(30_000).unwrap();
+    assert!(rows(&world)[0].held && rows(&world)[0].values.len() == 3, "{:?}", rows(&world));
+    after(&mut world, Action::Start { node: Node::Depot(0) }, 40_000);
+    assert!(!rows(&world)[0].held);
 }
 
 /// A dead hub leaves its width with the one depot that is away. The means are then over ever fewer readings, so their bounds

@@ -89,7 +89,9 @@ fn config_of_first_depot() -> Arc<DepotConfig> {
 #[test]
 fn a_depot_cannot_fill_the_root_with_windows_in_the_future_even_if_its_cursor_is_there_too() {
     let layout = config_of_first_depot().layout.clone();
-    let id = layout.measures.iter().position(|measure| measure.rule.every == Some(DAY)).unwrap() as u32;
+    let id =
+        layout.measures.iter().position(|measure| measure.rule.every == Some(tiertrack_query::Every::of(DAY))).unwrap()
+            as u32;
     for moves_cursor in [false, true] {
         let lie = move |message: &mut DepotToHub| {
             let DepotToHub::Report(report) = message else { return };

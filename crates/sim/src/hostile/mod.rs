@@ -60,6 +60,7 @@ fn network(thief: Node, seed: u64, trace: bool) -> Result<World> {
     let tally = Question {
         over: None,
         ranking: None,
+        forms: crate::forms::Forms::NONE,
         aggregate: Aggregate::Count,
         every: Some(DAY),
         held_for: None,

@@ -51,7 +51,7 @@ impl Oracle {
                 return Ok(());
             }
             Edit::Put(name, question) => {
-                let since = question.every.map(|every| (time / every + 1) * every);
+                let since = question.every.map(|_| question.window(time).end);
                 let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
                 Effect::Query(name, Some(Watch::new(question, Some(time), &self.roster, forgotten).into()))
             }

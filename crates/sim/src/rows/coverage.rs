@@ -47,7 +47,7 @@ impl Watch {
         ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
         let tumbles_every = self.question.every.filter(|_| self.question.over.is_none());
-        let end = row.window.zip(tumbles_every).map(|(start, every)| start + every);
+        let end = row.window.zip(tumbles_every).map(|(start, _)| self.question.window(start).end);
         let is_past = end.is_some_and(|end| least.unwrap_or(Time::MAX) >= end);
         ensure!(is_past || !row.settled, "a row settled too early: it is covered to {least:?}");
         seen.settled |= row.settled && least.is_some();
@@ -97,15 +97,17 @@ impl Watch {
             let truth = &scene.truths[depot];
             scene.released >> depot & 1 == 1 || truth.version_at(truth.covered_to) >= version
         };
-        let is_empty = [row.low, row.high] == [self.question.result(Tally::EMPTY, std::iter::empty()); 2];
+        let mut each = self.by_aggregate(row).into_iter().flatten();
+        let is_empty =
+            each.all(|(it, row)| [row.low, row.high] == [it.question.result(Tally::EMPTY, std::iter::empty()); 2]);
         !row.held && group.members.iter().all(knows) && row.window.is_none_or(|start| is_empty && start >= time)
     }
 
     /// Whether a row's window was open when a hole ended one of its depots' stays, and when one was retired. After a hole "its open windows
     /// may never settle". The contract allows a retirement no such thing.
     fn unknown_parts(&self, group: &Group, row: &Row, scene: &Scene) -> [bool; 2] {
-        let Some((start, every)) = row.window.zip(self.question.every) else { return [false; 2] };
-        let was_open = |(at, newest): (Time, Time)| at < start + every && start <= at.max(newest);
+        let Some(start) = row.window else { return [false; 2] };
+        let was_open = |(at, newest): (Time, Time)| at < self.question.window(start).end && start <= at.max(newest);
         let mut truths = group.members.iter().map(|&(depot, _)| (depot, &scene.truths[depot]));
         let has_broken = truths.clone().any(|(_, truth)| truth.breaks.iter().copied().any(was_open));
         let was_retired =

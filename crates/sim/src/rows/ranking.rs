@@ -44,7 +44,10 @@ impl Watch {
             let covers = |it: &Row| (it.covered_to, it.stale_sources, it.held, it.coverage.clone());
             ensure!(covers(row) == covers(&rows[0]), "a ranking's rows differ in coverage: {rows:?}");
             let truth = truths[group].with_context(|| format!("a null group is ranked: {row:?}"))?;
-            self.check_value(row, Some(truth), false).with_context(|| format!("{row:?}"))?;
+            for (watch, row) in self.by_aggregate(row)? {
+                let truth = watch.truth(group, None, &coverage, released, scene);
+                watch.check_value(&row, truth, false).with_context(|| format!("{row:?}"))?;
+            }
             let beats = |by: f64| move |it: &&(usize, f64)| it.1 > sign * truth + by + 1e-6;
             let better = left_out().find(beats(2.0 * bound));
             ensure!(better.is_none(), "a better group is left out: {better:?} beats {row:?}");

@@ -13,7 +13,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (Founding { fleet, queries, catalog, .. }, warnings) = read_and_warn(&args.dir)?;
     tiertrack_root::State::check_founding(&catalog)?;
-    let rows: usize = catalog.queries.values().map(|query| query.groups.len()).sum();
+    let rows: usize = catalog.standing().map(|(_, query)| query.groups.len()).sum();
     let (hubs, depots, sensors) = (fleet.hubs.len(), fleet.depots.len(), fleet.sensors.len());
     let but = if warnings > 0 { ", but see the warnings" } else { "" };
     println!("ok: {hubs} hubs, {depots} depots, {sensors} sensors, {} queries with {rows} groups{but}", queries.len());

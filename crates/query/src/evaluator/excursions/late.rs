@@ -10,7 +10,7 @@ use std::io;
 
 use super::{Events, ExcursionEvent, ExcursionFinder, Extremes, Run, RunEnd, Stage, Track};
 use crate::evaluator::series::{Changed, Numbered, Series};
-use crate::{LONGEST_FOR, Monitor, SensorNo, Time, is_gone};
+use crate::{LONGEST_FOR, Monitor, Reading, Sample, SensorNo, Time, is_gone};
 
 impl ExcursionFinder {
     /// Call once all else that was logged at the series' log time has been added.
@@ -78,7 +78,7 @@ impl Track {
         for &(reading, previous) in changed.readings.values() {
             if reading.sensor != self.number()
                 || reading.time <= run.first.time
-                || !monitor.predicate.holds(reading.value, previous)
+                || !monitor.predicate.holds(reading, previous)
             {
                 return false;
             }
@@ -105,7 +105,7 @@ impl Track {
         for &(reading, previous) in changed.readings.range(after + 1..).map(|it| it.1) {
             if !self.follows(reading.sensor) {
                 return self.end(monitor, now, Stage::Cut(reading.time), events);
-            } else if !monitor.predicate.holds(reading.value, previous) {
+            } else if !monitor.predicate.holds(reading, previous) {
                 return self.end(monitor, now, Stage::Ended(reading.time), events);
             }
             self.run.iter_mut().for_each(|run| run.extremes = run.extremes.merge(Extremes::of(reading.value)));
@@ -151,14 +151,14 @@ impl Search<'_> {
     fn report(&self, changed: &Changed, events: &mut Events) -> io::Result<()> {
         let mut read_to = Time::MIN;
         for &(reading, previous) in changed.readings.values() {
-            let passes = self.passes(reading.sensor, reading.value, previous);
+            let passes = self.passes(reading, previous);
             // With a period, the reading that ends a run can be what makes it long enough.
             if (passes || self.has_period())
                 && reading.time > read_to
                 && let Some(seed @ (it, previous)) =
                     unless_gone(self.before(reading.time + Time::from(passes)))?.flatten()
                 && it.time > read_to
-                && self.passes(it.sensor, it.value, previous.map(|it| it.value))
+                && self.passes(it.reading(), previous.map(Sample::from))
             {
                 read_to = self.report_run_through(seed, events)?;
             }
@@ -203,7 +203,7 @@ impl Search<'_> {
             let (reading, previous) = pair;
             if !self.track.follows(reading.sensor) {
                 return Ok((reached, RunEnd::Cut(reading.time)));
-            } else if !self.monitor.predicate.holds(reading.value, previous.map(|it| it.value)) {
+            } else if !self.monitor.predicate.holds(reading, previous) {
                 return Ok((reached, RunEnd::At(reading.time)));
             }
             *extremes = extremes.merge(Extremes::of(reading.value));
@@ -219,8 +219,8 @@ impl Search<'_> {
         }
     }
 
-    fn passes(&self, sensor: SensorNo, value: i64, previous: Option<i64>) -> bool {
-        self.track.follows(sensor) && self.monitor.predicate.holds(value, previous)
+    fn passes(&self, reading: Reading, previous: Option<Sample>) -> bool {
+        self.track.follows(reading.sensor) && self.monitor.predicate.holds(reading, previous)
     }
 
     fn has_period(&self) -> bool {

@@ -146,7 +146,7 @@ impl Track {
             self.is_in_doubt = !new;
             return false;
         }
-        if !monitor.predicate.holds(reading.value, before.flatten().map(|it| it.value)) {
+        if !monitor.predicate.holds(reading, before.flatten()) {
             return false;
         }
         self.logged_as = self.run.and(self.logged_as).or(Some(sensor));

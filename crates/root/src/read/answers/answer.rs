@@ -1,29 +1,43 @@
 //! Makes a query's rows from its cells.
 //!
 //! Most rows are one cell. A percentile is read from its group's buckets, a sliding row from the merge of its panes, and a
-//! ranking from every group. The cells behind one row always have the same coverage, since they are held together or not
-//! at all.
+//! ranking from every group. A compound query has cells in each of its parts. The cells behind one row always have the same coverage,
+//! since they are held together or not at all.
 
 use std::ops::Range;
 
-use tiertrack_query::{Cell, Key, Query, QueryId, Ranked, Ranking, Span, Time};
+use tiertrack_query::{Cell, Key, Query, QueryId, Ranked, Ranking, Readout, RowShape, Span, Time};
 
-use super::{View, numbers};
+use super::{View, values};
 use crate::read::snapshot::QueryView;
 use crate::state::derived::index::labels;
 use crate::state::rows::{Coverage, merge_parts};
-use tiertrack_protocol::answers::{Answer, Row};
+use tiertrack_protocol::answers::{Answer, Numbers, Row};
+
+/// For each part of a query, each cell's span in each of some slots.
+struct Gathered {
+    first: QueryId,
+    slots: usize,
+    parts: Vec<Vec<Option<Span>>>,
+}
+
+impl Gathered {
+    fn span(&self, slot: usize, cell: Cell) -> Option<Span> {
+        self.parts[(cell.query - self.first) as usize][cell.group as usize * self.slots + slot]
+    }
+}
 
 impl View<'_> {
     /// The rows of some of a sheet's windows. A sliding query needs them all.
     pub(super) fn answer(&self, query_view: &QueryView, part: Range<usize>) -> Answer {
         let (id, query) = (query_view.query, &self.snapshot.catalog.queries[&query_view.query]);
+        let shape = self.snapshot.catalog.row_shape(id);
         let rows = match (query.ranking, query.over.zip(query.rule.every)) {
-            (Some(ranking), _) => self.ranked_rows(query_view, query, ranking),
+            (Some(ranking), _) => self.ranked_rows(query_view, (query, &shape), ranking),
             (None, Some((over, every))) => {
-                self.sliding_rows(query_view, query, self.snapshot.time.div_euclid(every) * every + every - over)
+                self.sliding_rows(query_view, (query, &shape), every.slid_to(self.snapshot.time, over))
             }
-            (None, None) => self.plain_rows(query_view, query, part),
+            (None, None) => self.plain_rows(query_view, (query, &shape), part),
         };
         Answer {
             query: query.name.clone(),
@@ -31,75 +45,105 @@ impl View<'_> {
             since: query.since,
             over: query.over,
             ranked: query.ranking.is_some(),
+            aliases: query.aliases().map(String::from).collect(),
             rows,
         }
     }
 
-    fn plain_rows(&self, query_view: &QueryView, query: &Query, part: Range<usize>) -> Vec<Row> {
+    fn plain_rows(&self, query_view: &QueryView, (query, shape): (&Query, &RowShape), part: Range<usize>) -> Vec<Row> {
         let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
-        let mut spans = self.gather(query_view, part.clone(), part.len(), |window| window);
-        let row = |(at, cells): (usize, &mut [Option<Span>])| {
-            let (window, first) = (query_view.windows[part.start + at * size / groups.len()], at * size % groups.len());
-            let key = key(query_view.query, first, window);
-            let held = self.recall(key, cells);
-            self.row(query, &groups[first], key, cells, held)
-        };
-        spans.chunks_mut(size).enumerate().map(row).collect()
+        let gathered = self.gather(query_view, part.clone(), part.len(), |window| window);
+        let (mut rows, mut spans) = (Vec::with_capacity(part.len() * query.groups.len()), Vec::new());
+        for (slot, &window) in query_view.windows[part].iter().enumerate() {
+            for row in 0..query.groups.len() {
+                let first = key(query_view.query, row * size, window);
+                let held = self.held_at(first);
+                spans.clear();
+                spans.extend(shape.cells(row).map(|id| match held {
+                    Some(_) => self.recall(Key { id, window }),
+                    None => gathered.span(slot, id),
+                }));
+                rows.push(self.row(query, &groups[row * size], first, &shape.read(row, &spans), held));
+            }
+        }
+        rows
     }
 
-    fn sliding_rows(&self, query_view: &QueryView, query: &Query, start: Time) -> Vec<Row> {
+    fn sliding_rows(&self, query_view: &QueryView, (query, shape): (&Query, &RowShape), start: Time) -> Vec<Row> {
         let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
-        let mut spans = self.gather(query_view, 0..query_view.windows.len(), 1, |_| 0);
-        let row = |(group, cells): (usize, &mut [Option<Span>])| {
+        let gathered = self.gather(query_view, 0..query_view.windows.len(), 1, |_| 0);
+        let row = |row: usize| {
             // Panes are held only for good, from the query's first to the last that had anything in it. So the row is held
             // if its oldest pane is, and the panes that were not held with that one were empty then.
-            let first = group * size;
-            let held = self.recall(key(query_view.query, first, Some(start).max(query.since)), cells);
-            for (cell, span) in (first..).zip(cells.iter_mut()).filter(|_| held.is_some()) {
-                let panes = query_view
-                    .windows
-                    .iter()
-                    .filter_map(|&pane| self.snapshot.holds.get(key(query_view.query, cell, pane)));
-                let alike = panes.filter(|(_, then)| held.is_some_and(|held| std::ptr::eq(held, &***then)));
-                *span = alike.fold(None, |whole, (pane, _)| merge_parts(query.rule.fold, whole, pane));
-            }
-            self.row(query, &groups[first], key(query_view.query, first, Some(start)), cells, held)
+            let first = row * size;
+            let held = self.held_at(key(query_view.query, first, Some(start).max(query.since)));
+            let spans = Vec::from_iter(shape.cells(row).map(|id| {
+                let Some(held) = held else { return gathered.span(0, id) };
+                let fold = self.snapshot.catalog.queries[&id.query].rule.fold;
+                let panes = query_view.windows.iter().filter_map(|&window| self.snapshot.holds.get(Key { id, window }));
+                let alike = panes.filter(|(_, then)| std::ptr::eq(held, &***then));
+                alike.fold(None, |whole, (pane, _)| merge_parts(fold, whole, pane))
+            }));
+            self.row(query, &groups[first], key(query_view.query, first, Some(start)), &shape.read(row, &spans), held)
         };
-        spans.chunks_mut(size).enumerate().map(row).collect()
+        (0..query.groups.len()).map(row).collect()
     }
 
-    fn ranked_rows(&self, query_view: &QueryView, query: &Query, ranking: Ranking) -> Vec<Row> {
+    fn ranked_rows(&self, query_view: &QueryView, (query, shape): (&Query, &RowShape), ranking: Ranking) -> Vec<Row> {
         let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
-        let (mut spans, first) = (self.gather(query_view, 0..1, 1, |_| 0), key(query_view.query, 0, None));
-        let held = self.recall(first, &mut spans);
-        let common = self.row(query, &self.snapshot.index.rankings[&query_view.query], first, &[None], held);
-
-        let candidates = (0..).zip(spans.chunks(size)).filter_map(|(number, cells)| {
-            // A count or sum over retired sensors is zero rather than null, and must not take a place for ever.
-            let (estimate, group) = (query.estimate(cells)?, &groups[number as usize * size]);
-            (held.is_some() || !self.has_retired(group)).then_some((number, estimate))
-        });
-        let row = |Ranked { group, estimate, certain }| {
-            let [low, value, high] = numbers(Some(estimate));
-            Row { group: labels(query, group as usize), low, value, high, certain: Some(certain), ..common.clone() }
+        let (gathered, first) = (self.gather(query_view, 0..1, 1, |_| 0), key(query_view.query, 0, None));
+        let (held, mut spans) = (self.held_at(first), Vec::new());
+        let common =
+            self.row(query, &self.snapshot.index.rankings[&query_view.query], first, &Readout::default(), held);
+        let mut read = |row: usize| {
+            spans.clear();
+            spans.extend(shape.cells(row).map(|id| match held {
+                Some(_) => self.recall(Key { id, window: None }),
+                None => gathered.span(0, id),
+            }));
+            shape.read(row, &spans)
         };
-        ranking.places(candidates.collect()).into_iter().map(row).collect()
+
+        let candidates = Vec::from_iter((0..query.groups.len()).filter_map(|row| {
+            // A count or sum over retired sensors is zero rather than null, and must not take a place for ever.
+            let estimate = query.merit(&read(row))?;
+            (held.is_some() || !self.has_retired(&groups[row * size])).then_some((row as u32, estimate))
+        }));
+        let row = |Ranked { group, certain, .. }| {
+            let readout = read(group as usize);
+            let (Numbers { low, value, high }, values) = (readout.estimate.into(), values(query, &readout));
+            let group = labels(query, group as usize);
+            Row { group, low, value, high, values, certain: Some(certain), ..common.clone() }
+        };
+        ranking.places(candidates).into_iter().map(row).collect()
     }
 
-    /// Every cell's span, for each of `slots` in turn. `slot_of` says where each window of `part` is merged.
+    /// `slot_of` says in which of the `slots` each window of `part` is merged.
     fn gather(
         &self,
         query_view: &QueryView,
         part: Range<usize>,
         slots: usize,
         slot_of: impl Fn(usize) -> usize,
+    ) -> Gathered {
+        let (windows, all) = (&query_view.windows[part.clone()], [query_view].into_iter().chain(&query_view.parts));
+        let parts = all.map(|it| self.gather_part(it, (windows, part.clone()), slots, &slot_of));
+        Gathered { first: query_view.query, slots, parts: parts.collect() }
+    }
+
+    fn gather_part(
+        &self,
+        query_view: &QueryView,
+        (windows, places): (&[Option<Time>], Range<usize>),
+        slots: usize,
+        slot_of: impl Fn(usize) -> usize,
     ) -> Vec<Option<Span>> {
-        let (windows, pages) = (&query_view.windows[part.clone()], &query_view.pages[part]);
+        let pages = &query_view.pages[places];
         let fold = self.snapshot.catalog.queries[&query_view.query].rule.fold;
         let cells = self.snapshot.index.groups[&query_view.query].len();
         let mut spans = vec![None; slots * cells];
         let mut add = |window: usize, cell: u32, span| {
-            let whole = &mut spans[slot_of(window) * cells + cell as usize];
+            let whole = &mut spans[cell as usize * slots + slot_of(window)];
             *whole = merge_parts(fold, *whole, Some(span));
         };
         for &(key, span) in &query_view.open {
@@ -111,13 +155,14 @@ impl View<'_> {
         spans
     }
 
-    /// If the cells from `first` on are held, puts them back as they were, and returns the coverage of that moment.
-    fn recall(&self, first: Key<Cell>, cells: &mut [Option<Span>]) -> Option<&Coverage> {
-        let (_, coverage) = self.snapshot.holds.get(first)?;
-        for (cell, span) in (first.id.group as usize..).zip(cells) {
-            *span = self.snapshot.holds.get(key(first.id.query, cell, first.window)).and_then(|(span, _)| span);
-        }
-        Some(coverage)
+    /// If a row is held, the coverage of that moment.
+    fn held_at(&self, first: Key<Cell>) -> Option<&Coverage> {
+        self.snapshot.holds.get(first).map(|(_, coverage)| &**coverage)
+    }
+
+    /// A cell of a held row, as it was.
+    fn recall(&self, key: Key<Cell>) -> Option<Span> {
+        self.snapshot.holds.get(key)?.0
     }
 }
 

@@ -54,10 +54,10 @@ impl State {
     fn expired_window(&self, query: &Query, key: Key<Cell>) -> Option<Range<Time>> {
         let (every, window, now) = (query.rule.every?, key.window?, self.ticked_at?);
         let oldest = match query.over {
-            Some(over) => (now - GRACE).div_euclid(every) * every + every - over,
+            Some(over) => every.slid_to(now - GRACE, over),
             None => self.ledger.horizon(every).max(now - kept_for(every)),
         };
-        (window < oldest && Some(window) >= query.since).then_some(window..window + every)
+        (window < oldest && Some(window) >= query.since).then_some(window..every.end_of(window))
     }
 
     fn breach(

@@ -61,7 +61,7 @@ impl State {
             let Some(rule) = self.rule(id) else { continue };
             match rule.every {
                 Some(every) if cohort.is_some() && self.index.is_in(id, cursor.covered()) => {
-                    let first = cursor.time - cursor.time.rem_euclid(every);
+                    let first = every.start_of(cursor.time);
                     if first <= cursor.newest {
                         self.hold_for_good(id, first..=cursor.newest);
                     }

@@ -59,6 +59,8 @@ pub(crate) struct Terms {
     pub poses_as_maximum: bool,
     /// Its cells are held all together, or not at all.
     pub is_ranked: bool,
+    /// Each of its cells is held together with the others of its row. See [`tiertrack_query::RowShape`].
+    pub is_compound: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -194,6 +196,7 @@ impl Index {
                         has_extremes,
                         poses_as_maximum,
                         is_ranked: query.ranking.is_some(),
+                        is_compound: query.is_compound(),
                     },
                     groups.len() as u32,
                 ),

@@ -87,7 +87,7 @@ impl Network {
     fn true_runs(&self, reads_label: bool) -> Vec<(Vec<Reading>, Option<Time>)> {
         let (all, monitor) =
             (Vec::from_iter(self.readings.values().copied()), self.state.catalog.monitors(0).remove(0));
-        let holds = |&at: &usize| monitor.predicate.holds(all[at].value, at.checked_sub(1).map(|at| all[at].value));
+        let holds = |&at: &usize| monitor.predicate.holds(all[at], at.checked_sub(1).map(|at| all[at]));
         let is_alike = |a: usize, b: usize| !reads_label || all[a].sensor == all[b].sensor;
         let places = Vec::from_iter((0..all.len()).filter(holds));
         let run = |places: &[usize]| {

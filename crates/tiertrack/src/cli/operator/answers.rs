@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use console::{Term, truncate_str};
-use tiertrack_protocol::answers::{Answer, Answers, Row};
+use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row};
 
 use super::text::{behind, group, number, table};
 use super::{Output, escape};
@@ -76,22 +76,23 @@ fn draw(mut screen: &Term, text: &str) -> io::Result<()> {
 }
 
 fn describe(Answers { time, sources, answers, .. }: Answers) -> String {
-    let line = |(answer, row): (&Answer, &Row)| {
+    let line = |(answer, row, (alias, numbers)): (&Answer, &Row, (&str, Numbers))| {
         let since = answer.partial_since(row);
         // Until its first window starts, a sliding row covers no time at all.
         let shown = |value: Option<f64>| value.filter(|_| since.is_none_or(|since| since <= time));
         [
-            answer.query.clone(),
+            [&answer.query, alias].join(" ").trim_end().into(),
             [group(&row.group), since.or(row.window).map(start).unwrap_or_default()].join(" ").trim().into(),
             // Before the value, so that a narrow screen never cuts it off and leaves the value.
             state(answer, row, time),
-            number(shown(row.value), f64::round),
-            number(shown(row.low), f64::floor),
-            number(shown(row.high), f64::ceil),
+            number(shown(numbers.value), f64::round),
+            number(shown(numbers.low), f64::floor),
+            number(shown(numbers.high), f64::ceil),
             behind(time, row.covered_to),
         ]
     };
     let rows = answers.iter().flat_map(|answer| answer.rows.iter().map(move |row| (answer, row)));
+    let rows = rows.flat_map(|(answer, row)| row.numbers(&answer.aliases).map(move |it| (answer, row, it)));
     let rows = table(["query", "row", "state", ">value", ">low", ">high", ">behind"], rows.map(line));
     let stale = sources.iter().filter(|source| source.stale).count();
     format!("At {}, with {stale} of {} depots stale:\n{rows}", rfc3339(time), sources.len())

@@ -9,7 +9,7 @@ use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
 use tiertrack_protocol::inquiry::History;
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::READING_AHEAD;
-use tiertrack_query::{Millis, Time};
+use tiertrack_query::{Every, Millis, Time, Zone};
 
 use super::text::spinner;
 use super::{ClientArgs, escape};
@@ -67,15 +67,19 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     };
     let text = root.get(&format!("/api/v1/queries/{}", escape(query)))?;
     let every = text["every"].as_str().with_context(|| format!("{query} is over `latest`, so it has no windows"))?;
-    let every = humantime::parse_duration(every)?.as_millis() as Millis;
+    let windows = Every::parse(every, Zone::UTC).map_err(anyhow::Error::msg)?;
+    let every = windows.length();
     let (now, recent) = fetch("")?;
     let page = every * (ROWS_A_PAGE / recent.rows.len().max(1)).max(1) as Millis;
-    let (mut from, end) = (period.from.unwrap_or(0), period.to.unwrap_or(Time::MAX).min(now - every + 1));
-    let start = from.max(now - kept_for(every));
+    let current = recent.rows.iter().filter_map(|row| row.window).max().filter(|_| recent.over.is_none());
+    let (mut from, end) =
+        (period.from.unwrap_or(0), period.to.unwrap_or(Time::MAX).min(current.unwrap_or(now - every + 1)));
+    let start = from.max(now - kept_for(windows));
 
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     let columns = recent.rows.first().into_iter().flat_map(|row| row.group.keys().map(String::as_str));
-    csv.write_record(["window_start", "window_end"].into_iter().chain(columns).chain(["value", "lacks"]))?;
+    let values = recent.aliases.iter().map(String::as_str).chain(recent.aliases.is_empty().then_some("value"));
+    csv.write_record(["window_start", "window_end"].into_iter().chain(columns).chain(values).chain(["lacks"]))?;
     let progress = ProgressBar::new((end - start).max(0).cast_unsigned()).with_finish(ProgressFinish::AndClear);
     progress.set_style(ProgressStyle::with_template("{wide_bar} {percent}%")?);
     let (mut written, mut unsettled, mut reached) = (0, 0, start.min(end - 1));
@@ -88,9 +92,11 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
         from = if answer.rows.is_empty() { from } else { reached };
         oldest = oldest.or(answer.rows.first().and_then(|row| row.window));
         let (settled, rest): (Vec<Row>, Vec<Row>) = answer.rows.into_iter().partition(|row| row.settled);
-        is_exact &= settled.iter().all(|row| row.low == row.high);
+        is_exact &= settled.iter().flat_map(|row| row.numbers(&recent.aliases)).all(|(_, it)| it.low == it.high);
         (written, unsettled) = (written + settled.len(), unsettled + rest.len());
-        progress.suspend(|| settled.into_iter().try_for_each(|row| csv.write_record(record(row, every))))?;
+        progress.suspend(|| {
+            settled.into_iter().try_for_each(|row| csv.write_record(record(&row, &recent.aliases, every)))
+        })?;
         progress.set_position((reached - start).max(0).cast_unsigned());
     }
     drop(progress);
@@ -98,7 +104,7 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     eprintln!("Wrote {written} settled rows. Left out {unsettled} rows of ended windows that have not settled.");
     if !is_exact {
         eprintln!(
-            "A percentile is not exact. Each value is within the query's bound, {}, of the truth.",
+            "A percentile is not exact, and an mkt is so only to 0.01. Each value is within the query's bound, {}, of the truth.",
             text["within"]
         );
     }
@@ -114,11 +120,12 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     tell_of_losses(root, start)
 }
 
-fn record(row: Row, every: Millis) -> Vec<String> {
-    let times = row.window.into_iter().flat_map(|start| [start, start + every]).map(rfc3339);
+fn record(row: &Row, aliases: &[String], every: Millis) -> Vec<String> {
+    let times = row.window.into_iter().flat_map(|start| [start, row.window_end.unwrap_or(start + every)]).map(rfc3339);
     // A zero for a window with no readings would look like compliance.
-    let value = row.value.filter(|_| !row.no_readings).map(|value| value.to_string()).unwrap_or_default();
-    times.chain(row.group.values().cloned()).chain([value, row.lacks.join(" ")]).collect()
+    let values = row.numbers(aliases).map(|(_, it)| it.value.filter(|_| !row.no_readings));
+    let values = values.map(|value| value.map(|value| value.to_string()).unwrap_or_default());
+    times.chain(row.group.values().cloned()).chain(values).chain([row.lacks.join(" ")]).collect()
 }
 
 /// A window's row counts what was covered, so the readings that never were have to be told of apart from it.

@@ -21,20 +21,24 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is only ever one")]
 enum Change {
     /// Add or replace a query, after showing what it will cost. Changing anything but its alarm starts a new answer.
     Put {
         #[arg(value_parser = addressable)]
         name: String,
-        /// One aggregate over `latest` or `readings`.
+        /// Aggregates over `latest` or `readings`.
         #[arg(long)]
         sql: String,
-        /// The error allowed: a number, a percentage such as 0.5%, or 0 for exact.
+        /// The error allowed: a number, a percentage such as 0.5%, or 0 for exact. Or one for each alias, as in least=0.1,total=2%.
         #[arg(long, value_name = "BOUND")]
         within: String,
-        /// The length of a window over `readings`, such as 1h.
+        /// The length of a window over `readings`, such as 1h, 1d, 1w or 1mo.
         #[arg(long, value_name = "LENGTH")]
         every: Option<String>,
+        /// The time zone of its windows and local hours, such as Europe/London. By default, UTC.
+        #[arg(long)]
+        zone: Option<String>,
         /// Give each group one row that slides by `--every` and covers this long, such as 24h.
         #[arg(long, value_name = "LENGTH")]
         over: Option<String>,
@@ -78,6 +82,7 @@ struct Listed {
     within: Within,
     every: Option<String>,
     over: Option<String>,
+    zone: Option<String>,
     #[serde(rename = "for")]
     held_for: Option<String>,
     alarm: Option<AlarmText>,
@@ -95,10 +100,23 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             }
             output.print(list, describe)
         }
-        Some(Change::Put { name, sql, within, every, over, held_for, above, below, if_revision, dry_run, yes }) => {
-            let within = within.parse().map_or(Within::Text(within), Within::Absolute);
+        Some(Change::Put {
+            name,
+            sql,
+            within,
+            every,
+            zone,
+            over,
+            held_for,
+            above,
+            below,
+            if_revision,
+            dry_run,
+            yes,
+        }) => {
+            let within = Within::from(within.as_str());
             let alarm = above.or(below).map(|_| AlarmText { above, below });
-            let text = to_value(QueryText { sql, within, every, over, held_for, alarm })?;
+            let text = to_value(QueryText { sql, within, every, over, held_for, alarm, zone, zone_rules: None })?;
             let reply = client.post(&format!("{}/estimate", path(&name)), &text)?;
             let estimate: CostEstimate = from_value(reply.clone())?;
             if dry_run {
@@ -135,20 +153,17 @@ fn describe_cost(estimate: &CostEstimate) -> String {
 fn describe(List { mut queries }: List) -> String {
     queries.sort_by(|a, b| b.bytes_per_s.total_cmp(&a.bytes_per_s));
     let line = |query: Listed| {
-        let within = match query.within {
-            Within::Absolute(bound) => bound.to_string(),
-            Within::Text(bound) => bound,
-        };
         let (above, below) = query.alarm.map_or((None, None), |alarm| (alarm.above, alarm.below));
         let options = [
             query.every.map(|length| format!("every {length}")),
             query.over.map(|length| format!("over {length}")),
+            query.zone.map(|zone| format!("in {zone}")),
             query.held_for.map(|length| format!("for {length}")),
             above.map(|limit| format!("above {limit}")),
             below.map(|limit| format!("below {limit}")),
         ];
         let options: Vec<_> = options.into_iter().flatten().collect();
-        [query.name, format!("{:.1}", query.bytes_per_s), within, options.join(", "), query.sql]
+        [query.name, format!("{:.1}", query.bytes_per_s), query.within.to_string(), options.join(", "), query.sql]
     };
     table(["query", ">bytes/s", ">within", "options", "sql"], queries.into_iter().map(line))
 }

@@ -35,6 +35,8 @@ struct AnswerChange<'a> {
     since: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     over: Option<i64>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    aliases: &'a [String],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     ranked: bool,
     rows: Vec<&'a Row>,
@@ -85,6 +87,7 @@ impl<'a> AnswerChange<'a> {
                 id: new.id,
                 since: new.since,
                 over: new.over,
+                aliases: &new.aliases,
                 ranked: new.ranked,
                 rows,
                 replaced,

@@ -7,7 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tiertrack_protocol::answers::{Answer, Answers, Row, Source, Status};
+use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row, Source, Status};
 
 use super::Root;
 use super::api::nodes::ListedNode;
@@ -84,8 +84,9 @@ fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
         for (ago, window) in answer.rows.chunk_by(|a, b| a.window == b.window).rev().enumerate() {
             // Until its first window starts, a sliding row covers no time at all.
             let begun = window.iter().filter(|row| answer.partial_since(row).is_none_or(|since| since <= answers.time));
+            let ours = Vec::from_iter(OUR_LABELS.into_iter().chain(answer.aliases.first().map(|_| "aggregate")));
             rows.extend(begun.map(|row| {
-                let group = row.group.iter().map(|(name, value)| label(&label_name(name, &OUR_LABELS), value));
+                let group = row.group.iter().map(|(name, value)| label(&label_name(name, &ours), value));
                 let since = answer.partial_since(row).map(|since| label("partial_since", &rfc3339(since)));
                 let ago = row.window.map(|_| label("windows_ago", &ago.to_string()));
                 (
@@ -100,12 +101,20 @@ fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
             }));
         }
     }
+    let mut each = |name, help, value: &dyn Fn(Numbers) -> Option<f64>| {
+        let samples = rows.iter().flat_map(|(labels, row)| {
+            let own = row.numbers(&[]).filter(|_| row.values.is_empty()).map(|(_, it)| (labels.clone(), it));
+            let named = |alias| [&labels[..], &[label("aggregate", alias)]].concat();
+            own.chain(row.values.iter().map(move |(alias, &it)| (named(alias), it)))
+        });
+        gauge(out, name, help, samples.filter_map(|(labels, numbers)| Some((labels, value(numbers)?))))
+    };
+    each("answer_value", "A row's value", &|it| it.value)?;
+    each("answer_low", "The least that the truth can be", &|it| it.low)?;
+    each("answer_high", "The most that the truth can be", &|it| it.high)?;
     let mut each = |name, help, value: &dyn Fn(&Row) -> Option<f64>| {
         gauge(out, name, help, rows.iter().filter_map(|(labels, row)| Some((labels.clone(), value(row)?))))
     };
-    each("answer_value", "A row's value", &|row| row.value)?;
-    each("answer_low", "The least that the truth can be", &|row| row.low)?;
-    each("answer_high", "The most that the truth can be", &|row| row.high)?;
     each("answer_settled", "Whether the window is final and exact", &|row| row.window.map(|_| row.settled.into()))?;
     each("answer_no_readings", "It is zero because no sensor read", &|row| row.no_readings.then_some(1.0))?;
     each("answer_stale_sources", "Contributing depots that are not current", &|row| Some(row.stale_sources.into()))?;

@@ -139,7 +139,8 @@ pub(super) async fn sample(root: Root) {
         let (reader, started) = (root.clone(), Instant::now());
         let snapshot = root.read(move |state| {
             let mut room = MOST_ROWS;
-            let short = state.catalog().queries.values().filter(|query| query.tumbles_every() <= Some(LONGEST_WINDOW));
+            let all = state.catalog().standing().map(|(_, query)| query);
+            let short = all.filter(|query| query.tumbles_every().is_none_or(|it| it.length() <= LONGEST_WINDOW));
             let fitting = short.filter(|query| room.checked_sub(query.rows()).map(|left| room = left).is_some());
             let queries = Some(fitting.map(|query| query.name.clone()).collect());
             let (selection, time) = (Selection { queries, ..Selection::default() }, reader.time());

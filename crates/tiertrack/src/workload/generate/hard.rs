@@ -151,7 +151,7 @@ fn random(rng: &mut impl Rng, family: Family, by_depot: bool) -> (&'static str, 
         _ => format!("SELECT {by}, {aggregate} {from} GROUP BY {by}"),
     };
     let (within, every) = (Within::Absolute(within), every.map(String::from));
-    (name, QueryText { sql, within, every, over: None, held_for: None, alarm: None })
+    (name, QueryText { sql, within, every, ..QueryText::default() })
 }
 
 #[cfg(test)]

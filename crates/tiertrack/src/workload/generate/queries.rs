@@ -60,7 +60,7 @@ pub(super) fn draw(rng: &mut impl Rng, count: usize, exact: bool) -> Queries {
         });
         let within = if exact { Within::Absolute(0.0) } else { within };
         let alarm = alarm(&name);
-        queries.insert(name, QueryText { sql, within, every, over: None, held_for: None, alarm });
+        queries.insert(name, QueryText { sql, within, every, alarm, ..QueryText::default() });
     }
     queries
 }

@@ -114,13 +114,13 @@ fn read_overdue(
             let (every, windows) = (query.rule.every?, (PAGE_ROWS / query.groups.len().max(1)).max(1) as Millis);
             // Windows enter by the leader's wall clock. After a step, some have not yet ended by the time that answers show.
             let now = root.time();
-            run.times.end = run.times.end.min(now - now.rem_euclid(every));
+            run.times.end = run.times.end.min(every.start_of(now));
             if run.times.is_empty() {
                 return None;
             }
-            let (newest, from) = (run.times.end - every, run.times.end - windows * every);
+            let (newest, from) = (every.shift(run.times.end, -1), every.shift(run.times.end, -windows));
             // A step of years leaves a long run. What is too old to be kept goes with the last page.
-            if from > now - kept_for(every) - WINDOWS_SHOWN as Millis * every {
+            if from > now - kept_for(every) - WINDOWS_SHOWN as Millis * every.length() {
                 run.times.start = run.times.start.max(from);
             }
             let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), queries: None };
@@ -160,7 +160,8 @@ impl Page {
             if let Some(alarm) = query.alarm {
                 let rule = Rule { fold: query.row_fold(), every: query.tumbles_every(), ..query.rule };
                 let (lifetimes, may_match_none) = (self.snapshot.lifetimes(answer.id), query.tests_readings());
-                let first_end = query.over.and(query.since).zip(query.rule.every).map(|(since, every)| since + every);
+                let first_end =
+                    query.over.and(query.since).zip(query.rule.every).map(|(since, every)| every.end_of(since));
                 read(Table { answer, alarm, rule, may_match_none, lifetimes, first_end });
             }
         }

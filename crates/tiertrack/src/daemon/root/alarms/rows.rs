@@ -130,7 +130,7 @@ impl Table<'_> {
         if starts.len() > 1 {
             reason += &format!("; {} windows were past it in all", starts.len());
         }
-        let windows: RangeSet<Time> = starts.into_iter().map(|start| start..start + every).collect();
+        let windows: RangeSet<Time> = starts.into_iter().map(|start| start..every.end_of(start)).collect();
         Some(Breach { trouble, reason, windows })
     }
 }
@@ -216,7 +216,7 @@ impl Test<'_> {
     }
 
     fn end(&self, row: &Row) -> Option<Time> {
-        row.window.zip(self.rule.every).map(|(start, every)| start + every)
+        row.window.zip(self.rule.every).map(|(start, every)| every.end_of(start))
     }
 
     /// Whether every depot has contributed, up to the end of the window if there is one.
@@ -307,7 +307,11 @@ mod tests {
 
     /// What a count's rows say of a certain breach, and of a possible one.
     fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {
-        let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: rows[0].window.map(|_| 10_000) };
+        let rule = Rule {
+            fold: Fold::Count,
+            scale: Scale::Flat,
+            every: rows[0].window.map(|_| tiertrack_query::Every::of(10_000)),
+        };
         [true, false].map(|certainly| {
             match (Test { alarm, rule, may_match_none: false, certainly, life: &ALWAYS }).sign(&Vec::from_iter(rows)) {
                 Sign::Present { patience: 0, .. } => "yes",
@@ -391,8 +395,10 @@ mod tests {
     /// Windows are judged so while one of their depots is away.
     #[test]
     fn an_overdue_window_past_the_other_limit_pages_though_it_adjoins_a_breach() {
-        let (rule, mut record) =
-            (Rule { fold: Fold::Mean, scale: Scale::Flat, every: Some(10_000) }, AlarmRecord::default());
+        let (rule, mut record) = (
+            Rule { fold: Fold::Mean, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) },
+            AlarmRecord::default(),
+        );
         let life = Lifetime { furthest: 90_000, ..ALWAYS };
         let rows = [9, 0, 0]
             .into_iter()
@@ -526,7 +532,7 @@ mod tests {
 
     /// Whether an overdue window from 10 s to 20 s is a certain breach, and a possible one.
     fn overdue(fold: Fold, alarm: Alarm, value: i64, covered_to: Time, life: Lifetime) -> [bool; 2] {
-        let rule = Rule { fold, scale: Scale::Flat, every: Some(10_000) };
+        let rule = Rule { fold, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) };
         let row = row(value, value, json!({"window": 10_000, "covered_to": covered_to, "stale_sources": 1}));
         [true, false].map(|certainly| {
             Test { alarm, rule, may_match_none: false, certainly, life: &life }.overdue_breach(&row).is_some()

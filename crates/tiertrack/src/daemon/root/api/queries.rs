@@ -51,7 +51,7 @@ fn describe((id, query): (QueryId, &Query)) -> StandingQuery {
 #[utoipa::path(get, path = "/api/v1/queries", operation_id = "list_queries",
     responses((status = 200, body = QueryList), (status = "default", body = Refusal)))]
 pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<QueryList> {
-    let all = root.read(|state| state.catalog().queries.iter().map(|(&id, query)| describe((id, query))).collect());
+    let all = root.read(|state| state.catalog().standing().map(describe).collect());
     let mut queries: Vec<StandingQuery> = all.await;
     queries.sort_by(|a, b| a.name.cmp(&b.name));
     Json(QueryList { queries })
