@@ -47,6 +47,10 @@ pub struct Source {
     pub looking_back: bool,
     pub readings: u64,
     pub stale: bool,
+    /// The milliseconds for which it may go uncovered before it is stale, as in `depots.csv`.
+    #[serde(default)]
+    #[schema(value_type = i64)]
+    pub stale_after: tiertrack_query::StaleAfter,
     /// Quiet sensors, each with the log time of its last covered reading.
     pub silent: BTreeMap<String, Option<i64>>,
     /// How many readings it has acknowledged, and cannot judge yet. No answer includes them.

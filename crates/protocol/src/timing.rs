@@ -160,6 +160,7 @@ pub const CLOCK_GRAIN: Duration = millis(25);
 // ---- Freshness ----
 
 /// The promise that the rest serve: a depot or a sensor that has not been covered for this long is shown as stale or silent.
+/// A quiet depot has its [`tiertrack_query::StaleAfter::leeway`] more.
 pub const STALE_AFTER: Duration = secs(10);
 /// A sensor is listed as silent after this long.
 pub const SENSOR_QUIET: Duration = secs(3);

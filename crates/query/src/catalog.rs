@@ -87,6 +87,8 @@ pub struct DepotEntry {
     pub(crate) corrected: BTreeMap<SensorNo, Version>,
     #[serde(default)]
     pub stays: Stays,
+    #[serde(default)]
+    pub stale_after: crate::StaleAfter,
 }
 
 impl DepotEntry {

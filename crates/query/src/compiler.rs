@@ -93,6 +93,7 @@ impl<'a> Compiler<'a> {
             ended,
             revived,
             stays,
+            stale_after: depot.stale_after,
             ..layout
         };
         let version = layout.departures().map(|it| it.closed.unwrap_or(it.version)).fold(layout.version, Version::max);

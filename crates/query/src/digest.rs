@@ -29,12 +29,14 @@ impl Layout {
             lineage,
             branches: _,
             stays,
+            stale_after,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
         hash(&mut Vec::new(), &(version, fleet, mappings, sensors, lineage, monitors, stays))
             .wrapping_add(of_ended)
             .wrapping_add(of_revived)
+            .wrapping_add(if stale_after.is_quiet() { hash(&mut Vec::new(), stale_after) } else { 0 })
     }
 
     pub(crate) fn measures_digest(&self, identities: &[u64]) -> u64 {

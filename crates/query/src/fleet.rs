@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{Definition, Problem};
 
 use crate::folder::spelling::{difference, likeness};
-use crate::{Profile, SensorNo};
+use crate::{Profile, SensorNo, StaleAfter};
 
 /// The most sensors that a depot can ever have had.
 pub(crate) const MAX_SENSORS: usize = SensorNo::MAX as usize;
@@ -18,11 +18,12 @@ const MAX_PROBLEMS: usize = 50;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Fleet {
     pub hubs: Vec<FleetHub>,
+    /// The columns after `depot` and `hub`. `stale_after` is among them, but is not a label.
     pub depot_labels: Vec<String>,
     pub depots: Vec<FleetDepot>,
     /// The columns after `sensor` and `depot`. `period`, `uploads_every`, `valid_min` and `valid_max` are among them, but are not labels.
     pub sensor_labels: Vec<String>,
-    /// Those of the four that are labels all the same. The roots add any that the running fleet has as a label.
+    /// Those of the five that are labels all the same. The roots add any that the running fleet has as a label.
     #[serde(default)]
     pub always_labels: Vec<String>,
     pub sensors: Vec<FleetSensor>,
@@ -117,6 +118,7 @@ impl Fleet {
                 require(!hubs.contains(name), || format!("`{name}` is both a depot and a hub; rename one of them")),
                 require(hubs.contains(hub), || format!("depot `{name}` has no such hub as `{hub}`; list that hub")),
                 has_labels(name, labels, &self.depot_labels),
+                StaleAfter::read(self, labels).map(drop).map_err(|why| format!("depot `{name}`: {why}")),
             ];
             note(Place::Depot(row), checks.into_iter().collect());
         }

@@ -30,7 +30,7 @@ impl Catalog {
             let mut depots: HashSet<_> = diff.depots_relabelled.iter().collect();
             fleet.sensors.retain(|it| sensors.contains(&it.name) || depots.contains(&it.depot));
 
-            depots.extend(diff.depots_added.iter().chain(&diff.depots_brought_back));
+            depots.extend(diff.depots_added.iter().chain(&diff.depots_brought_back).chain(&diff.depots_reconfigured));
             depots.extend(diff.depots_rehomed.iter().map(|it| &it.0).chain(fleet.sensors.iter().map(|it| &it.depot)));
             fleet.depots.retain(|it| depots.contains(&it.name));
 

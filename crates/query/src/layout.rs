@@ -84,6 +84,8 @@ pub struct Layout {
     pub branches: Vec<Branch>,
     #[serde(default)]
     pub stays: Stays,
+    #[serde(default)]
+    pub stale_after: crate::StaleAfter,
 }
 
 impl Layout {

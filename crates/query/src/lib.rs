@@ -48,6 +48,7 @@ mod rules;
 mod shared;
 mod span;
 mod sql;
+mod stale_after;
 mod stays;
 mod warnings;
 mod zone;
@@ -84,6 +85,7 @@ pub use revision::*;
 pub use rules::*;
 pub use shared::*;
 pub use span::*;
+pub use stale_after::*;
 pub use stays::*;
 pub use zone::Zone;
 

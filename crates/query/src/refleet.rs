@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
 use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, Time, Version};
+use crate::{
+    Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, StaleAfter, Time, Version,
+};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -43,6 +45,9 @@ pub struct FleetDiff {
     pub moved_at: Option<Time>,
     /// Those with another `period`, `uploads_every` or valid range.
     pub sensors_reconfigured: Vec<String>,
+    /// Those with another `stale_after`.
+    #[serde(default)]
+    pub depots_reconfigured: Vec<String>,
     pub columns_added: Vec<String>,
     pub columns_dropped: Vec<String>,
     /// The mappings that are added, changed, dropped or put in another order.
@@ -195,10 +200,11 @@ impl<'a> Merge<'a> {
         }
         for depot in &self.fleet.depots {
             let (name, home, labels) = (&depot.name, hub_ids[&depot.hub] as HubId, columns.labels(&depot.labels));
+            let stale_after = StaleAfter::read(self.fleet, &depot.labels).expect("the fleet is sound");
             let Some(old) = ids.get(name).map(|&id| &mut depots[id]) else {
                 ids.insert(name, depots.len());
                 self.diff.depots_added.push(name.clone());
-                depots.push(DepotEntry { name: name.clone(), home, labels, ..DepotEntry::default() });
+                depots.push(DepotEntry { name: name.clone(), home, labels, stale_after, ..DepotEntry::default() });
                 continue;
             };
             if old.retired_at.take().is_some() {
@@ -208,6 +214,9 @@ impl<'a> Merge<'a> {
             if old.labels != labels {
                 old.former_labels.push((old.sensors.len(), std::mem::replace(&mut old.labels, labels)));
                 self.diff.depots_relabelled.push(name.clone());
+            }
+            if std::mem::replace(&mut old.stale_after, stale_after) != stale_after {
+                self.diff.depots_reconfigured.push(name.clone());
             }
             if old.home != home {
                 self.diff.depots_rehomed.push((name.clone(), hubs[old.home as usize].name.clone(), depot.hub.clone()));

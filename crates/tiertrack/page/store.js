@@ -7,6 +7,12 @@ const MOST_TRACES = 6000;
 /** A depot that is covered no closer to the present than this is late, though not yet stale. */
 export const LATE_MS = 4000;
 
+/**
+ * How much longer than the usual 10 s a depot may go uncovered.
+ * @param {{stale_after: number}} source
+ */
+export const leeway = (source) => source.stale_after - 10_000;
+
 export const groupKey = (group) => JSON.stringify(group);
 export const isUpToDate = (row) => row.settled || (!row.held && row.stale_sources === 0 && row.covered_to !== null);
 /** A sliding row is partial until its query is as old as its `over`. */

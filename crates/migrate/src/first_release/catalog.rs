@@ -67,7 +67,7 @@ fn starts_afresh(query: &old::Query) -> bool {
 fn fleet_at(old: &old::Catalog, version: Version) -> Fleet {
     let mut fleet =
         Fleet { depot_labels: old.depot_labels.clone(), sensor_labels: old.sensor_labels.clone(), ..Fleet::default() };
-    fleet.always_labels.clone_from(&old.sensor_labels);
+    fleet.always_labels = [&old.sensor_labels[..], &old.depot_labels].concat();
     fleet.hubs.extend(old.hubs.iter().map(|hub| FleetHub { name: hub.name.clone(), address: hub.address.clone() }));
     for depot in &old.depots {
         let (name, hub) = (&depot.name, old.hubs[depot.home as usize].name.clone());

@@ -30,9 +30,10 @@ fn keep_only_lineage(layout: &mut Value) -> Result<(), Error> {
     layout.set("lineage", lineage)
 }
 
-/// Every other column of `sensors.csv` was a label, whatever its name has since come to mean.
+/// Every other column of `sensors.csv` and `depots.csv` was a label, whatever its name has since come to mean.
 fn keep_labels(fleet: &mut Value) -> Result<(), Error> {
     let is_label = |name: &String| !["period", "valid_min", "valid_max"].iter().any(|it| it.eq_ignore_ascii_case(name));
     let columns: Vec<String> = fleet.copy("sensor_labels")?;
-    fleet.set("always_labels", Value::from_iter(columns.into_iter().filter(is_label)))
+    let of_depots: Vec<String> = fleet.copy("depot_labels")?;
+    fleet.set("always_labels", Value::from_iter(columns.into_iter().filter(is_label).chain(of_depots)))
 }

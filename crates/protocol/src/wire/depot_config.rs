@@ -55,6 +55,7 @@ pub(super) fn code(
         mut lineage,
         mut branches,
         mut stays,
+        mut stale_after,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -74,6 +75,7 @@ pub(super) fn code(
     coder.usually(context!(Field::Layout, 12), &old.layout.lineage, &mut lineage);
     coder.usually(context!(Field::Layout, 14), &old.layout.branches, &mut branches);
     coder.usually(context!(Field::Layout, 13), &old.layout.revived, &mut revived);
+    coder.usually(context!(Field::Layout, 20), &old.layout.stale_after, &mut stale_after);
     let mut listed = Vec::from_iter(stays);
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
@@ -96,6 +98,7 @@ pub(super) fn code(
         lineage,
         branches,
         stays,
+        stale_after,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
 }

@@ -68,9 +68,10 @@ pub fn load_catalog(dir: &Path) -> Result<Catalog, Problems> {
 pub fn load_founded<'a>(dir: &Path, nodes: impl IntoIterator<Item = &'a str>) -> Result<Fleet, Problems> {
     let mut problems = Vec::new();
     let mut written = WrittenFleet::read(dir)?;
-    // Only the roots know whether this is a label from before it had a meaning.
+    // Only the roots know whether these are labels from before they had a meaning.
     let columns = written.fleet.sensor_labels.iter().filter(|name| name.eq_ignore_ascii_case("uploads_every"));
-    written.fleet.always_labels = columns.cloned().collect();
+    let of_depots = written.fleet.depot_labels.iter().filter(|name| name.eq_ignore_ascii_case("stale_after"));
+    written.fleet.always_labels = columns.chain(of_depots).cloned().collect();
     let tidy = written.tidy(&Spellings::of_nodes(nodes), &mut problems);
     Problems::check(problems).map(|()| tidy.expect("only a problem leaves no fleet").fleet)
 }

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use icu_normalizer::ComposingNormalizerBorrowed;
 
 use crate::fleet::Place;
-use crate::{Catalog, Fleet, Problems, Profile};
+use crate::{Catalog, Fleet, Problems, Profile, StaleAfter};
 
 /// Spaces of every kind, and the marks without width that come with text that is pasted.
 fn is_blank(character: char) -> bool {
@@ -55,8 +55,9 @@ pub(crate) struct Spellings<'a> {
     /// Every hub and depot.
     nodes: HashSet<&'a str>,
     columns: Vec<&'a str>,
-    /// Those of the columns that are the sensors' own.
+    /// Those of the columns that are the sensors' own, and the rest.
     sensor_labels: &'a [String],
+    depot_labels: &'a [String],
     padded_sensors: HashSet<&'a str>,
     /// A sensor or a depot, a column, and its text there.
     padded_labels: HashSet<[&'a str; 3]>,
@@ -70,7 +71,7 @@ impl<'a> Spellings<'a> {
     fn of(catalog: &'a Catalog) -> Spellings<'a> {
         let (of_depots, of_sensors) = (&catalog.schema.depot_labels, &catalog.schema.sensor_labels);
         let mut known = Spellings::of_nodes(catalog.hubs.iter().map(|hub| &*hub.name));
-        known.sensor_labels = of_sensors;
+        (known.sensor_labels, known.depot_labels) = (of_sensors, of_depots);
         known.columns.extend(of_depots.iter().chain(of_sensors).map(String::as_str));
         let mut note = |owner: &'a str, columns: &'a [String], texts: &'a [String]| {
             let padded = columns.iter().zip(texts).filter(|(_, text)| is_padded(text));
@@ -91,10 +92,16 @@ impl<'a> Spellings<'a> {
 
     /// Trims all that these do not have, and returns the hubs that look like slips.
     pub fn tidy(&self, fleet: &mut Fleet) -> Vec<(Place, String)> {
-        fleet.depot_labels.iter_mut().for_each(|header| *header = self.column(header, &[]).to_owned());
+        fleet
+            .depot_labels
+            .iter_mut()
+            .for_each(|header| *header = self.column(header, &[StaleAfter::COLUMN]).to_owned());
         fleet.sensor_labels.iter_mut().for_each(|header| *header = self.column(header, &Profile::COLUMNS).to_owned());
         let is_known = |name: &&String| Profile::has_column(name) && self.sensor_labels.contains(name);
         fleet.always_labels.extend(fleet.sensor_labels.iter().filter(is_known).cloned());
+        let is_known =
+            |name: &&String| name.eq_ignore_ascii_case(StaleAfter::COLUMN) && self.depot_labels.contains(name);
+        fleet.always_labels.extend(fleet.depot_labels.iter().filter(is_known).cloned());
         let node = |name: &mut String| trim_unless(name, |name| self.nodes.contains(name));
         let labels = |owner: &str, columns: &[String], texts: &mut [String]| {
             for (column, text) in columns.iter().zip(texts) {

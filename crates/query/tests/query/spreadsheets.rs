@@ -3,7 +3,9 @@
 use std::fs;
 
 use tempfile::TempDir;
-use tiertrack_query::{Catalog, Fleet, Founding, Queries, RuleText, WrittenFleet, load_founded};
+use tiertrack_query::{
+    Catalog, Fleet, FleetDiff, Founding, Queries, RuleText, StaleAfter, WrittenFleet, load_catalog, load_founded,
+};
 
 const DEPOTS: &str = "depot,hub,region\nleeds,north,yorkshire\nköln,süd,\"rhein, west\"\n";
 const SENSORS: &str = "sensor,depot,kind,period\nfridge 1,leeds,temperature,15m\nfridge 2,köln,temperature,\n";
@@ -169,6 +171,47 @@ fn a_label_named_uploads_every_stays_one_until_it_is_dropped() {
     catalog.apply(&without, 0).unwrap();
     assert_eq!(catalog.apply(&written("1h"), 0).unwrap().sensors_reconfigured, ["a"]);
     assert_eq!(catalog.depots[0].sensors[1].profile().uploads_every, Some(3_600_000));
+}
+
+fn with_stale_after(header: &str, text: &str) -> TempDir {
+    folder(&[
+        ("depots.csv", format!("depot,hub,region,{header}\nleeds,h1,north,{text}\n").as_bytes()),
+        ("sensors.csv", b"sensor,depot,kind\na,leeds,door\n"),
+    ])
+}
+
+#[test]
+fn stale_after_is_no_label_and_an_edit_of_it_restarts_nothing() {
+    let written = |text: &str| WrittenFleet::read(with_stale_after(" Stale after", text).path()).unwrap().fleet;
+    let mut catalog = load_catalog(with_stale_after("stale_after", "").path()).unwrap();
+    assert_eq!(catalog.depots[0].stale_after, StaleAfter::DEFAULT);
+    assert_eq!(Vec::from_iter(catalog.labels(0, 0)), [("kind", "door"), ("region", "north")]);
+
+    let (mut replayed, fleet) = (catalog.clone(), catalog.tidy(written(" 5m ")).unwrap());
+    let diff = catalog.apply(&fleet, 0).unwrap();
+    assert_eq!(diff, FleetDiff { version: 1, depots_reconfigured: vec!["leeds".into()], ..FleetDiff::default() });
+    replayed.apply_edit(&catalog.edit_of(fleet, &diff), 0).unwrap();
+    assert_eq!(replayed.layouts(), catalog.layouts());
+    assert_eq!(catalog.layouts()[0].stale_after.as_millis(), 300_000);
+
+    for text in ["9s", "16m", "300", "lunch"] {
+        let problems = load_catalog(with_stale_after("stale_after", text).path()).unwrap_err().to_string();
+        assert!(problems.contains("depots.csv:2: depot `leeds`: `stale_after` is"), "{problems}");
+    }
+}
+
+#[test]
+fn a_label_named_stale_after_stays_one_until_it_is_dropped() {
+    let written = |header, text| WrittenFleet::read(with_stale_after(header, text).path()).unwrap().fleet;
+    assert!(load_founded(with_stale_after("stale_after", "lunch").path(), []).is_ok());
+    let stored = Fleet { always_labels: vec!["stale_after".into()], ..written("stale_after", "lunch") };
+    let mut catalog = Catalog::found(&stored, &Queries::new()).unwrap();
+    assert!(catalog.apply(&written("stale_after", "lunch"), 0).unwrap().is_empty());
+    assert_eq!(catalog.apply(&written("stale_after", "5m"), 0).unwrap().depots_relabelled, ["leeds"]);
+    assert!(!catalog.depots[0].stale_after.is_quiet());
+
+    catalog.apply(&written("closes", "5m"), 0).unwrap();
+    assert_eq!(catalog.apply(&written("stale_after", "5m"), 0).unwrap().depots_reconfigured, ["leeds"]);
 }
 
 /// Release 0.3.0 founded a network with the fields as they were written.

@@ -14,8 +14,6 @@ use crate::state::derived::index::{Group, SensorVersions};
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row, Source};
-use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::STALE_AFTER;
 
 /// How far [`ReadSnapshot::next_rows`] has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +29,8 @@ pub struct Lifetime {
     pub times: Range<Time>,
     /// The greatest coverage among its depots.
     pub furthest: Time,
+    /// The least among its quiet depots that are not stale. They are not missing from a later window, but only due to report on it.
+    pub trails_to: Time,
     /// A window that ends after this is still open, however far its depots are covered.
     pub latest_end: Time,
     /// It has no sensors left in the fleet, but a depot whose sensors were relabelled has yet to report under the new labels.
@@ -121,14 +121,25 @@ impl ReadSnapshot {
                     self.depots[id as usize].cursor.fleet < group.versions.retired
                         && *relabelling.entry(id).or_insert_with(|| self.owes_relabel(id))
                 });
-            let (first, furthest) = *sets.entry(group.set).or_insert_with(|| {
+            let (first, furthest, trails_to) = *sets.entry(group.set).or_insert_with(|| {
                 let depots = self.index.sets[group.set].iter();
                 let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
-                let furthest = depots.map(|&id| self.depots[id as usize].cursor.time).max();
-                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1))
+                let covered_to = |&id: &DepotId| self.depots[id as usize].cursor.time;
+                let trails = |&&id: &&DepotId| {
+                    self.catalog.depots[id as usize].stale_after.is_quiet() && !self.depots[id as usize].stale
+                };
+                let (furthest, trails_to) =
+                    (depots.clone().map(covered_to).max(), depots.filter(trails).map(covered_to).min());
+                (first.unwrap_or(Time::MAX), furthest.unwrap_or(-1), trails_to.unwrap_or(Time::MAX))
             });
             let start = first.max(self.timeline.time_of(group.versions.added)).max(slides_from.unwrap_or(Time::MIN));
-            Lifetime { times: start..self.retired_at(group), furthest, latest_end: self.latest_end, awaits_relabel }
+            Lifetime {
+                times: start..self.retired_at(group),
+                furthest,
+                trails_to,
+                latest_end: self.latest_end,
+                awaits_relabel,
+            }
         };
         self.index.groups[&query].iter().step_by(asked.cells_per_group()).map(of_group).collect()
     }
@@ -196,6 +207,7 @@ impl ReadSnapshot {
             looking_back: depot.cursor.looking_back.is_some(),
             readings: depot.cursor.readings,
             stale: depot.stale,
+            stale_after: entry.stale_after,
             silent: silent.collect(),
             pending: depot.cursor.pending,
             hole: depot.cursor.hole,
@@ -339,7 +351,7 @@ impl<'a> View<'a> {
                 } else if !depot.released {
                     let stale = snapshot.is_mute(id)
                         || silent.binary_search(&id).is_ok()
-                        || Duration::between(time, snapshot.time) > STALE_AFTER;
+                        || snapshot.time - time > entry.stale_after.as_millis();
                     (summary.time, summary.stale) = (summary.time.min(time), summary.stale + u32::from(stale));
                 } else if window_end.is_some_and(|end| time < end)
                     && key.window < entry.retired_at.max(depot.uncounted.map(|it| it.0 + 1))

@@ -3,7 +3,7 @@
 //!
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
-use tiertrack_query::{Catalog, Cell, HubId, Key, Query, QueryId, Span, Time};
+use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time};
 
 use crate::state::cohort::Depot;
 use crate::state::derived::index::Index;
@@ -138,17 +138,17 @@ impl State {
             windows.push(of_query);
         }
 
-        let is_fresh = |depot: &Depot| {
-            let limit = depot.reported.cursor.freshness.fresh_for();
+        let is_fresh = |id: DepotId, depot: &Depot| {
+            let limit = depot.reported.cursor.freshness.fresh_for() + self.leeway(id);
             depot.reported.cursor.covered_to().is_some_and(|covered| Duration::between(covered, time) <= limit)
                 && depot.liveness.confirmed().is_some_and(|LeaderClock { epoch, mono: at }| {
                     leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_since(at) <= limit)
                 })
         };
-        let view_of = |depot: &Depot| DepotView {
+        let view_of = |(id, depot): (DepotId, &Depot)| DepotView {
             cursor: depot.reported.cursor,
-            silent: depot.reported.silent.clone(),
-            stale: depot.released || !is_fresh(depot),
+            silent: self.silent_at(id, time),
+            stale: depot.released || !is_fresh(id, depot),
             via: depot.via,
             resumed_at: depot.losses.resumed_at,
             uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
@@ -167,7 +167,7 @@ impl State {
             let (first, parts) = (part(id, &windows), (id + 1..id + query.parts()).map(|id| part(id, &windows)));
             QueryView { parts: parts.collect(), windows, ..first }
         };
-        let depots: Vec<_> = self.depots.iter().map(view_of).collect();
+        let depots: Vec<_> = (0..).zip(&self.depots).map(view_of).collect();
         // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
         let mut throttled: Vec<_> = (0..self.hubs.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
         for (id, depot) in
@@ -187,6 +187,18 @@ impl State {
             depots,
             query_views: queries.iter().zip(windows).map(query_view).collect(),
         })
+    }
+
+    /// The sensors that are shown as silent. A quiet depot lists them as soon as any other, and they have its leeway from then.
+    fn silent_at(&self, id: DepotId, time: Time) -> Silent {
+        let (mut silent, entry) = (self.depots[id as usize].reported.silent.clone(), &self.catalog.depots[id as usize]);
+        if entry.stale_after.is_quiet() {
+            silent.0.retain(|&no, silence| {
+                let patience = entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
+                silence.since.is_none_or(|since| time - since > patience)
+            });
+        }
+        silent
     }
 
     /// [`State::read_snapshot`] for an answer. A new leader's reports may have been applied since [`State::can_judge`] was asked.

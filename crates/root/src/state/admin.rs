@@ -138,7 +138,7 @@ impl State {
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_homes(&diff);
-                let what = json(&diff).replace(r#""moved_at":null,"#, "");
+                let what = json(&diff).replace(r#""moved_at":null,"#, "").replace(r#""depots_reconfigured":[],"#, "");
                 return (format!("applied a fleet: {what}"), Outcome::Fleet(diff.into()));
             }
             Act::PutQuery { name, text, .. } => {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Every, QueryId, Time};
+use tiertrack_query::{Catalog, Every, Millis, QueryId, Time};
 
 use tiertrack_protocol::timing::GRACE;
 
@@ -19,6 +19,10 @@ pub(super) struct Backlog {
     swept_to: Time,
     /// The windowed queries that have a limit.
     queries: BTreeMap<QueryId, Watched>,
+    /// The most that any depot has had. A window enters again after this much longer, since a quiet depot that it waited for may have
+    /// turned stale.
+    #[serde(default)]
+    leeway: Millis,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ impl Watched {
 impl Backlog {
     /// Starts and stops watching queries as they gain and lose their limits.
     pub fn follow(&mut self, catalog: &Catalog, time: Time) {
+        self.leeway = catalog.depots.iter().map(|depot| depot.stale_after.leeway()).fold(self.leeway, Millis::max);
         self.queries.retain(|id, _| catalog.queries.get(id).is_some_and(|query| query.alarm.is_some()));
         for (&id, query) in &catalog.queries {
             if let Some((every, _)) = query.tumbles_every().zip(query.alarm) {
@@ -66,6 +71,7 @@ impl Backlog {
         for watched in self.queries.values_mut() {
             watched.since = watched.since.min(time);
             watched.add(after.max(watched.since), until, version);
+            watched.add((after - self.leeway).max(watched.since), until - self.leeway, version);
         }
         self.swept_to = until;
     }
@@ -115,7 +121,7 @@ mod tests {
     /// One query with windows of 10 s, watched from 100 s, and swept to 135 s.
     fn backlog() -> Backlog {
         let watched = Watched { every: Every::of(10_000), since: 100_000, windows: RangeMap::new() };
-        let mut backlog = Backlog { swept_to: 0, queries: [(0, watched)].into() };
+        let mut backlog = Backlog { swept_to: 0, queries: [(0, watched)].into(), leeway: 0 };
         backlog.sweep(135_000 + GRACE, 1);
         backlog
     }
@@ -135,6 +141,15 @@ mod tests {
         backlog.amend(0, 20_000, 3);
         backlog.cover(115_000, 150_000, 3);
         assert_eq!(seconds(&backlog), [(20, 30), (110, 130)]);
+    }
+
+    #[test]
+    fn a_window_enters_again_once_no_quiet_depot_can_be_waited_for() {
+        let mut backlog = Backlog { leeway: 50_000, ..backlog() };
+        backlog.sweep(155_000 + GRACE, 1);
+        backlog.remove(&backlog.runs(1)[0]);
+        backlog.sweep(165_000 + GRACE, 2);
+        assert_eq!(seconds(&backlog), [(100, 110), (150, 160)]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::{CLOCK_TOLERANCE, STALE_AFTER};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
 use tiertrack_protocol::{Now, YEAR_2000};
 use tiertrack_query::{Problems, Time};
 
@@ -78,10 +78,11 @@ impl State {
             let error = keeper.error_of_hub(now, id).filter(|error| is_free || *error != Duration::ZERO);
             (Trouble::HubClock(hub.name.clone()), error)
         });
-        let depots = self.depots.iter().zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_none());
+        let depots =
+            (0..self.depots.len() as u32).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_none());
         let depots = depots.map(|(depot, entry)| {
-            let verdict = match depot.reported.cursor.clock_error {
-                _ if depot.liveness.is_older(self.now, STALE_AFTER) => ClockVerdict::Unknown,
+            let verdict = match self.cursor(depot).clock_error {
+                _ if self.is_absent(depot) => ClockVerdict::Unknown,
                 0 => ClockVerdict::Right,
                 seconds => ClockVerdict::Wrong(Duration::from_secs(seconds.into())),
             };

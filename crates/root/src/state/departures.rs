@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::message::{CohortId, RootToHub, WantValues};
-use tiertrack_protocol::timing::{STALE_AFTER, VALUES_RETRY, VALUES_WAIT};
+use tiertrack_protocol::timing::{VALUES_RETRY, VALUES_WAIT};
 use tiertrack_protocol::validate::has_few_windows;
 use tiertrack_protocol::{DepotConfig, Digest, Intervals, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
@@ -83,10 +83,9 @@ impl State {
         let is_retired = self.catalog.depots[id as usize].retired_at.is_some();
         let may_have_copy = is_retired && (self.depots[id as usize].values_asked.is_none() || self.awaits_values(id));
         // One that has only lost its hub is about to be adopted.
-        let is_absent = |other: DepotId| self.depots[other as usize].liveness.is_older(self.now, STALE_AFTER);
         let is_wanted = |&other: &DepotId| match other == id {
             true => is_retired,
-            false => !may_have_copy && is_absent(other) && !self.is_departing(other),
+            false => !may_have_copy && self.is_absent(other) && !self.is_departing(other),
         };
         cohort.members.iter().copied().filter(is_wanted).collect()
     }

@@ -4,9 +4,11 @@
 //! fair guess, so it goes by the state's own clock, which stands still while there is no leader.
 
 use serde::{Deserialize, Serialize};
+use tiertrack_query::DepotId;
 
-use crate::LeaderClock;
+use crate::{LeaderClock, State};
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::STALE_AFTER;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Liveness {
@@ -65,5 +67,17 @@ impl Liveness {
     pub(super) fn adopted(&mut self, now: Mono) {
         self.heard_at = now;
         self.is_overdue = false;
+    }
+}
+
+impl State {
+    /// How much longer than others a depot may go unheard.
+    pub(crate) fn leeway(&self, depot: DepotId) -> Duration {
+        Duration::from_millis(self.catalog.depots[depot as usize].stale_after.leeway())
+    }
+
+    /// Whether a depot has not confirmed in for long enough to be stale.
+    pub(super) fn is_absent(&self, depot: DepotId) -> bool {
+        self.depots[depot as usize].liveness.is_older(self.now, STALE_AFTER + self.leeway(depot))
     }
 }

@@ -4,7 +4,6 @@ use tiertrack_protocol::END_OF_TIME;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::inquiry::InquiryError;
 use tiertrack_protocol::pending::{Chosen, PendingAction};
-use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{DepotId, Problems, SensorNo, Time};
 
 use crate::{Outcome, State};
@@ -28,10 +27,7 @@ impl State {
 
     /// Whether the depot of this name has not confirmed in for long enough to be stale.
     pub fn is_out_of_touch(&self, depot: &str) -> bool {
-        self.index
-            .depots
-            .get(depot)
-            .is_some_and(|&id| self.depots[id as usize].liveness.is_older(self.now, STALE_AFTER))
+        self.index.depots.get(depot).is_some_and(|&id| self.is_absent(id))
     }
 
     pub(super) fn record_settling(

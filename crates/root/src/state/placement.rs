@@ -505,7 +505,7 @@ impl State {
         // Nothing of one that is long gone can be waiting, unless it has asked, or some hub has been unable to say so.
         let is_waiting_at = |hub| self.budget.was_refused(hub, since);
         let may_have_asked = |hub: HubId| self.hubs[hub as usize].witness.was_held_up(self.ticks, STALE_AFTER);
-        let may_be_back = !record.liveness.is_older(self.now, 3 * STALE_AFTER)
+        let may_be_back = !record.liveness.is_older(self.now, 3 * STALE_AFTER + self.leeway(depot))
             || self.placement.asking.contains(&depot)
             || self.placement.short_at >= Some(since)
             || record.ownership.placed_at().chain(self.hub_of(depot)).any(is_waiting_at)

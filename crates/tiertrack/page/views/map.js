@@ -2,7 +2,7 @@
 
 import { byName, duration, plural } from "../format.js";
 import { href } from "../route.js";
-import { LATE_MS, store } from "../store.js";
+import { LATE_MS, leeway, store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Badge } from "./parts.js";
 
@@ -21,7 +21,7 @@ export function stateOf(source) {
   if (source.stale) return store.time - source.advancedAt < LATE_MS ? "catching" : "stale";
   if (Object.keys(source.silent).length) return "silent";
   if (source.hub !== source.home) return "moved";
-  return store.age(source) > LATE_MS ? "late" : "current";
+  return store.age(source) - leeway(source) > LATE_MS ? "late" : "current";
 }
 
 export function Legend() {

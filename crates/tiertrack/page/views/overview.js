@@ -52,7 +52,7 @@ export function Vitals() {
         <p>each exactly once, in ${plural(store.answers.size, "standing query", "standing queries")}</p>
       <//>
       <${Vital} title="Oldest coverage" figure=${duration(store.oldest())} unit="behind">
-        <p>stale by 10 s</p>
+        <p>stale by 10 s, or its stale_after</p>
         <${Chart} bare height=${62} points=${lag} marks=${[10]} label="The age of the oldest coverage" />
       <//>
       ${store.status && html`<${Traffic} status=${store.status} />`}

@@ -205,6 +205,7 @@ fn describe(diff: &FleetDiff) -> String {
         ("+ bring back depots", &diff.depots_brought_back),
         ("~ relabel depots", &diff.depots_relabelled),
         ("~ rehome depots", &rehomed),
+        ("~ change stale_after of", &diff.depots_reconfigured),
         ("- retire depots", &diff.depots_retired),
         ("+ add sensors", &diff.sensors_added),
         ("+ bring back sensors", &diff.sensors_brought_back),

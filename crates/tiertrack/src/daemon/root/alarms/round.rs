@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::retention::kept_for;
-use tiertrack_query::{Millis, QueryId, Rule};
+use tiertrack_query::{Every, Millis, QueryId, Rule, Time};
 use tiertrack_root::{
     AlarmRecord, Breach, ReadSnapshot, Selection, SelectionError, State, Subject, Trouble, Verdicts, WindowRun,
 };
@@ -27,7 +27,7 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     let (nodes, status, (copied, waits), record, queries, runs) = root.group.read(|state| {
         let state = &state.0;
         let watched = state.catalog().queries.iter().filter(|(_, query)| query.alarm.is_some());
-        let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len() * WINDOWS_SHOWN)).collect();
+        let queries: Vec<_> = watched.map(|(&id, query)| (id, query.groups.len(), query.tumbles_every())).collect();
         let nodes = look(root, state, &[], Selection::default());
         let copied: Vec<_> = state.copied_depots().map(str::to_owned).collect();
         let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
@@ -45,6 +45,10 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     let inherited = standing.chain(record.waits.keys()).find(|it| matches!(it, Trouble::Undelivered(_))).cloned();
     let undelivered = inherited.unwrap_or_else(|| Trouble::Undelivered(root.name.to_string()));
     signs.of.insert(undelivered, root.alarm_health.delivery_sign(&root.name, signs.time));
+    let oldest =
+        sources.sources.iter().filter(|it| !it.stale).filter_map(|it| it.covered_to).fold(sources.time, Time::min);
+    let mut queries = Vec::from_iter(queries.into_iter().map(|query| Current::of(query, oldest, sources.time)));
+    queries.sort_by_key(|it| it.from);
     let mut breaches = read_current(root, &record, &queries, &mut signs)?;
 
     let mut verdicts = judge.weigh(&record, signs);
@@ -66,10 +70,27 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
     Ok(Verdicts { breaches, judged, ..verdicts })
 }
 
+/// The rows that give a query's troubles their signs.
+struct Current {
+    query: QueryId,
+    rows: usize,
+    /// The newest window that quiet depots have finished, if that is older than those that are shown.
+    from: Option<Time>,
+}
+
+impl Current {
+    /// `oldest` is the least coverage among the depots that are not stale.
+    fn of((query, groups, every): (QueryId, usize, Option<Every>), oldest: Time, time: Time) -> Current {
+        let from = every.filter(|it| oldest < it.shift(time, -1)).map(|it| it.shift(oldest, -1));
+        let windows = every.zip(from).map_or(WINDOWS_SHOWN, |(every, from)| every.starts(from, time).count());
+        Current { query, rows: groups * windows, from }
+    }
+}
+
 fn read_current(
     root: &Root,
     record: &AlarmRecord,
-    mut queries: &[(QueryId, usize)],
+    mut queries: &[Current],
     signs: &mut Signs,
 ) -> Result<Vec<Breach>, SelectionError> {
     let standing = record.latest.iter().filter(|(_, episode)| episode.awaits_proof());
@@ -80,18 +101,20 @@ fn read_current(
         })
         .collect();
     let mut breaches = Vec::new();
-    while !queries.is_empty() {
+    while let Some(&Current { from, .. }) = queries.first() {
         let (mut ids, mut rows) = (Vec::new(), 0);
-        while let Some(&(id, size)) = queries.split_off_first() {
-            ids.push(id);
-            rows += size;
-            if rows >= PAGE_ROWS {
+        while let Some(next) = queries.split_off_first() {
+            ids.push(next.query);
+            rows += next.rows;
+            if rows >= PAGE_ROWS || queries.first().is_some_and(|it| it.from != from) {
                 break;
             }
         }
-        root.group.read(|state| look(root, &state.0, &ids, Selection::default()))?.for_each(|table| {
-            breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
-        });
+        root.group.read(|state| look(root, &state.0, &ids, Selection { from, ..Selection::default() }))?.for_each(
+            |table| {
+                breaches.extend(table.read_current(record, unread.remove(table.answer.query.as_str()), signs));
+            },
+        );
     }
     // A query that was edited between two pages has not been read, and an edit clears no alarm.
     let is_watched = |state: &State, name: &str| state.catalog().query(name).is_some_and(|it| it.1.alarm.is_some());

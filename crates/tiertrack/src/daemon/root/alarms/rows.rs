@@ -239,14 +239,15 @@ impl Test<'_> {
         })
     }
 
-    /// An overdue window waits no longer for absent depots, provided that some depot has finished it.
+    /// An overdue window waits no longer for absent depots, provided that some depot has finished it. It does wait for quiet ones.
     fn overdue_breach(&self, row: &Row) -> Option<String> {
         self.crossings(row).find_map(|Crossing { reason, is_final, is_shortfall }| {
             if is_final || self.is_complete(row) {
                 return Some(reason);
             }
             let is_finished_somewhere = !row.held && Some(self.life.furthest) >= self.end(row);
-            (is_finished_somewhere && !(self.certainly && is_shortfall))
+            let is_awaited = Some(self.life.trails_to) < self.end(row);
+            (is_finished_somewhere && !is_awaited && !(self.certainly && is_shortfall))
                 .then(|| format!("{reason}, while some of its depots were missing"))
         })
     }
@@ -302,8 +303,13 @@ mod tests {
         serde_json::from_value(row).unwrap()
     }
 
-    const ALWAYS: Lifetime =
-        Lifetime { times: Time::MIN..Time::MAX, furthest: 25_000, latest_end: 27_000, awaits_relabel: false };
+    const ALWAYS: Lifetime = Lifetime {
+        times: Time::MIN..Time::MAX,
+        furthest: 25_000,
+        trails_to: Time::MAX,
+        latest_end: 27_000,
+        awaits_relabel: false,
+    };
 
     /// What a count's rows say of a certain breach, and of a possible one.
     fn signs(alarm: Alarm, rows: &[Row]) -> [&'static str; 2] {
@@ -547,6 +553,14 @@ mod tests {
         let nobody = Lifetime { furthest: 15_000, ..ALWAYS };
         assert_eq!(overdue(Fold::Count, BELOW, 0, 15_000, nobody.clone()), [false, false]);
         assert_eq!(overdue(Fold::Max, ABOVE, 9, 15_000, nobody), [true, true]);
+    }
+
+    #[test]
+    fn an_overdue_window_waits_for_a_quiet_depot_unless_that_could_not_undo_its_breach() {
+        let trailing = Lifetime { trails_to: 3000, ..ALWAYS };
+        assert_eq!(overdue(Fold::Count, BELOW, 2, 3000, trailing.clone()), [false, false]);
+        assert_eq!(overdue(Fold::Mean, ABOVE, 9, 3000, trailing.clone()), [false, false]);
+        assert_eq!(overdue(Fold::Max, ABOVE, 9, 3000, trailing), [true, true]);
     }
 
     #[test]
