@@ -83,6 +83,9 @@ impl FleetChange {
     pub fn between(before: &Catalog, after: &Catalog, time: Time, added_at: &BTreeMap<Version, Time>) -> FleetChange {
         let (mut places, mut label_sets, mut depots) = (HashMap::new(), Vec::new(), Vec::new());
         for (depot, id) in after.depots.iter().zip(0..) {
+            if before.depots.get(id as usize).is_some_and(|old| old.is_shared_with(depot)) {
+                continue;
+            }
             let mut changed = Vec::new();
             for (sensor, number) in depot.sensors.iter().zip(0..=SensorNo::MAX) {
                 let old = before.depots.get(id as usize).and_then(|it| it.sensors.get(usize::from(number)));
@@ -122,18 +125,30 @@ fn path(name: &str) -> Path {
 impl Archive {
     /// Stores those changes of a whole history that it lacks.
     pub async fn store_fleet(&self, changes: Vec<FleetChange>) -> Result<()> {
-        let (stored, mut follows) = (self.fleet_objects().await?, None);
-        let founded = changes.first().map_or(0, |first| first.time);
+        self.store_fleet_after(&mut Vec::new(), changes).await
+    }
+
+    /// Whether it has the changes that were stored under these names.
+    pub async fn has_fleet(&self, names: &[String]) -> Result<bool> {
+        let stored = self.fleet_objects().await?;
+        Ok(names.iter().all(|name| stored.contains(&path(name))))
+    }
+
+    /// Stores the changes that follow those with these names, and adds theirs.
+    pub async fn store_fleet_after(&self, names: &mut Vec<String>, changes: Vec<FleetChange>) -> Result<()> {
+        let stored = self.fleet_objects().await?;
         for change in changes {
-            let change = FleetChange { follows, ..change };
+            let change = FleetChange { follows: names.last().cloned(), ..change };
             let plain = postcard::to_extend(&change, vec![FORMAT]).expect("a change can be serialised");
-            let name = format!("{founded:013}_{:010}_{}", change.version, hex(&digest(&plain)));
+            let founded = names.first().and_then(|first| first.split('_').next()).map(String::from);
+            let founded = founded.unwrap_or_else(|| format!("{:013}", change.time));
+            let name = format!("{founded}_{:010}_{}", change.version, hex(&digest(&plain)));
             if !stored.contains(&path(&name)) {
-                let mut packer = GzEncoder::new(Vec::new(), Compression::default());
+                let mut packer = GzEncoder::new(Vec::new(), Compression::new(3));
                 let packed = packer.write_all(&plain).and_then(|()| packer.finish()).expect("memory can be written");
                 self.put(&path(&name), packed.into()).await?;
             }
-            follows = Some(name);
+            names.push(name);
         }
         Ok(())
     }

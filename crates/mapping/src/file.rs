@@ -54,6 +54,17 @@ pub fn parse_file(text: &str, is_depot: &dyn Fn(&str) -> bool) -> Result<Vec<Def
     if problems.is_empty() { Ok(definitions) } else { Err(problems) }
 }
 
+/// A file that gives these definitions again. It spells out what they had from presets.
+pub fn write_file(definitions: &[Definition]) -> String {
+    let write = |Definition { name, depots, text }: &Definition| {
+        let (_, mapping): (String, Mapping) = serde_json::from_str(text).expect("it was checked when it was defined");
+        let mut table = Table::try_from(mapping).expect("it was read from a table");
+        table.extend(depots.clone().map(|depots| ("depots".to_owned(), depots.into())));
+        toml::to_string(&BTreeMap::from([(name, table)])).expect("a table can be written")
+    };
+    Vec::from_iter(definitions.iter().map(write)).join("\n")
+}
+
 fn define(name: &str, mut table: Table, is_depot: &dyn Fn(&str) -> bool) -> Result<Definition, String> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
     if !(1..=100).contains(&name.len()) || !name.bytes().all(is_plain) {

@@ -42,7 +42,7 @@ pub struct Catalog {
     /// The version that last changed the fleet.
     pub fleet_version: Version,
     pub hubs: Vec<HubEntry>,
-    pub depots: Shared<Vec<DepotEntry>>,
+    pub depots: Shared<Vec<Shared<DepotEntry>>>,
     pub queries: BTreeMap<QueryId, Query>,
     next_query: QueryId,
     pub rules: RuleSet,
@@ -53,6 +53,8 @@ pub struct Catalog {
     /// As in a [`Layout`].
     #[serde(default)]
     pub(crate) branches: Vec<crate::Branch>,
+    #[serde(skip)]
+    pub(crate) names: std::sync::OnceLock<Arc<crate::name_index::NameIndex>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,12 +70,13 @@ pub struct DepotEntry {
     pub home: HubId,
     pub retired_at: Option<Time>,
     /// By sensor number, retired sensors included.
-    pub sensors: Vec<Sensor>,
+    #[serde(with = "crate::stored::sensors")]
+    pub sensors: Shared<Vec<Sensor>>,
     pub(crate) labels: Vec<String>,
     /// The labels that it had before, oldest first, each with how many sensors it had ever had when they were changed.
     pub(crate) former_labels: Vec<(usize, Vec<String>)>,
     /// By sensor number, an index into [`Catalog::label_sets`].
-    pub(crate) label_sets: Vec<usize>,
+    pub(crate) label_sets: Vec<u32>,
     pub(crate) retirements: Retirements,
     /// As in its [`Layout`].
     pub ended: BTreeMap<SensorNo, Time>,
@@ -207,7 +210,7 @@ impl Catalog {
         let new = &self.depots[depot as usize];
         before.depots.get(depot as usize).is_some_and(|old| {
             // Queries take in the old sensors of a depot that is brought back.
-            std::ptr::eq(old, new)
+            old.is_shared_with(new)
                 || (old.sensors == new.sensors && old.retired_at == new.retired_at && old.revived == new.revived)
         })
     }
@@ -244,7 +247,7 @@ impl Catalog {
         match label {
             Label::Sensor => &depot.sensors[sensor].name,
             Label::Depot => &depot.name,
-            Label::OfSensor(column) => &self.label_sets[depot.label_sets[sensor]][column],
+            Label::OfSensor(column) => &self.label_sets[depot.label_sets[sensor] as usize][column],
             Label::OfDepot(column) => &depot.labels_of(sensor)[column],
         }
     }

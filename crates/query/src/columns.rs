@@ -111,13 +111,14 @@ impl Catalog {
         let depot_rows: foldhash::HashMap<_, _> = fleet.depots.iter().map(|it| (&it.name, &it.labels)).collect();
         let sensor_rows: foldhash::HashMap<_, _> = fleet.sensors.iter().map(|it| (&it.name, &it.labels)).collect();
         let mut sets = IndexSet::new();
-        for depot in self.depots.iter_mut() {
+        for depot in self.depots.iter_mut().map(|depot| &mut **depot) {
             let row = depot_rows.get(&depot.name).copied();
             let former = depot.former_labels.iter_mut().map(|(_, labels)| labels);
             former.chain([&mut depot.labels]).for_each(|labels| *labels = of_depots.carried(labels, row));
             for (sensor, set) in depot.sensors.iter().zip(&mut depot.label_sets) {
-                let labels = of_sensors.carried(&self.label_sets[*set], sensor_rows.get(&sensor.name).copied());
-                *set = sets.insert_full(labels).0;
+                let labels =
+                    of_sensors.carried(&self.label_sets[*set as usize], sensor_rows.get(&sensor.name).copied());
+                *set = sets.insert_full(labels).0 as u32;
             }
         }
         self.label_sets = sets.into_iter().collect();
@@ -135,7 +136,7 @@ impl Catalog {
                 let no = number as SensorNo;
                 let earlier = dropped_at.get(&no).copied().into_iter().flatten().map(|it| (&*it.0, &*it.1));
                 let (mut own, mut shared) =
-                    (self.label_sets[depot.label_sets[number]].clone(), depot.labels_of(number).to_vec());
+                    (self.label_sets[depot.label_sets[number] as usize].clone(), depot.labels_of(number).to_vec());
                 let mut gone = Vec::new();
                 for (column, text) in earlier.chain(before.labels(id, no)) {
                     let mut places = sensor_labels.iter().zip(&mut own).chain(depot_labels.iter().zip(&mut shared));
@@ -148,7 +149,7 @@ impl Catalog {
                 if !gone.is_empty() {
                     dropped.entry(gone).or_default().push(no);
                 }
-                depot.label_sets[number] = sets.insert_full(own).0;
+                depot.label_sets[number] = sets.insert_full(own).0 as u32;
                 of_depot.push(shared);
             }
             depot.dropped_labels = dropped.into_iter().collect();

@@ -9,6 +9,9 @@ use crate::{Profile, SensorNo, StaleAfter};
 
 /// The most sensors that a depot can ever have had.
 pub(crate) const MAX_SENSORS: usize = SensorNo::MAX as usize;
+/// About three times the national fleet, which is what a root of 16 GB can hold. Both count what has been retired.
+pub const MAX_FLEET_SENSORS: usize = 20_000_000;
+pub const MAX_FLEET_DEPOTS: usize = 100_000;
 /// The longest name of a node, sensor or query, in bytes. A node's name is also a folder's.
 pub const MAX_NAME: usize = 200;
 /// One mistake can spoil every row of a file, so only this many problems are listed.
@@ -93,7 +96,11 @@ impl Fleet {
 
     /// Everything that is wrong with it. A fleet may come through the API, so this assumes nothing.
     pub(crate) fn flaws(&self) -> Vec<(Place, String)> {
-        let mut flaws = Vec::new();
+        if let Err(flaw) = check_size(self.depots.len(), self.sensors.len()) {
+            let place = if self.depots.len() > MAX_FLEET_DEPOTS { Place::DepotHeader } else { Place::SensorHeader };
+            return vec![(place, flaw)];
+        }
+        let (mut flaws, mut profiles) = (Vec::new(), HashMap::new());
         let mut note = |place, outcome: Result<(), String>| flaws.extend(outcome.err().map(|flaw| (place, flaw)));
 
         let mut columns: HashSet<_> =
@@ -142,7 +149,11 @@ impl Fleet {
                 }),
                 require(size != Some(MAX_SENSORS + 1), || too_many_sensors(depot)),
                 has_labels(name, labels, &self.sensor_labels),
-                Profile::read(self, labels).map(drop).map_err(|why| format!("sensor `{name}`: {why}")),
+                profiles
+                    .entry(labels)
+                    .or_insert_with(|| Profile::read(self, labels).map(drop))
+                    .clone()
+                    .map_err(|why| format!("sensor `{name}`: {why}")),
             ];
             note(Place::Sensor(row), checks.into_iter().collect());
         }
@@ -150,6 +161,15 @@ impl Fleet {
         flaws.extend(problems.map(|Problem { line, message }| (Place::Mappings(line), message)));
         flaws
     }
+}
+
+pub(crate) fn check_size(depots: usize, sensors: usize) -> Result<(), String> {
+    require(depots <= MAX_FLEET_DEPOTS && sensors <= MAX_FLEET_SENSORS, || {
+        format!(
+            "a network takes up to {MAX_FLEET_DEPOTS} depots and {MAX_FLEET_SENSORS} sensors, counting retired ones and each \
+             relabel; split the fleet between two"
+        )
+    })
 }
 
 pub(crate) fn too_many_sensors(depot: &str) -> String {

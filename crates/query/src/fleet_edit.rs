@@ -1,11 +1,12 @@
 //! A change of fleet as the catalog's history keeps it. Its size follows what changed, and not the fleet's.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_mapping::Definition;
 
-use crate::{Catalog, Fleet, FleetDiff, Problems, Time};
+use crate::{Catalog, Fleet, FleetDiff, FleetSensor, Problems, Time};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetEdit {
@@ -17,33 +18,38 @@ pub struct FleetEdit {
     /// All of them, if any has changed.
     pub mappings: Option<Vec<Definition>>,
     pub moved_at: Option<Time>,
+    /// Its other rows of hubs and depots are as they were.
+    pub changed_nodes: BTreeSet<String>,
+    /// Those that were added or dropped.
+    pub changed_columns: Vec<String>,
 }
 
 impl Catalog {
     /// Call when `fleet` has just been applied as it stands, and has made this `diff`.
     pub fn edit_of(&self, mut fleet: Fleet, diff: &FleetDiff) -> FleetEdit {
-        // A new column has a text in every row.
-        if diff.columns_added.is_empty() {
-            let sensors = [&diff.sensors_added, &diff.sensors_brought_back, &diff.sensors_relabelled];
-            let sensors = sensors.into_iter().flatten().chain(&diff.sensors_reconfigured);
-            let sensors: HashSet<_> = sensors.chain(diff.sensors_moved.iter().map(|it| &it.0)).collect();
-            let mut depots: HashSet<_> = diff.depots_relabelled.iter().collect();
-            fleet.sensors.retain(|it| sensors.contains(&it.name) || depots.contains(&it.depot));
+        // A row that is left out has no text in a new column.
+        let new_columns = |header: &[String]| Vec::from_iter(header.iter().map(|it| diff.columns_added.contains(it)));
+        let (of_depots, of_sensors) = (new_columns(&fleet.depot_labels), new_columns(&fleet.sensor_labels));
+        let fills = |is_new: &[bool], row: &[String]| is_new.iter().zip(row).any(|it| *it.0 && !it.1.is_empty());
 
-            depots.extend(diff.depots_added.iter().chain(&diff.depots_brought_back).chain(&diff.depots_reconfigured));
-            depots.extend(diff.depots_rehomed.iter().map(|it| &it.0).chain(fleet.sensors.iter().map(|it| &it.depot)));
-            fleet.depots.retain(|it| depots.contains(&it.name));
-
-            let hubs = [&diff.hubs_added, &diff.hubs_brought_back, &diff.hubs_readdressed].into_iter().flatten();
-            let hubs: HashSet<_> = hubs.chain(fleet.depots.iter().map(|it| &it.hub)).collect();
-            fleet.hubs.retain(|it| hubs.contains(&it.name));
-        }
+        let (sensors, nodes) = (HashSet::from_iter(diff.sensors()), BTreeSet::from_iter(diff.nodes().cloned()));
+        let mut depots = HashSet::from_iter(&diff.depots_relabelled);
+        let is_changed = |it: &FleetSensor| sensors.contains(&it.name) || depots.contains(&it.depot);
+        fleet.sensors.retain(|it| is_changed(it) || fills(&of_sensors, &it.labels));
+        depots.extend(fleet.sensors.iter().map(|it| &it.depot));
+        fleet
+            .depots
+            .retain(|it| nodes.contains(&it.name) || depots.contains(&it.name) || fills(&of_depots, &it.labels));
+        let hubs = HashSet::from_iter(fleet.depots.iter().map(|it| &it.hub));
+        fleet.hubs.retain(|it| nodes.contains(&it.name) || hubs.contains(&it.name));
         FleetEdit {
             rows: Fleet { mappings: String::new(), ..fleet },
             retired_nodes: diff.hubs_retired.iter().chain(&diff.depots_retired).cloned().collect(),
             retired_sensors: diff.sensors_retired.iter().cloned().collect(),
             mappings: (!diff.mappings_changed.is_empty()).then(|| self.mappings.clone()),
             moved_at: diff.moved_at,
+            changed_nodes: nodes,
+            changed_columns: diff.columns().cloned().collect(),
         }
     }
 

@@ -67,8 +67,10 @@ pub struct Layout {
     /// For [`tiertrack_mapping::Mappings::load`].
     pub mappings: Vec<Arc<str>>,
     /// By sensor number, retired sensors included. Of those with one name, at most one is working.
-    pub sensors: Vec<Sensor>,
+    #[serde(with = "crate::stored::sensors")]
+    pub sensors: crate::Shared<Vec<Sensor>>,
     /// In order of their first feeds, so a new query only appends.
+    #[serde(with = "crate::stored::measures")]
     pub measures: Vec<Measure>,
     /// What is left of each `WHERE` once labels are known. All different, in order of first use.
     pub predicates: Vec<Predicate>,
@@ -90,7 +92,7 @@ pub struct Layout {
 
 impl Layout {
     pub(crate) fn new(
-        sensors: Vec<Sensor>,
+        sensors: crate::Shared<Vec<Sensor>>,
         measures: Vec<Measure>,
         predicates: Vec<Predicate>,
         monitors: Vec<Monitor>,
@@ -119,8 +121,8 @@ pub struct Sensor {
     pub added: Version,
     /// From this version it is no part of `latest` and takes no readings. What it logged stays in its windows.
     pub retired: Option<Version>,
-    /// Boxed, since a root holds every sensor and many fleets have none.
-    pub profile: Option<Box<Profile>>,
+    /// Shared, since a root holds every sensor and a fleet has few different ones.
+    pub profile: Option<Arc<Profile>>,
 }
 
 impl Sensor {

@@ -158,7 +158,10 @@ impl<'a> Matcher<'a> {
 
     /// For each query, the groups of these depots that it lacks, in order; or `None` if with them it would have too many.
     /// A revived sensor's readings are logged already and cannot be refused, so its group may go beyond the usual limits.
-    pub fn new_groups(mut self, depots: impl IntoIterator<Item = &'a DepotEntry>) -> Vec<Option<Vec<Vec<String>>>> {
+    pub fn new_groups(
+        mut self,
+        depots: impl IntoIterator<Item = &'a crate::Shared<DepotEntry>>,
+    ) -> Vec<Option<Vec<Vec<String>>>> {
         let mut is_crowded: Vec<Option<bool>> =
             self.memos.iter().map(|memo| (memo.query.cells_per_group() > 1).then_some(false)).collect();
         for depot in depots {

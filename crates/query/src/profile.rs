@@ -7,7 +7,7 @@ use crate::{Fleet, MAX_VALUE, Millis};
 
 pub const LONGEST_PERIOD: Millis = 366 * 86_400_000;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Profile {
     /// The longest that it normally waits between readings.
     pub period: Option<Millis>,
@@ -58,10 +58,27 @@ impl Profile {
         }
     }
 
+    /// What [`Profile::read`] would take it from, for one of its columns.
+    pub(crate) fn field(self, column: &str) -> String {
+        let limit = |it: i64| (it as f64 / 1000.0).to_string();
+        let text = match Profile::COLUMNS.iter().position(|name| name.eq_ignore_ascii_case(column)) {
+            Some(0) => self.period.map(length_as_text),
+            Some(1) => self.uploads_every.map(length_as_text),
+            Some(2) => self.valid_min.map(limit),
+            Some(3) => self.valid_max.map(limit),
+            _ => None,
+        };
+        text.unwrap_or_default()
+    }
+
     /// Whether a column of `sensors.csv` has the name of one of the profile's.
     pub(crate) fn has_column(name: &str) -> bool {
         Profile::COLUMNS.iter().any(|column| column.eq_ignore_ascii_case(name))
     }
+}
+
+pub(crate) fn length_as_text(length: Millis) -> String {
+    humantime::format_duration(std::time::Duration::from_millis(length as u64)).to_string()
 }
 
 fn length(column: &str, text: &str) -> Result<Millis, String> {

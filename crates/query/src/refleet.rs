@@ -4,17 +4,17 @@
 //! relabel or move one is to retire that number and add another with the same name. A change is made to a copy, which
 //! replaces the catalog only if nothing was refused.
 
-use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
+use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::too_many_groups;
 use crate::columns::Columns;
-use crate::fleet::{MAX_SENSORS, too_many_sensors};
-use crate::{
-    Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, StaleAfter, Time, Version,
-};
+use crate::fleet::{MAX_SENSORS, check_size, too_many_sensors};
+use crate::{Catalog, DepotEntry, Fleet, FleetEdit, HubEntry, HubId, Problems, Profile, Sensor, StaleAfter, Time};
 
 /// What applying a fleet would do, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -57,6 +57,27 @@ pub struct FleetDiff {
 impl FleetDiff {
     pub fn is_empty(&self) -> bool {
         *self == FleetDiff { version: self.version, ..FleetDiff::default() }
+    }
+
+    /// Every hub and depot that it names.
+    pub fn nodes(&self) -> impl Iterator<Item = &String> {
+        let hubs = [&self.hubs_added, &self.hubs_brought_back, &self.hubs_readdressed, &self.hubs_retired];
+        let depots = [&self.depots_added, &self.depots_brought_back, &self.depots_relabelled, &self.depots_retired];
+        hubs.into_iter()
+            .chain(depots)
+            .flatten()
+            .chain(&self.depots_reconfigured)
+            .chain(self.depots_rehomed.iter().map(|it| &it.0))
+    }
+
+    pub fn sensors(&self) -> impl Iterator<Item = &String> {
+        let come = [&self.sensors_added, &self.sensors_brought_back];
+        let others = [&self.sensors_relabelled, &self.sensors_reconfigured, &self.sensors_retired];
+        come.into_iter().chain(others).flatten().chain(self.sensors_moved.iter().map(|it| &it.0))
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &String> {
+        self.columns_added.iter().chain(&self.columns_dropped)
     }
 }
 
@@ -103,7 +124,7 @@ impl Catalog {
 
     /// Brings in a sound fleet under the present version. After an error the catalog must be dropped.
     pub(crate) fn merge(&mut self, fleet: &Fleet, edit: Option<&FleetEdit>, now: Time) -> Result<FleetDiff, Problems> {
-        let mut diff = FleetDiff::default();
+        let (mut diff, size) = (FleetDiff::default(), (self.depots.len(), self.sensor_count()));
         let [of_depots, of_sensors] = self.merge_columns(fleet, &mut diff)?;
         let mut merge = Merge { catalog: self, fleet, edit, diff, refusals: Vec::new() };
         let hubs = merge.hubs();
@@ -113,7 +134,11 @@ impl Catalog {
         merge.names_keep_their_roles();
         Problems::check(merge.refusals)?;
         let diff = merge.diff;
+        // An earlier release may have let in more.
+        let grown = |old: usize, new: usize| if new > old { new } else { 0 };
+        Problems::check(check_size(grown(size.0, self.depots.len()), grown(size.1, self.sensor_count())).err())?;
         self.extend_lineages();
+        self.review_name_index();
         Ok(diff)
     }
 }
@@ -132,13 +157,6 @@ fn split<'a, 'b, N>(
         }
     }
     (kept, gone)
-}
-
-/// Returns whether it was working.
-fn retire(sensor: &mut Sensor, version: Version) -> bool {
-    let was_working = sensor.retired.is_none();
-    sensor.retired.get_or_insert(version);
-    was_working
 }
 
 struct Merge<'a> {
@@ -204,18 +222,22 @@ impl<'a> Merge<'a> {
             let Some(old) = ids.get(name).map(|&id| &mut depots[id]) else {
                 ids.insert(name, depots.len());
                 self.diff.depots_added.push(name.clone());
-                depots.push(DepotEntry { name: name.clone(), home, labels, stale_after, ..DepotEntry::default() });
+                depots
+                    .push(DepotEntry { name: name.clone(), home, labels, stale_after, ..DepotEntry::default() }.into());
                 continue;
             };
-            if old.retired_at.take().is_some() {
+            if old.retired_at.is_some() {
+                old.retired_at = None;
                 old.retirements.bring_back_depot();
                 self.diff.depots_brought_back.push(name.clone());
             }
             if old.labels != labels {
+                let old = &mut **old;
                 old.former_labels.push((old.sensors.len(), std::mem::replace(&mut old.labels, labels)));
                 self.diff.depots_relabelled.push(name.clone());
             }
-            if std::mem::replace(&mut old.stale_after, stale_after) != stale_after {
+            if old.stale_after != stale_after {
+                old.stale_after = stale_after;
                 self.diff.depots_reconfigured.push(name.clone());
             }
             if old.home != home {
@@ -227,29 +249,27 @@ impl<'a> Merge<'a> {
     }
 
     fn sensors(&mut self, depot_ids: &HashMap<&String, usize>, columns: &Columns) {
-        let (Catalog { version, depots, label_sets, .. }, diff) = (&mut *self.catalog, &mut self.diff);
-        let known = |retired: bool| {
-            depots.iter().enumerate().flat_map(move |(id, depot)| {
-                let sensors = depot.sensors.iter().enumerate().filter(move |(_, it)| it.retired.is_some() == retired);
-                sensors.map(move |(number, sensor)| ((id, number), &sensor.name))
-            })
-        };
-        // A name's working sensor, if it has one, comes last and so is the one that is kept.
-        let (places, gone) = split(known(true).chain(known(false)), self.fleet.sensors.iter().map(|it| &it.name));
-        for (id, number) in gone {
-            let sensor = &mut depots[id].sensors[number];
-            if self.edit.is_none_or(|edit| edit.retired_sensors.contains(&sensor.name)) && retire(sensor, *version) {
-                diff.sensors_retired.push(sensor.name.clone());
-            }
+        let (before, fleet) = (self.catalog.depots.clone(), self.fleet);
+        let mut places = HashMap::new();
+        for place @ (id, number) in self.concerned() {
+            // A name's working sensor, if it has one, is the one that is kept.
+            let sensor = &before[id].sensors[number];
+            let kept = places.entry(&sensor.name).or_insert(place);
+            *kept = if sensor.retired.is_none() { place } else { *kept };
         }
-        let mut sets: IndexSet<_> = label_sets.drain(..).collect();
+        let (Catalog { version, depots, label_sets, .. }, diff) = (&mut *self.catalog, &mut self.diff);
+        let (mut sets, mut rows) = (IndexSet::<_, RandomState>::from_iter(label_sets.drain(..)), HashMap::new());
         let relabelled_depots: HashSet<_> = diff.depots_relabelled.iter().cloned().collect();
-        for sensor in &self.fleet.sensors {
+        for sensor in &fleet.sensors {
+            crate::effort::check();
             let (name, id) = (&sensor.name, depot_ids[&sensor.depot]);
-            let (set, _) = sets.insert_full(columns.labels(&sensor.labels));
-            let profile = Profile::read(self.fleet, &sensor.labels).expect("the fleet is sound");
-            let profile = (profile != Profile::default()).then(|| Box::new(profile));
-            let place = places.get(name).copied();
+            let read = || {
+                let profile = Profile::read(fleet, &sensor.labels).expect("the fleet is sound");
+                let (set, _) = sets.insert_full(columns.labels(&sensor.labels));
+                (set as u32, (profile != Profile::default()).then(|| Arc::new(profile)))
+            };
+            let (set, profile) = rows.entry(&sensor.labels).or_insert_with(read).clone();
+            let place = places.remove(name);
             match place {
                 None => diff.sensors_added.push(name.clone()),
                 Some((old, number)) if depots[old].sensors[number].retired.is_some() => {
@@ -272,8 +292,8 @@ impl<'a> Merge<'a> {
                     continue;
                 }
             }
-            if let Some((old, number)) = place {
-                retire(&mut depots[old].sensors[number], *version);
+            if let Some((old, number)) = place.filter(|&(old, number)| before[old].sensors[number].retired.is_none()) {
+                depots[old].sensors[number].retired = Some(*version);
             }
             if depots[id].sensors.len() == MAX_SENSORS {
                 self.refusals.push(too_many_sensors(&sensor.depot));
@@ -283,6 +303,28 @@ impl<'a> Merge<'a> {
             depots[id].label_sets.push(set);
         }
         label_sets.extend(sets);
+        let mut gone = Vec::from_iter(places.into_values().filter(|it| before[it.0].sensors[it.1].retired.is_none()));
+        gone.sort_unstable();
+        for (id, number) in gone {
+            depots[id].sensors[number].retired = Some(*version);
+            diff.sensors_retired.push(before[id].sensors[number].name.clone());
+        }
+        for (id, depot) in depots.iter_mut().enumerate() {
+            if before.get(id).is_none_or(|old| old.sensors.len() < depot.sensors.len()) {
+                depot.sensors.shrink_to_fit();
+                depot.label_sets.shrink_to_fit();
+            }
+        }
+    }
+
+    /// The places of all the sensors that the change names. A whole fleet names every one, if only by leaving it out.
+    fn concerned(&self) -> Vec<(usize, usize)> {
+        let Some(edit) = self.edit else {
+            let depots = self.catalog.depots.iter().enumerate();
+            return depots.flat_map(|(id, depot)| (0..depot.sensors.len()).map(move |number| (id, number))).collect();
+        };
+        let names = self.fleet.sensors.iter().map(|it| &it.name).chain(&edit.retired_sensors).map(String::as_str);
+        self.catalog.places_of(names).into_iter().map(|(id, number)| (id as usize, number.into())).collect()
     }
 
     fn mappings(&mut self) -> Result<(), Problems> {

@@ -375,8 +375,8 @@ impl<'a> Residues<'a> {
             let text = |label| catalog.label(depot, number, label);
             let predicate = match by_label_set {
                 Some(known) => {
-                    known.resize(known.len().max(depot.label_sets[number] + 1), None);
-                    known[depot.label_sets[number]].get_or_insert_with(|| condition.residue(&text))
+                    known.resize(known.len().max(depot.label_sets[number] as usize + 1), None);
+                    known[depot.label_sets[number] as usize].get_or_insert_with(|| condition.residue(&text))
                 }
                 None => by_texts
                     .entry(labels.iter().copied().map(text).collect())

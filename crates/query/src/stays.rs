@@ -3,7 +3,7 @@
 //! A move fixes one time, `moved_at`. Readings that are dated later count only at the new depot. Earlier ones count at the old depot
 //! until it has released the stay, and after that at the new one, if they have not counted yet. `docs/moves.md` has the whole story.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,8 @@ impl Catalog {
             moves.iter().for_each(|it| self.note_move(it, moved_at));
             diff.moved_at = Some(moved_at);
         }
-        for depot in self.depots.iter_mut().filter(|depot| depot.retired_at.is_some()) {
+        let is_open = |stay: &Stay| stay.left.as_ref().is_some_and(|left| left.closed.is_none());
+        for depot in self.depots.iter_mut().filter(|it| it.retired_at.is_some() && it.stays.values().any(is_open)) {
             for left in depot.stays.values_mut().filter_map(|stay| stay.left.as_mut()) {
                 left.closed.get_or_insert(version);
             }
@@ -58,15 +59,10 @@ impl Catalog {
     /// A retired sensor that is brought back at another depot has moved too.
     fn new_moves(&self, diff: &FleetDiff) -> Vec<Move> {
         let names = diff.sensors_moved.iter().map(|it| &it.0).chain(&diff.sensors_brought_back);
-        let mut places: HashMap<_, _> = names.map(|name| (name, Vec::new())).collect();
-        if places.is_empty() {
-            return Vec::new();
-        }
-        for (depot, entry) in (0..).zip(self.depots.iter()) {
-            for (no, sensor) in (0..=SensorNo::MAX).zip(&entry.sensors) {
-                let order = (sensor.retired.is_none(), sensor.added);
-                places.get_mut(&sensor.name).into_iter().for_each(|it| it.push((order, (depot, no))));
-            }
+        let mut places = BTreeMap::<&str, Vec<_>>::new();
+        for (depot, no) in self.places_of(names.map(String::as_str)) {
+            let sensor = &self.depots[depot as usize].sensors[usize::from(no)];
+            places.entry(&sensor.name).or_default().push(((sensor.retired.is_none(), sensor.added), (depot, no)));
         }
         let last_move = |mut places: Vec<(_, Start)>| {
             places.sort_unstable();

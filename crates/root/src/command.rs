@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, DepotId, Fleet, FleetDiff, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time, Version,
+    Catalog, DepotId, Fleet, FleetDiff, FleetPatch, HubId, Problems, QueryId, QueryText, RuleId, RuleText, Time,
+    Version,
 };
 
 use super::state::configs::Draft;
@@ -68,6 +69,12 @@ pub enum Command {
     SetTime(Time),
     /// From a root's own copy of the catalog's history: the blocks that [`crate::State::lacks`].
     History(Vec<Block>),
+    /// One of the [`Command::founding_parts`].
+    FoundingPart {
+        number: usize,
+        is_last: bool,
+        bytes: std::sync::Arc<[u8]>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,6 +190,7 @@ pub enum Change {
         action: PendingAction,
         chosen: Chosen<String>,
     },
+    PatchFleet(Box<FleetPatch>),
 }
 
 impl Change {

@@ -452,7 +452,11 @@ impl World {
             }
             _ => {
                 let Some(roster) = refleet(self.oracle.roster.clone(), action) else { return };
-                (Change::ApplyFleet(Box::new(roster.fleet())), Some(Edit::Fleet(roster)))
+                // Every other one is sent as a difference.
+                let (catalog, fleet) = (self.control.state.catalog(), roster.fleet());
+                let patch = (catalog.version % 2 == 1).then(|| catalog.patch_to(&fleet).ok()).flatten();
+                let change = patch.map_or_else(|| Change::ApplyFleet(fleet.into()), |it| Change::PatchFleet(it.into()));
+                (change, Some(Edit::Fleet(roster)))
             }
         };
         if change.needs_true_time() && self.control.confirmed_time(self.now).is_none() {

@@ -101,6 +101,11 @@ impl Client {
         self.call(revision.into_iter().fold(request, |request, it| request.header(IF_MATCH, format!("\"{it}\""))))
     }
 
+    /// `json` is a text. It is refused with 412 unless what is there has this revision.
+    pub fn patch_if(&self, path: &str, json: Vec<u8>, revision: &str) -> Result<Value, Error> {
+        self.call(self.request(Method::PATCH, path).body(json).header(IF_MATCH, format!("\"{revision}\"")))
+    }
+
     pub fn delete(&self, path: &str) -> Result<Value, Error> {
         self.call(self.request(Method::DELETE, path))
     }

@@ -113,10 +113,17 @@ impl History {
 
     /// `None` stands for one that this release cannot read.
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = Option<Entry>> {
-        self.whole().split_inclusive(|block| block.is_last).map(|blocks| {
-            let deflated = Vec::from_iter(blocks.iter().map(|block| &block.bytes[..])).concat();
-            postcard::from_bytes(&miniz_oxide::inflate::decompress_to_vec(&deflated).ok()?).ok()
-        })
+        entries_in(self.whole())
+    }
+
+    /// The same without the first, which is as large as the fleet.
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = Option<Entry>> {
+        entries_in(&self.whole()[self.beginning().len()..])
+    }
+
+    /// The blocks of its first entry, once that is whole.
+    pub fn beginning(&self) -> &[Block] {
+        self.whole().split_inclusive(|block| block.is_last).next().unwrap_or_default()
     }
 
     /// All that it revokes.
@@ -127,6 +134,14 @@ impl History {
     fn last_hash(&self) -> Hash {
         self.0.last().map(Block::hash).unwrap_or_default()
     }
+}
+
+/// `blocks` must begin and end with an entry.
+pub fn entries_in(blocks: &[Block]) -> impl DoubleEndedIterator<Item = Option<Entry>> {
+    blocks.split_inclusive(|block| block.is_last).map(|blocks| {
+        let deflated = Vec::from_iter(blocks.iter().map(|block| &block.bytes[..])).concat();
+        postcard::from_bytes(&miniz_oxide::inflate::decompress_to_vec(&deflated).ok()?).ok()
+    })
 }
 
 pub fn head_of(blocks: &[Block]) -> Head {

@@ -282,7 +282,7 @@ fn config(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<DepotConfi
                     fleet: version / 2,
                     stale_after: (10_000 + i64::from(version % 4) * 60_000).try_into().unwrap(),
                     mappings: vec!["m".into(); version as usize % 3],
-                    sensors,
+                    sensors: sensors.into(),
                     measures,
                     ..Layout::default()
                 }),

@@ -12,6 +12,8 @@ use crate::{
 const MOST_TAP_LISTS: usize = 1 << 24;
 /// Sensors times the rules that apply to them. Each takes about 100 bytes.
 const MOST_TRACKS: usize = 1 << 22;
+/// The sensors of all measures together. The finest percentile has 500 measures, and this allows it over 30,000 sensors.
+pub const MOST_MEMBERS: usize = 1 << 24;
 /// Over thirty years, and far from overflowing when it is added to a time.
 const LONGEST: Millis = 1 << 40;
 
@@ -124,6 +126,7 @@ impl Layout {
         is_in_order
             && self.sensors.iter().all(|sensor| sensor.profile().is_sound())
             && rhythms.len() * self.sensors.len() <= MOST_TAP_LISTS
+            && self.measures.iter().map(|it| it.sensors.len()).sum::<usize>() <= MOST_MEMBERS
             && self.measures.iter().all(|it| is_sound(it, self))
             && self.has_sound_monitors()
     }

@@ -1,5 +1,6 @@
 //! Reads a fleet folder, keeping each row's line so that every problem can name its place.
 
+mod export;
 pub(crate) mod spelling;
 mod table;
 mod toml_tables;
@@ -16,7 +17,10 @@ use self::toml_tables::Tables;
 use crate::condition::Label;
 use crate::fleet::Place;
 use crate::warnings::{Usage, Warning, at_most};
-use crate::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Problems, Queries, QueryText, RuleText, Rules};
+use crate::{
+    Catalog, Fleet, FleetDepot, FleetDiff, FleetHub, FleetPatch, FleetSensor, Problems, Queries, QueryText, RuleText,
+    Rules,
+};
 
 /// A folder that a network can be founded with.
 pub struct Founding {
@@ -90,6 +94,13 @@ pub struct WrittenFleet {
     places: Places,
 }
 
+/// Between a folder and a running fleet.
+pub struct Difference {
+    pub diff: FleetDiff,
+    pub patch: FleetPatch,
+    pub warnings: Vec<String>,
+}
+
 impl WrittenFleet {
     pub fn read(dir: &Path) -> Result<WrittenFleet, Problems> {
         let mut problems = Vec::new();
@@ -97,14 +108,22 @@ impl WrittenFleet {
         Problems::check(problems).map(|()| written.expect("only a problem leaves no fleet"))
     }
 
-    /// Its warnings under these queries and rules, or else what would be wrong with it in a new network.
-    pub fn review(self, queries: &Queries, rules: &Rules) -> Result<Vec<String>, Problems> {
-        let mut problems = Vec::new();
-        let WrittenFleet { fleet, places } = match self.tidy(&Spellings::default(), &mut problems) {
-            Some(tidy) => tidy,
-            None => return Problems::check(problems).map(|()| Vec::new()),
-        };
-        Ok(places.warnings(&fleet, &Catalog::build(&fleet, &Queries::new()).0, queries, rules))
+    /// How it differs from a running fleet. If it does, or if `warns_anyway`, it has its warnings under these queries and rules.
+    pub fn compare(
+        self,
+        running: &Catalog,
+        (queries, rules): (&Queries, &Rules),
+        warns_anyway: bool,
+    ) -> Result<Difference, Problems> {
+        let (mut problems, known) = (Vec::new(), Spellings::of(running, &self.fleet));
+        let tidy = self.tidy(&known, &mut problems);
+        Problems::check(problems)?;
+        let WrittenFleet { fleet, places } = tidy.expect("only a problem leaves no fleet");
+        let (after, diff) = running.merged(&fleet, None, 0)?;
+        let warnings = (warns_anyway || !diff.is_empty()).then(|| places.warnings(&fleet, &after, queries, rules));
+        let mappings = fleet.mappings.clone();
+        let patch = FleetPatch::of(after.edit_of(fleet, &diff), mappings);
+        Ok(Difference { diff, patch, warnings: warnings.unwrap_or_default() })
     }
 
     fn gather(dir: &Path, problems: &mut Vec<String>) -> Option<WrittenFleet> {

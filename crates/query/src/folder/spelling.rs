@@ -24,7 +24,8 @@ pub(crate) fn trimmed(field: &str) -> &str {
 }
 
 fn is_padded(field: &str) -> bool {
-    trimmed(field).len() != field.len()
+    let is_plain = |end: Option<&u8>| end.is_none_or(u8::is_ascii_graphic);
+    !(is_plain(field.as_bytes().first()) && is_plain(field.as_bytes().last())) && trimmed(field).len() != field.len()
 }
 
 /// The same for texts that a reader would take for one: it ignores capitals, spacing, the width of letters, how accents are
@@ -68,7 +69,8 @@ impl<'a> Spellings<'a> {
         Spellings { nodes: names.into_iter().collect(), ..Spellings::default() }
     }
 
-    fn of(catalog: &'a Catalog) -> Spellings<'a> {
+    /// It knows only of the sensors that have padding in `fleet`.
+    pub fn of(catalog: &'a Catalog, fleet: &Fleet) -> Spellings<'a> {
         let (of_depots, of_sensors) = (&catalog.schema.depot_labels, &catalog.schema.sensor_labels);
         let mut known = Spellings::of_nodes(catalog.hubs.iter().map(|hub| &*hub.name));
         (known.sensor_labels, known.depot_labels) = (of_sensors, of_depots);
@@ -80,11 +82,14 @@ impl<'a> Spellings<'a> {
         for depot in catalog.depots.iter() {
             known.nodes.insert(&depot.name);
             note(&depot.name, of_depots, &depot.labels);
-            for (sensor, &set) in depot.sensors.iter().zip(&depot.label_sets) {
-                known.padded_sensors.extend(Some(&*sensor.name).filter(|name| is_padded(name)));
-                if sensor.retired.is_none() {
-                    note(&sensor.name, of_sensors, &catalog.label_sets[set]);
-                }
+        }
+        let padded = fleet.sensors.iter().filter(|it| it.labels.iter().chain([&it.name]).any(|text| is_padded(text)));
+        for (id, no) in catalog.places_of(padded.flat_map(|it| [&it.name, trimmed(&it.name)])) {
+            let (depot, no) = (&catalog.depots[id as usize], usize::from(no));
+            let sensor = &depot.sensors[no];
+            known.padded_sensors.extend(Some(&*sensor.name).filter(|name| is_padded(name)));
+            if sensor.retired.is_none() {
+                note(&sensor.name, of_sensors, &catalog.label_sets[depot.label_sets[no] as usize]);
             }
         }
         known
@@ -179,7 +184,7 @@ pub(crate) fn difference(a: &str, b: &str) -> &'static str {
 impl Catalog {
     /// What a fleet means to this catalog, given as its files have it.
     pub fn tidy(&self, mut fleet: Fleet) -> Result<Fleet, Problems> {
-        let flaws = Spellings::of(self).tidy(&mut fleet);
+        let flaws = Spellings::of(self, &fleet).tidy(&mut fleet);
         Problems::check(flaws.into_iter().map(|(_, flaw)| flaw)).map(|()| fleet)
     }
 }

@@ -40,6 +40,11 @@ impl Table {
         row: impl Fn(String, String, Vec<String>) -> T,
     ) -> Option<(Table, Vec<String>, Vec<T>)> {
         let text = read_text(&path).map_err(|problem| problems.push(problem)).ok()?;
+        // So many rows would take gigabytes to read.
+        if let Err(problem) = crate::fleet::check_size(0, text.lines().count().saturating_sub(MOST_ROWS_ABOVE + 1)) {
+            problems.push(at(&path, 1, problem));
+            return None;
+        }
         let found = SEPARATORS.into_iter().filter_map(|separator| Header::find(&text, separator, fixed));
         let Some(header) = found.min_by_key(|header| header.above) else {
             problems.push(at(&path, 1, no_header(&text, fixed)));

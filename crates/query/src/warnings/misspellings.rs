@@ -101,9 +101,9 @@ impl Catalog {
                 Label::Depot => count(&depot.name, &depot.name, &mut None),
                 Label::OfDepot(column) => count(&depot.labels[column], &depot.name, &mut None),
                 Label::Sensor => sensors.for_each(|(sensor, _)| count(&sensor.name, &sensor.name, &mut None)),
-                Label::OfSensor(column) => {
-                    sensors.for_each(|(it, &set)| count(&self.label_sets[set][column], &it.name, &mut by_set[set]))
-                }
+                Label::OfSensor(column) => sensors
+                    .map(|(it, &set)| (it, set as usize))
+                    .for_each(|(it, set)| count(&self.label_sets[set][column], &it.name, &mut by_set[set])),
             }
         }
         usages

@@ -82,7 +82,7 @@ impl Catalog {
         let [condition] = &self.conditions_of_rule(text)[..] else { return Vec::new() };
         let (mut warnings, mut residues) = (self.warn_of(condition, &[]), Residues::new(self, condition));
         let always = |depot| residues.at(depot).all(|(_, predicate)| predicate.is_constant(true));
-        if warnings.is_empty() && self.depots.iter().all(always) {
+        if warnings.is_empty() && self.depots.iter().map(|depot| &**depot).all(always) {
             warnings.push("it holds whatever a sensor reads; check its limits, and AND against OR".to_owned().into());
         }
         warnings

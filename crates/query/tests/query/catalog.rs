@@ -1,7 +1,8 @@
 //! Groups, bounds, twins, and changes to queries and to the fleet.
 
 use tiertrack_query::{
-    AlarmText, Catalog, Fleet, FleetDiff, MAX_GROUPS, MAX_LOCAL_GROUPS, Queries, QueryText, Scale, Within,
+    AlarmText, Catalog, Fleet, FleetDiff, FleetPatch, MAX_FLEET_DEPOTS, MAX_GROUPS, MAX_LOCAL_GROUPS, Queries,
+    QueryText, Scale, Within,
 };
 
 use crate::{DEPOTS, SENSORS, exact, fleet};
@@ -192,18 +193,24 @@ fn too_many_groups_are_refused_however_they_come() {
 
 #[test]
 fn any_fleet_can_be_grouped_by_depot_and_up_to_a_higher_limit_by_sensor() {
-    let depots = Vec::from_iter((0..=MAX_LOCAL_GROUPS).map(|no| DEPOTS[0].replacen("d1", &format!("d{no}"), 1)));
-    let sensors = Vec::from_iter((0..=MAX_LOCAL_GROUPS).map(|no| format!("s{no} d{no} door dairy")));
+    let depots = Vec::from_iter((0..MAX_FLEET_DEPOTS).map(|no| DEPOTS[0].replacen("d1", &format!("d{no}"), 1)));
+    let sensors = Vec::from_iter(
+        (0..=MAX_LOCAL_GROUPS).map(|no| format!("s{no} d{} k{} dairy", no % MAX_FLEET_DEPOTS, no / MAX_FLEET_DEPOTS)),
+    );
     let mut catalog = Catalog::found(&fleet(&depots, &sensors), &Queries::new()).unwrap();
     let mut groups = |rest: &str| {
         let text = QueryText { every: Some("1h".into()), ..exact(&format!("SELECT count(*) FROM readings {rest}")) };
         catalog.put_query("q", &text, 0).map(|id| catalog.queries[&id].groups.len())
     };
-    assert_eq!(groups("GROUP BY depot"), Ok(MAX_LOCAL_GROUPS + 1));
+    assert_eq!(groups("GROUP BY depot"), Ok(MAX_FLEET_DEPOTS));
     assert_eq!(groups("WHERE sensor <> 's0' GROUP BY sensor"), Ok(MAX_LOCAL_GROUPS));
     for rest in ["GROUP BY sensor", "GROUP BY depot, kind"] {
         assert!(groups(rest).unwrap_err().to_string().contains("(200000 by `sensor`"));
     }
+    let one_more = fleet(&["another h1 north"], &[]);
+    let patch =
+        FleetPatch { depots: one_more.depots, depot_labels: Some(one_more.depot_labels), ..FleetPatch::default() };
+    assert!(catalog.apply_patch(patch, 0).unwrap_err().to_string().contains("up to 100000 depots"));
 }
 
 #[test]

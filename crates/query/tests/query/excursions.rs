@@ -29,7 +29,7 @@ fn catalog() -> Catalog {
 fn backfill(log: &dyn Log, monitors: &[Monitor], floor: Floor, time: Time, aim: u64) -> Vec<ExcursionEvent> {
     let (sensors, mut monitors) = (vec![Sensor::default(); SENSORS_EACH], monitors.to_vec());
     monitors.iter_mut().for_each(|monitor| monitor.terms.born = 1);
-    let layout = Arc::new(Layout { version: 1, sensors, monitors, ..Layout::default() });
+    let layout = Arc::new(Layout { version: 1, sensors: sensors.into(), monitors, ..Layout::default() });
     let present = Evaluator::at(log, layout.looked_back_to(0), floor, time).unwrap();
     look_back::finish(&mut LookBack::new(log, &present, &layout, 0).unwrap(), log, (&present, &layout), aim).1
 }

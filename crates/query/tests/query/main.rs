@@ -8,6 +8,7 @@ mod excursions;
 mod folder;
 mod late;
 mod look_back;
+mod patches;
 mod purity;
 mod random;
 mod refusals;

@@ -150,6 +150,7 @@ impl EncodeQueue {
         };
         let is_bulky = |draft: &Draft| match &draft.message {
             RootToHub::Grants { grants, .. } => grants.len() > FEW_GRANTS,
+            RootToHub::History(_, blocks) => blocks.len() > 1,
             message => matches!(message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Revise(_)),
         };
         if self.helpers == 0 || !link.unsent.iter().any(is_bulky) {

@@ -373,6 +373,7 @@ impl Sessions {
                 }
             }
         }
+        due.extend(self.signer.take_turn(now.mono, state, self.links.iter().map(|(&conn, it)| (conn, it.supply))));
         // A change that touches none of a hub's depots brings it no revision.
         let blocks = state.history().whole().len();
         if std::mem::replace(&mut self.blocks, blocks) != blocks {
@@ -683,7 +684,7 @@ impl Sessions {
         let must_wait =
             |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));
         let ready = link.waiting.iter().position(must_wait).unwrap_or(link.waiting.len());
-        let history = self.signer.news(state, &mut link.supply).into_iter().map(Draft::from);
+        let history = self.signer.news(state, conn, &mut link.supply).into_iter().map(Draft::from);
         let messages = Vec::from_iter(history.chain(link.waiting.drain(..ready)));
         for draft in &messages {
             if let RootToHub::Sync(sync) = &draft.message {

@@ -3,7 +3,7 @@
 //! Each becomes an entry of the catalog's history, which restored roots make again. None of them voids a report:
 //! [`super::revisions`] takes each to the hubs that it touches. A depot that is away picks it up with its next welcome.
 
-use tiertrack_query::{Catalog, Coverage, DepotId, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
+use tiertrack_query::{Catalog, Coverage, DepotId, Fleet, FleetDiff, HubId, LONGEST_FOR, Problems, Time};
 
 use crate::{Acknowledgement, Change, Outcome, State};
 use tiertrack_protocol::Role;
@@ -87,11 +87,13 @@ impl State {
             Change::DeleteRule { name } => Act::DeleteRule { name },
             Change::ApplyFleet(fleet) => {
                 let (before, fleet) = (self.catalog.clone(), self.catalog.tidy(*fleet).map_err(Outcome::Refused)?);
-                let mut diff = self.catalog.apply_verbatim(&fleet, time).map_err(Outcome::Refused)?;
-                self.fix_moved_at(&mut diff, time);
-                self.catalog.pin_ended_rules(&before);
-                self.catalog.enter_branch(self.restore_id, before.version);
-                return Ok((Act::Fleet(self.catalog.edit_of(fleet, &diff).into()), Some(diff)));
+                let diff = self.catalog.apply_verbatim(&fleet, time).map_err(Outcome::Refused)?;
+                return Ok(self.fleet_applied(&before, fleet, diff, time));
+            }
+            Change::PatchFleet(patch) => {
+                let before = self.catalog.clone();
+                let (rows, diff) = self.catalog.apply_patch(*patch, time).map_err(Outcome::Refused)?;
+                return Ok(self.fleet_applied(&before, rows, diff, time));
             }
             Change::CreateToken { name, token } => {
                 if self.access.tokens().contains_key(&name) {
@@ -115,6 +117,19 @@ impl State {
             _ => unreachable!("it changes no config, and is made apart"),
         };
         Ok((act, None))
+    }
+
+    fn fleet_applied(
+        &mut self,
+        before: &Catalog,
+        rows: Fleet,
+        mut diff: FleetDiff,
+        time: Time,
+    ) -> (Act, Option<FleetDiff>) {
+        self.fix_moved_at(&mut diff, time);
+        self.catalog.pin_ended_rules(before);
+        self.catalog.enter_branch(self.restore_id, before.version);
+        (Act::Fleet(self.catalog.edit_of(rows, &diff).into()), Some(diff))
     }
 
     /// Lets what is added next leave out the sensors that can have no more readings.

@@ -1,5 +1,7 @@
 //! The first entry of the catalog's history: from a fleet folder, from a migrated state, or from the roots that there were before.
 
+use std::sync::Arc;
+
 use tiertrack_protocol::history::{Act, Beginning, Entry};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::{Role, Token, TokenHash, Tuning};
@@ -8,11 +10,35 @@ use tiertrack_query::{Catalog, HubId, Time};
 use super::State;
 use super::gathering::Gathering;
 use super::history::HistoryRecord;
-use crate::Change;
+use crate::{Change, Command};
 
 const FOUNDER: &str = "admin";
+/// A heartbeat between roots waits behind no more than this.
+const PART_BYTES: usize = 1 << 20;
+
+impl Command {
+    /// Cuts a [`Command::Found`] of any size into commands that each fit an entry. They do nothing until the last, and a first one starts afresh.
+    pub fn founding_parts(&self) -> Vec<Command> {
+        let whole = postcard::to_stdvec(self).expect("a command can be serialised");
+        let last = whole.len().div_ceil(PART_BYTES) - 1;
+        let parts = whole.chunks(PART_BYTES).map(Arc::from).enumerate();
+        parts.map(|(number, bytes)| Command::FoundingPart { number, is_last: number == last, bytes }).collect()
+    }
+}
 
 impl State {
+    pub(super) fn take_founding_part(&mut self, number: usize, is_last: bool, bytes: Arc<[u8]>) {
+        self.founding_parts.truncate(number);
+        if self.is_founded() || number != self.founding_parts.len() {
+            return;
+        }
+        self.founding_parts.push(bytes);
+        let whole = is_last.then(|| postcard::from_bytes(&std::mem::take(&mut self.founding_parts).concat()));
+        if let Some(Ok(Command::Found { catalog, tuning, admin, time })) = whole {
+            self.found(*catalog, tuning, admin, time);
+        }
+    }
+
     pub(super) fn found(&mut self, mut catalog: Catalog, tuning: Tuning, admin: TokenHash, time: Time) {
         if self.is_founded() {
             return;
@@ -89,5 +115,36 @@ impl State {
             let change = Change::CreateToken { name: format!("founded-{time}"), token: founder.token.clone() };
             self.change_at_once("founding".to_owned(), time, change);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor};
+
+    use super::*;
+
+    fn parts(sensors: usize) -> Vec<Command> {
+        let sensor = |no| FleetSensor { name: format!("{no:x<150}"), depot: "d".into(), labels: Vec::new() };
+        let fleet = Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: Vec::new() }],
+            sensors: (0..sensors).map(sensor).collect(),
+            ..Fleet::default()
+        };
+        let catalog = Catalog::found(&fleet, &Default::default()).unwrap().into();
+        Command::Found { catalog, tuning: Tuning::default(), admin: [0; 32], time: 1 }.founding_parts()
+    }
+
+    #[test]
+    fn a_founding_in_parts_outlasts_a_snapshot_and_a_leader_that_gave_up_half_way() {
+        let mut state = State::default();
+        for part in parts(30_000).into_iter().take(4).chain(parts(20_000)) {
+            assert!(!state.is_founded());
+            state = State::restore(&state.snapshot()).unwrap();
+            state.apply(part);
+        }
+        parts(30_000).into_iter().for_each(|part| drop(state.apply(part)));
+        assert_eq!((state.catalog.sensor_count(), state.founding_parts.len()), (20_000, 0));
     }
 }

@@ -24,6 +24,7 @@ mod arrears;
 pub(super) mod assembly;
 pub(super) mod backlog;
 mod budget;
+pub(super) mod catalog_copy;
 pub(super) mod catch_up;
 pub(super) mod clock;
 pub(super) mod cohort;
@@ -151,6 +152,9 @@ pub struct State {
     history: Shared<HistoryRecord>,
     #[serde(default)]
     gathering: Gathering,
+    /// As many as have come, until the last.
+    #[serde(default)]
+    founding_parts: Vec<std::sync::Arc<[u8]>>,
     #[serde(default)]
     pub(super) clock: ClockRecord,
 
@@ -202,6 +206,7 @@ impl State {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Found { catalog, tuning, admin, time } => self.found(*catalog, tuning, admin, time),
+            Command::FoundingPart { number, is_last, bytes } => self.take_founding_part(number, is_last, bytes),
             _ if !self.is_founded() => self.applied.outcome = Outcome::NotFound,
             Command::Admin { who, time, change } => self.applied.outcome = self.administer(who, time, change),
             Command::Registry(change) => self.applied.outcome = self.change_registry(change),
@@ -254,6 +259,7 @@ impl State {
             catch_up: self.catch_up.clone(),
             history: self.history.clone(),
             gathering: self.gathering.clone(),
+            founding_parts: self.founding_parts.clone(),
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),

@@ -91,12 +91,13 @@ impl State {
                 continue;
             }
             return Err(Problems(vec![format!(
-                "depot `{}` could not take this: its {} sensors under all the queries and rules would come to {:.1} MiB, and a \
-                 depot can take {} MiB and 256 kinds of window; narrow a WHERE, give a percentile a wider `within`, delete \
-                 some queries or rules, or split the depot",
+                "depot `{}` could not take this: its {} sensors under all the queries and rules would come to {:.1} MiB and {} \
+                 million terms, and a depot can take {} MiB, 16 million terms and 256 kinds of window; narrow a WHERE, give a \
+                 percentile a wider `within`, delete some queries or rules, or split the depot",
                 self.catalog.depots[depot as usize].name,
                 layout.sensors.len(),
                 bytes as f64 / f64::from(1 << 20),
+                layout.measures.iter().map(|it| it.sensors.len()).sum::<usize>().div_ceil(1_000_000),
                 MOST_LAYOUT_BYTES >> 20,
             )]));
         }
@@ -221,8 +222,8 @@ mod tests {
     #[test]
     fn a_query_or_a_fleet_that_a_depot_could_not_take_is_refused() {
         let percentile = put("SELECT percentile_disc(value, 0.95) FROM latest WHERE value BETWEEN -50 AND 50", None);
-        assert!(founded(1000).rehearse(percentile.clone()).is_ok());
-        let mut state = founded(7000);
+        assert!(founded(20_000).rehearse(percentile.clone()).is_ok());
+        let mut state = founded(40_000);
         assert!(state.duplicate().rehearse(percentile.clone()).unwrap_err().0[0].contains("depot `d` could not take"));
         // An earlier release may have let it in.
         state.apply(percentile);

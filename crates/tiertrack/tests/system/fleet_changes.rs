@@ -89,6 +89,38 @@ fn edits_of_the_rules_and_queries_files_are_named_and_made_when_asked_for() {
 }
 
 #[test]
+fn an_exported_folder_can_be_edited_again_and_again_but_undoes_nobody_elses_change() {
+    let network = Network::start();
+    let (export, sensors) = (|| network.cli("r1", &["fleet", "export", "copy"]), network.path("copy/sensors.csv"));
+    let apply_copy = |more: &[&str]| network.cli("r1", &[&["fleet", "apply", "copy", "--yes"], more].concat());
+    let edit = |old, new| fs::write(&sensors, fs::read_to_string(&sensors).unwrap().replace(old, new)).unwrap();
+    let assert_undoes = |options: &[&str], what: &str| {
+        let output = apply_copy(options);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(&format!("so nothing was changed: {what};")), "{said}");
+    };
+    succeeded(export());
+    assert!(succeeded(apply_copy(&["--queries", "--rules"])).starts_with("nothing to change"));
+    for (old, new) in [("t1,d1,temperature", "t1,d1,door"), ("t1,d1,door", "t1,d1,temperature")] {
+        edit(old, new);
+        assert!(succeeded(apply_copy(&[])).starts_with("~ relabel sensors: t1\n"));
+    }
+
+    succeeded(apply(&network, DEPOTS, &format!("{SENSORS}t4,d3,door\n"), &["--yes"]));
+    network.api("r1").delete("/api/v1/queries/total").unwrap();
+    edit("t1,d1,temperature", "t1,d1,door");
+    assert_undoes(&[], "sensor t4 (version 3)");
+    edit("t1,d1,door", "t1,d1,door\nt4,d3,door");
+    assert!(succeeded(apply_copy(&[])).ends_with("applied as version 5\n"));
+    assert_undoes(&["--queries"], "query total (version 4)");
+    let stale = network.api("r1").patch_if("/api/v1/fleet", br#"{"retired_sensors": ["t4"]}"#.into(), "3");
+    assert!(matches!(stale, Err(Error::Refused { status: 412, .. })), "{stale:?}");
+
+    assert!(succeeded(export()).contains("queries.toml.bak"));
+    assert!(succeeded(apply_copy(&["--queries"])).starts_with("nothing to change"));
+}
+
+#[test]
 fn retiring_a_lost_depot_and_its_hub_releases_the_windows_that_waited() {
     let mut network = Network::start();
     network.log("d1", "t1", 1.0);

@@ -256,14 +256,16 @@ impl Run<'_> {
         figures["query"] = self.time_edit(self.roots.call(Method::PUT, "/api/v1/queries/added").json(&query)).await;
         self.take_snapshot().await;
 
-        let mut fleet = self.args.shape.fleet();
+        let fleet = self.args.shape.fleet();
         let unit = fleet.sensor_labels.iter().position(|label| label == "unit").context("no label `unit`")?;
         let apart = fleet.sensors.len() / EDITED_SENSORS;
-        for label in fleet.sensors.iter_mut().step_by(apart).map(|sensor| &mut sensor.labels[unit]) {
+        let mut sensors = Vec::from_iter(fleet.sensors.into_iter().step_by(apart));
+        for label in sensors.iter_mut().map(|sensor| &mut sensor.labels[unit]) {
             *label = if label == "dock" { "reefer" } else { "dock" }.into();
         }
         self.is_edited = true;
-        figures["sensors"] = self.time_edit(self.roots.call(Method::PUT, "/api/v1/fleet").json(&fleet)).await;
+        let patch = json!({"sensor_labels": fleet.sensor_labels, "sensors": sensors});
+        figures["sensors"] = self.time_edit(self.roots.call(Method::PATCH, "/api/v1/fleet").json(&patch)).await;
         Ok(())
     }
 

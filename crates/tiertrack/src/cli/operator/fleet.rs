@@ -1,21 +1,29 @@
 //! `tiertrack fleet`.
 
+mod export;
+
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value, to_value};
-use tiertrack_query::{FleetDiff, QueryText, RuleText, WrittenFleet, load_queries_and_rules};
+use tiertrack_query::{Difference, FleetDiff, QueryText, RuleText, Version, WrittenFleet, load_queries_and_rules};
+use tiertrack_root::{CatalogCopy, Item};
 
+use self::export::Exported;
 use super::text::{confirmed, up_to};
 use super::{ClientArgs, escape};
 use crate::client::{Client, Error};
+use crate::daemon::root::api::fleet::MOST_FLEET_BYTES;
 
 /// Names listed for each kind of change. The rest are counted.
 const NAMES_SHOWN: usize = 20;
+/// How often a folder is compared again because someone else's change came first.
+const ATTEMPTS: usize = 5;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -44,59 +52,105 @@ pub enum Command {
         #[command(flatten)]
         client: ClientArgs,
     },
+    /// Write the running fleet, queries, rules and mappings as a fleet folder. A file that this changes is kept as NAME.bak.
+    Export {
+        dir: PathBuf,
+        #[command(flatten)]
+        client: ClientArgs,
+    },
 }
 
-pub fn run(Command::Apply { dir, yes, dry_run, queries, rules, client }: Command) -> anyhow::Result<()> {
-    let written = WrittenFleet::read(&dir)?;
+pub fn run(command: Command) -> anyhow::Result<()> {
+    let (dir, yes, dry_run, queries, rules, client) = match command {
+        Command::Export { dir, client } => return export::run(&dir, &fetch(&client.connect()?, None)?),
+        Command::Apply { dir, yes, dry_run, queries, rules, client } => (dir, yes, dry_run, queries, rules, client),
+    };
+    let (written, exported) = (WrittenFleet::read(&dir)?, Exported::read(&dir)?);
     let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;
     ensure!(!rules || rules_in_file.is_some(), "{} has no rules.toml", dir.display());
-    let (fleet, client) = (to_value(&written.fleet)?, client.connect()?);
+    let client = client.connect()?;
     let (mut queries_then, _) = Edits::running::<QueryText>(&client, "queries")?;
     let (mut rules_then, running_warnings) = Edits::running::<RuleText>(&client, "rules")?;
     let files = [
         Edits::between("queries", &mut queries_then, Some(queries_in_file), queries)?,
         Edits::between("rules", &mut rules_then, rules_in_file, rules)?,
     ];
-    let planned: FleetDiff = match client.post("/api/v1/fleet/diff", &fleet) {
-        Ok(planned) => from_value(planned)?,
-        // Only the files have lines to name.
-        Err(refusal @ Error::Refused { status: 400, .. }) => {
-            return Err(written.review(&queries_then, &rules_then).map_or_else(Into::into, |_| refusal.into()));
-        }
-        Err(error) => return Err(error.into()),
-    };
-    let has_edits = files.iter().any(Edits::will_be_made);
-    let warnings = match planned.is_empty() && !has_edits {
-        true => running_warnings,
-        false => written.review(&queries_then, &rules_then).unwrap_or_default(),
-    };
+    let (running, has_edits) = (fetch(&client, exported.as_ref())?, files.iter().any(Edits::will_be_made));
+    let difference = written.compare(&running.catalog, (&queries_then, &rules_then), has_edits)?;
+    let (planned, mut exported) = (difference.diff.clone(), exported.filter(|it| it.is_of(&running)));
+    let edited = files[0].wanted().map(Item::Query).chain(files[1].wanted().map(Item::Rule));
+    exported.as_ref().map_or(Ok(()), |it| it.check(&dir, &running, Item::all_in(&planned).chain(edited)))?;
+    let is_idle = planned.is_empty() && !has_edits;
+    let warnings = if is_idle { &running_warnings } else { &difference.warnings };
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
 
     print!("{}", describe(&planned));
     files.iter().for_each(|edits| print!("{}", edits.describe()));
-    if planned.is_empty() && !has_edits {
+    if is_idle {
         let what = if files.iter().all(Edits::is_empty) { "nothing to change" } else { "nothing was applied" };
         println!("{what}; the fleet is at version {}", planned.version);
-        return Ok(());
     }
     if dry_run {
         return Ok(());
     }
-    ensure!(yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
+    ensure!(is_idle || yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
+    let mut version = running.catalog.version;
     if !planned.is_empty() {
-        let made: FleetDiff = from_value(client.put("/api/v1/fleet", &fleet)?)?;
-        if made != (FleetDiff { version: made.version, moved_at: made.moved_at, ..planned }) {
-            print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(&made));
-        }
-        if !made.depots_retired.is_empty() {
-            println!("windows that lack a retired depot's data name it under `lacks` in the answers");
-        }
-        if let Some(time) = made.moved_at {
-            println!("moved_at is {time} ({}); later readings count at the new depots", crate::utc::rfc3339(time));
-        }
-        println!("applied as version {}", made.version);
+        let made = send(&client, &dir, exported.as_ref(), running, difference)?;
+        report(&made, planned);
+        version = made.version;
     }
-    files.iter().filter(|edits| edits.will_be_made()).try_for_each(|edits| edits.make(&client))
+    exported.iter_mut().for_each(|it| it.note_current(&dir, "fleet", version));
+    for edits in files.iter().filter(|edits| edits.will_be_made() || edits.is_empty()) {
+        if edits.will_be_made() {
+            edits.make(&client)?;
+            version += edits.wanted().count() as Version;
+        }
+        exported.iter_mut().for_each(|it| it.note_current(&dir, edits.kind, version));
+    }
+    Ok(())
+}
+
+fn fetch(client: &Client, exported: Option<&Exported>) -> anyhow::Result<CatalogCopy> {
+    let (since, mut bytes) = (exported.map(|it| format!("?since={}", it.oldest())).unwrap_or_default(), Vec::new());
+    client.stream(&format!("/api/v1/fleet/copy{since}"))?.read_to_end(&mut bytes)?;
+    CatalogCopy::from_bytes(&bytes).context("cannot read the running fleet; use the same release as the roots")
+}
+
+fn send(
+    client: &Client,
+    dir: &Path,
+    exported: Option<&Exported>,
+    mut running: CatalogCopy,
+    mut difference: Difference,
+) -> anyhow::Result<FleetDiff> {
+    for attempt in 1.. {
+        let (body, most) = (serde_json::to_vec(&difference.patch)?, MOST_FLEET_BYTES >> 20);
+        ensure!(
+            body.len() <= MOST_FLEET_BYTES,
+            "the difference is over {most} MiB, so nothing was changed; apply it in steps"
+        );
+        match client.patch_if("/api/v1/fleet", body, &running.catalog.fleet_version.to_string()) {
+            Err(Error::Refused { status: 412, .. }) if attempt < ATTEMPTS => running = fetch(client, exported)?,
+            outcome => return Ok(from_value(outcome?)?),
+        }
+        difference = WrittenFleet::read(dir)?.compare(&running.catalog, (&BTreeMap::new(), &BTreeMap::new()), false)?;
+        exported.map_or(Ok(()), |it| it.check(dir, &running, Item::all_in(&difference.diff)))?;
+    }
+    unreachable!("the last attempt returns")
+}
+
+fn report(made: &FleetDiff, planned: FleetDiff) {
+    if *made != (FleetDiff { version: made.version, moved_at: made.moved_at, ..planned }) {
+        print!("someone else changed the fleet meanwhile, so the change was:\n{}", describe(made));
+    }
+    if !made.depots_retired.is_empty() {
+        println!("windows that lack a retired depot's data name it under `lacks` in the answers");
+    }
+    if let Some(time) = made.moved_at {
+        println!("moved_at is {time} ({}); later readings count at the new depots", crate::utc::rfc3339(time));
+    }
+    println!("applied as version {}", made.version);
 }
 
 /// How `queries.toml` or `rules.toml` differs from what is running.
@@ -147,6 +201,11 @@ impl Edits {
 
     fn will_be_made(&self) -> bool {
         self.is_wanted && !self.is_empty()
+    }
+
+    /// The names of those that will be made.
+    fn wanted(&self) -> impl Iterator<Item = String> {
+        self.texts.keys().chain(&self.deleted).filter(|_| self.is_wanted).cloned()
     }
 
     fn describe(&self) -> String {

@@ -1,7 +1,8 @@
 //! The hub's requests to the archive, carried out on a thread of their own so that no store can delay a report.
 
+mod fleet;
+
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,15 +11,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tiertrack_archive::{Archive, Compactor, Error, FleetChange, Location, Stored, Upload, Wanted};
+use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
-use tiertrack_protocol::history::{Act, History};
 use tiertrack_protocol::inquiry::Stretches;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
-use tiertrack_query::{Catalog, Version};
 use tiertrack_records::fetch::Answer;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
+use self::fleet::FleetArchiver;
 use crate::node;
 
 /// A hub stores about one object a minute, so it merges about once an hour.
@@ -52,6 +52,7 @@ struct Worker {
     unmerged: Cell<usize>,
     merge_is_due: Notify,
     fetches: Semaphore,
+    fleet: FleetArchiver,
     bytes: Counter,
     failures: Counter,
     damaged: Gauge,
@@ -76,6 +77,7 @@ impl Archiver {
             unmerged,
             merge_is_due,
             fetches: Semaphore::new(MOST_FETCHES),
+            fleet: FleetArchiver::default(),
             bytes,
             failures,
             damaged,
@@ -116,15 +118,12 @@ impl Worker {
             ArchiveRequest::Moves(moves, history, fleet) => {
                 let stored = async {
                     let had_moves = self.checked().await?.store_moves(&moves).await?;
-                    let changes =
-                        tokio::task::spawn_blocking(move || fleet_changes(&history, fleet)).await.ok().flatten();
-                    let changes =
-                        changes.ok_or_else(|| Error::Location("this hub lacks the fleet's history".into()))?;
-                    self.checked().await?.store_fleet(changes).await?;
+                    self.fleet.store(self.checked().await?, history, fleet).await?;
                     self.checked().await.map(|_| had_moves && moves.start.is_none())
                 };
                 let stored = stored.await.inspect_err(|error| self.note_failure(error, "store sensors' moves"));
-                ArchiveReply::Moves { lacks_homes: stored.ok() }
+                self.outbox.send(ArchiveReply::Moves { lacks_homes: stored.ok() }).ok();
+                return self.fleet.forget_when_idle().await;
             }
             ArchiveRequest::History { id, sensor, stretches } => {
                 let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches)).await.ok();
@@ -229,20 +228,4 @@ impl Worker {
             tracing::error!(%error, times, "the archive failed to {what}");
         }
     }
-}
-
-/// `None` if the history does not reach that version of the fleet.
-fn fleet_changes(history: &History, fleet: Version) -> Option<Vec<FleetChange>> {
-    let (mut catalog, mut changes) = (Catalog::default(), Vec::new());
-    for entry in history.entries() {
-        let (entry, before) = (entry?, catalog.clone());
-        entry.apply_to(&mut catalog).ok()?;
-        let added_at = match &entry.act {
-            Act::Begin(beginning) => &beginning.fleets,
-            Act::Fleet(_) => &BTreeMap::new(),
-            _ => continue,
-        };
-        changes.push(FleetChange::between(&before, &catalog, entry.time, added_at));
-    }
-    (!changes.is_empty() && catalog.fleet_version >= fleet).then_some(changes)
 }

@@ -16,7 +16,8 @@ use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tiertrack_group::{Leader, Question, Unavailable};
+use tiertrack_group::{Leader, Question};
+use tiertrack_protocol::history::Revocations;
 use tiertrack_protocol::{Traffic, Tuning};
 use tiertrack_query::Time;
 use tiertrack_root::Timekeeper;
@@ -25,7 +26,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Root;
-use super::handle::LeaderRequest;
+use super::handle::{LeaderRequest, blocking};
 use crate::clock;
 use crate::http::hash_token;
 
@@ -64,6 +65,7 @@ impl SharedStatus {
 }
 
 /// What to found the network with, if it falls to this root.
+#[derive(Clone)]
 pub(super) struct Founding {
     pub fleet: PathBuf,
     pub token_file: PathBuf,
@@ -71,15 +73,20 @@ pub(super) struct Founding {
 }
 
 impl Founding {
-    fn command(&self, time: Time) -> anyhow::Result<Command> {
+    /// It takes seconds for a large fleet.
+    fn commands(&self, revoked: &Revocations, time: impl FnOnce() -> Time) -> anyhow::Result<Vec<Command>> {
         let path = self.token_file.display();
         let token = std::fs::read_to_string(&self.token_file).with_context(|| format!("cannot read {path}"))?;
         ensure!(token.trim().len() >= SHORTEST_TOKEN, "the token in {path} needs {SHORTEST_TOKEN} characters or more");
-        let folder = tiertrack_query::Founding::read(&self.fleet)?;
-        folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
-        let catalog = Box::new(folder.catalog);
+        let admin = hash_token(token.trim());
+        ensure!(!revoked.tokens.contains(&admin), "the token in --token-file has been revoked; put a new one there");
+        let catalog = {
+            let folder = tiertrack_query::Founding::read(&self.fleet)?;
+            folder.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+            Box::new(folder.catalog)
+        };
         tiertrack_root::State::check_founding(&catalog)?;
-        Ok(Command::Found { catalog, tuning: self.tuning, admin: hash_token(token.trim()), time })
+        Ok(Command::Found { catalog, tuning: self.tuning, admin, time: time() }.founding_parts())
     }
 }
 
@@ -99,15 +106,15 @@ impl Leadership {
         loop {
             let leader = self.follow().await;
             if !self.root.read(|state| state.is_founded()).await {
-                let founding = self.founding.as_ref().context("the network is new: give --fleet and --token-file")?;
-                let command = founding.command(self.root.now().wall.to_time()).context("cannot found the network")?;
-                if let Command::Found { admin, .. } = &command {
-                    let is_revoked = self.root.history.revocations().await.tokens.contains(admin);
-                    ensure!(!is_revoked, "the token in --token-file has been revoked; put a new one there");
+                let founding = self.founding.clone().context("the network is new: give --fleet and --token-file")?;
+                let (revoked, root) = (self.root.history.revocations().await, self.root.clone());
+                let parts = blocking(move || founding.commands(&revoked, || root.now().wall.to_time())).await;
+                for part in parts.context("cannot found the network")? {
+                    // Whether it worked shows on the next turn.
+                    if !matches!(timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[part])).await, Ok(Ok(_))) {
+                        break;
+                    }
                 }
-                // Whether it worked otherwise shows on the next turn.
-                let outcome = timeout(COMMIT_PATIENCE, self.root.group.propose(&leader, &[command])).await;
-                ensure!(!matches!(outcome, Ok(Err(Unavailable::TooLarge))), "the fleet is too large to replicate");
                 continue;
             }
             tracing::info!(term = leader.term, "leading");

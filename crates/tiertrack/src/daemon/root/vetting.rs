@@ -90,7 +90,9 @@ impl Root {
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,
-            Change::PutQuery { .. } | Change::PutRule { .. } | Change::ApplyFleet(_) => LONGEST_CHANGE,
+            Change::PutQuery { .. } | Change::PutRule { .. } | Change::ApplyFleet(_) | Change::PatchFleet(_) => {
+                LONGEST_CHANGE
+            }
         };
         let _turn = self.turns.change.lock().await;
         for _ in 0..ATTEMPTS {

@@ -8,7 +8,7 @@ mod auth;
 pub(crate) mod catalog;
 pub(crate) mod clock;
 pub(crate) mod excursions;
-mod fleet;
+pub(crate) mod fleet;
 mod inquiries;
 mod migration;
 pub(crate) mod nodes;

@@ -49,6 +49,15 @@ impl<S: Sync> FromRequestParts<S> for Precondition {
 }
 
 impl Precondition {
+    /// The fleet's revision is its version.
+    fn check_fleet(&self, version: &str) -> Result<(), ApiError> {
+        if self.one_of.as_ref().is_none_or(|tags| tags.iter().any(|tag| tag == "*" || tag == version)) {
+            return Ok(());
+        }
+        let why = format!("the fleet has been changed since you read it, and is now at version {version}");
+        Err(ApiError::new(StatusCode::PRECONDITION_FAILED, format!("{why}; nothing was changed")))
+    }
+
     /// Refuses with 412, unless it holds or `change` would leave things as they are, as when a request is sent again.
     pub fn check(&self, catalog: &Catalog, change: &Change) -> Result<(), ApiError> {
         let of_query = |name| catalog.query(name).map(|(_, query)| revision(&query.text()));
@@ -58,6 +67,7 @@ impl Precondition {
             Change::DeleteQuery { name } => ("query", name, of_query(name), None),
             Change::PutRule { name, text } => ("rule", name, of_rule(name), Some(revision(text))),
             Change::DeleteRule { name } => ("rule", name, of_rule(name), None),
+            Change::PatchFleet(_) => return self.check_fleet(&catalog.fleet_version.to_string()),
             _ => return Ok(()),
         };
         let is_among =
