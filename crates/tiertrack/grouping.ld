@@ -11,5 +11,6 @@ SECTIONS {
         *(.text.*tiertrack?daemon?hub* .text.*tiertrack..daemon..hub* .text.*tiertrack_hub*)
         *(.text.*reqwest* .text.*toml* .text.*rcgen* .text.*indicatif* .text.*clap_complete*)
         *(.text.*object_store* .text.*quick_xml* .text.*chrono* .text.*tiertrack_archive* .text.*operator?archive*)
+        *(.text.*parquet* .text.*snap?compress* .text.*snap?decompress* .text.*tiertrack_ask*)
     }
 } INSERT AFTER .text;

@@ -65,16 +65,36 @@ pub type FleetHistory = BTreeMap<String, Vec<Description>>;
 impl Row {
     /// Which of its sensor's descriptions it was logged under. If an older release archived it, that is the one of the migration.
     pub fn described_by(&self, all: &[Description]) -> Option<usize> {
-        let fits =
-            |&place: &usize| all[place].depot == self.depot && self.number.is_none_or(|it| it == all[place].number);
-        let first = (0..all.len()).find(fits)?;
-        let was_in_force = |&place: &usize| match self.fleet.zip(self.logged_at) {
-            Some((fleet, logged_at)) => {
-                all[place].version <= fleet && all[place].founded <= logged_at.max(all[first].founded)
+        described_by(all, &self.depot, self.number, self.fleet.zip(self.logged_at))
+    }
+}
+
+/// The same for any reading. `logged` has the version of the fleet that it was logged under, and its log time.
+pub(crate) fn described_by(
+    all: &[Description],
+    depot: &str,
+    number: Option<SensorNo>,
+    logged: Option<(Version, Time)>,
+) -> Option<usize> {
+    let fits = |&place: &usize| &*all[place].depot == depot && number.is_none_or(|it| it == all[place].number);
+    let first = (0..all.len()).find(fits)?;
+    let was_in_force = |&place: &usize| match logged {
+        Some((fleet, logged_at)) => {
+            all[place].version <= fleet && all[place].founded <= logged_at.max(all[first].founded)
+        }
+        None => (all[place].version, all[place].founded) == (all[first].version, all[first].founded),
+    };
+    Some((first..all.len()).filter(fits).rfind(was_in_force).unwrap_or(first))
+}
+
+impl Description {
+    /// Whether it is in the stay of an earlier one. A relabel retires one number and adds another in the same version.
+    pub(crate) fn carries_on(&self, earlier: &Description) -> bool {
+        self.depot == earlier.depot
+            && match self.founded == earlier.founded {
+                true => self.number == earlier.number || self.version == earlier.version,
+                false => !earlier.is_retired,
             }
-            None => (all[place].version, all[place].founded) == (all[first].version, all[first].founded),
-        };
-        Some((first..all.len()).filter(fits).rfind(was_in_force).unwrap_or(first))
     }
 }
 

@@ -13,7 +13,7 @@ use tiertrack_series::Point;
 
 use crate::object::damaged;
 use crate::section::{Block, Keys, Order, Part};
-use crate::{Result, Selection, compute};
+use crate::{Archive, Result, Selection, compute};
 
 /// Blocks that are being fetched or decoded at once.
 pub(crate) const BLOCKS_AHEAD: usize = 8;
@@ -34,6 +34,30 @@ pub(crate) struct OrderSource {
     pub depot: Arc<str>,
     pub order: Arc<Order>,
     pub bytes: Option<Bytes>,
+}
+
+impl OrderSource {
+    /// Those of the `count` readings that a block has for the sensor at one place. `bytes` are the order's.
+    pub fn log_times(&self, bytes: &[u8], (keys, place): (&Keys, usize), count: usize) -> Result<Vec<Time>> {
+        let mut times = Vec::new();
+        self.order.read(&self.path, bytes, |batch| {
+            let count = batch.all_sensors().filter(|&it| it == keys.numbers[place]).count();
+            times.resize(times.len() + count, batch.logged_at);
+            Ok(())
+        })?;
+        let own = times.get(if place == 0 { keys.earlier as usize } else { 0 }..).and_then(|rest| rest.get(..count));
+        own.map(Vec::from).ok_or_else(|| damaged(&self.path, "its log order does not fit its readings"))
+    }
+}
+
+impl Archive {
+    /// A part of an object, unless its `bytes` have been fetched already.
+    pub(crate) async fn get_part(&self, path: &Path, part: &Part, bytes: &Option<Bytes>) -> Result<Bytes> {
+        match bytes {
+            Some(bytes) => Ok(bytes.clone()),
+            None => self.get_range(path, part.range()).await,
+        }
+    }
 }
 
 /// A reading, and where it counted.
@@ -111,7 +135,7 @@ impl Selection {
         for source in self.rejected.get(sensor).into_iter().flatten() {
             let OrderSource { path, depot, order, bytes } = &**source;
             let is_wanted = |number: SensorNo| order.rejected.iter().any(|it| it.number == number && it.name == sensor);
-            order.read(path, &self.fetch(path, &order.part, bytes).await?, |batch| {
+            order.read(path, &self.archive.get_part(path, &order.part, bytes).await?, |batch| {
                 for record in &batch.others {
                     if let Record::Rejected { sensor, reason, count, first, last, least, greatest } = *record
                         && is_wanted(sensor)
@@ -145,13 +169,6 @@ impl Selection {
         })
     }
 
-    async fn fetch(&self, path: &Path, part: &Part, bytes: &Option<Bytes>) -> Result<Bytes> {
-        match bytes {
-            Some(bytes) => Ok(bytes.clone()),
-            None => self.archive.get_range(path, part.range()).await,
-        }
-    }
-
     /// In order of time.
     pub(crate) async fn points(&self, source: &Arc<Source>, sensor: &str, period: Range<i64>) -> Result<Vec<Point>> {
         let runs = self.runs(source, sensor).await?;
@@ -162,7 +179,7 @@ impl Selection {
 
     /// For each place that the name has in the block, its readings as they are stored.
     async fn runs(&self, source: &Arc<Source>, sensor: &str) -> Result<Vec<(usize, Vec<Point>)>> {
-        let bytes = self.fetch(&source.path, &source.block.part, &source.bytes).await?;
+        let bytes = self.archive.get_part(&source.path, &source.block.part, &source.bytes).await?;
         let (source, sensor) = (source.clone(), sensor.to_owned());
         compute(move || {
             let mut found = Vec::<(usize, Vec<Point>)>::new();
@@ -186,23 +203,16 @@ impl Selection {
             let row = |point| Row { point, standing, logged_at, fleet, depot: depot.clone(), number: None };
             return self.points(source, sensor, period).map_ok(|it| it.into_iter().map(row).collect()).await;
         };
-        let (runs, bytes) =
-            futures_util::try_join!(self.runs(source, sensor), self.fetch(&from.path, &from.order.part, &from.bytes))?;
+        let (runs, bytes) = futures_util::try_join!(
+            self.runs(source, sensor),
+            self.archive.get_part(&from.path, &from.order.part, &from.bytes)
+        )?;
         compute(move || {
             let (order, mut rows) = (&from.order, Vec::new());
             let standing = if order.marks.is_empty() { Standing::Derived } else { Standing::AsLogged };
             for (place, points) in runs {
-                let (number, mut times) = (keys.numbers[place], Vec::new());
-                order.read(&from.path, &bytes, |batch| {
-                    let count = batch.all_sensors().filter(|&it| it == number).count();
-                    times.resize(times.len() + count, batch.logged_at);
-                    Ok(())
-                })?;
-                let times = times.get(if place == 0 { keys.earlier as usize } else { 0 }..).unwrap_or_default();
-                if times.len() < points.len() {
-                    return Err(damaged(&from.path, "its log order does not fit its readings"));
-                }
-                for (point, &time) in points.into_iter().zip(times).filter(|it| period.contains(&it.0.time)) {
+                let (number, times) = (keys.numbers[place], from.log_times(&bytes, (&keys, place), points.len())?);
+                for (point, time) in points.into_iter().zip(times).filter(|it| period.contains(&it.0.time)) {
                     let (logged_at, fleet) = (Some(time), order.fleets.at(time));
                     rows.push(Row { point, standing, logged_at, fleet, depot: depot.clone(), number: Some(number) });
                 }

@@ -31,6 +31,13 @@ pub struct Point {
     pub value: i64,
 }
 
+impl From<Point> for tiertrack_query::Sample {
+    #[inline]
+    fn from(Point { time, value }: Point) -> Self {
+        Self { time, value }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Run {
     /// Stands for the sensor. Whoever holds the block knows the names.

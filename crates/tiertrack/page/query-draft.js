@@ -13,12 +13,33 @@ import { Drafts } from "./drafts.js";
  * @property {boolean} [isUnanswered] The root gave no answer to that attempt.
  */
 
-const FIELDS = ["sql", "within", "every", "over", "for", "above", "below"];
+const FIELDS = ["sql", "within", "every", "zone", "over", "for", "above", "below"];
 /** What the root says of a query, beside its text. */
 const NOT_TEXT = ["name", "id", "revision", "since", "warnings"];
 
 /** By the query's name. That of a new one is under "". @type {Drafts<Draft>} */
 export const queryDrafts = new Drafts("query");
+
+/**
+ * A bound as it is typed: `2`, `0.5%`, or `least=0.1, total=2%`.
+ * @param {unknown} within
+ * @returns {string}
+ */
+export function withinText(within) {
+  if (typeof within !== "object" || within === null) return String(within ?? "");
+  return Object.entries(within).map((pair) => pair.join("=")).join(", ");
+}
+
+/**
+ * The reverse. What is no bound is left for the root to refuse.
+ * @param {string} typed
+ * @returns {unknown}
+ */
+function parseWithin(typed) {
+  const pairs = typed.split(",").map((pair) => pair.split("=").map((side) => side.trim()));
+  if (pairs.some((pair) => pair.length !== 2)) return typed && Number.isFinite(Number(typed)) ? Number(typed) : typed;
+  return Object.fromEntries(pairs.map(([alias, bound]) => [alias, parseWithin(bound)]));
+}
 
 /**
  * What a field shows.
@@ -27,7 +48,7 @@ export const queryDrafts = new Drafts("query");
  */
 export function shown({ base, edits }, field) {
   /** @type {Record<string, unknown>} */
-  const fields = { ...base, ...base?.alarm };
+  const fields = { ...base, ...base?.alarm, within: withinText(base?.within) };
   return edits[field] ?? String(fields[field] ?? "");
 }
 
@@ -54,7 +75,7 @@ export function toText({ base, edits }) {
   for (const field of FIELDS.filter((field) => field in edits)) {
     const typed = edits[field].trim() || undefined;
     if (field === "above" || field === "below") alarm[field] = typed === undefined ? undefined : Number(typed);
-    else text[field] = field === "within" && Number.isFinite(Number(typed)) ? Number(typed) : typed;
+    else text[field] = field === "within" && typed ? parseWithin(typed) : typed;
   }
   return { ...text, alarm: (alarm.above ?? alarm.below) === undefined ? undefined : alarm };
 }

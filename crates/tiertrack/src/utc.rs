@@ -1,11 +1,11 @@
-//! Times as text, always in UTC.
+//! Times as text, in UTC unless a zone is given.
 
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
-use tiertrack_query::Time;
+use tiertrack_query::{Time, Zone};
 
 /// The last millisecond of the year 9999.
 const LAST: Time = 253_402_300_799_999;
@@ -25,8 +25,19 @@ impl fmt::Display for Rfc3339 {
     }
 }
 
+/// Such as `2027-01-04T01:30:00.000-08:00`.
+pub fn in_zone(time: Time, zone: Zone) -> String {
+    let minutes = (zone.local(time) - time) / 60_000;
+    let offset = format!("{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60);
+    rfc3339(zone.local(time)).replace('Z', if minutes == 0 { "Z" } else { &offset })
+}
+
 /// Reads a date, a date and a time, or Unix milliseconds. A time is in UTC unless it ends with an offset.
 pub fn parse(text: &str) -> Result<Time, &'static str> {
+    parse_in(text, Zone::UTC)
+}
+
+pub fn parse_in(text: &str, zone: Zone) -> Result<Time, &'static str> {
     let written = || {
         // A zone in brackets is refused, where it would otherwise be passed over.
         let pieces =
@@ -34,7 +45,8 @@ pub fn parse(text: &str) -> Result<Time, &'static str> {
         let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
         let offset =
             Some(pieces.to_numeric_offset().unwrap_or(Offset::UTC)).filter(|it| it.seconds().abs() < 86_400)?;
-        Some(offset.to_timestamp(local).ok()?.as_millisecond())
+        let time = offset.to_timestamp(local).ok()?.as_millisecond();
+        Some(if pieces.offset().is_some() { time } else { zone.time_of(time) })
     };
     let time = text.parse().ok().or_else(written).filter(|time| (0..=LAST).contains(time));
     time.ok_or("write it as 2027-01-04, 2027-01-04T09:30:00Z or Unix milliseconds")

@@ -199,7 +199,7 @@ fn bad_settings() {
     for within in texts.into_iter().chain([-1.0, f64::NAN].map(Within::Absolute)) {
         assert_refused(QueryText { within, ..latest() }, "`within` is not a bound");
     }
-    assert_refused(QueryText { zone: Some("London".into()), ..readings() }, "no zone named");
+    assert_refused(QueryText { zone: Some("London".into()), ..readings() }, "no `zone` named");
     assert_refused(QueryText { every: Some("1mo".into()), over: Some("62d".into()), ..readings() }, "do not slide");
     let several = exact("SELECT min(value) AS least, max(value) AS most FROM latest");
     assert_refused(QueryText { within: "least=1".into(), ..several }, "each of least, most");

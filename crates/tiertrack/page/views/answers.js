@@ -1,7 +1,7 @@
 // Finding a query among hundreds, and reading one.
 
 import { byName, groupName, interval, limits, moment, plural, rate } from "../format.js";
-import { queryDrafts } from "../query-draft.js";
+import { queryDrafts, withinText } from "../query-draft.js";
 import { amended, href } from "../route.js";
 import { matcher } from "../search.js";
 import { groupKey, isCurrent, store } from "../store.js";
@@ -126,8 +126,9 @@ function Heading({ answer: { name }, text }) {
   const warnings = useFetch(`queries/${encodeURIComponent(name)}`, null, text?.revision).data?.warnings;
   const cost = store.status?.query_bytes_per_s[name];
   const facts = [
-    ["within", text?.within === 0 ? "exact" : text && `±${text.within}`],
+    ["within", text?.within === 0 ? "exact" : text && `±${withinText(text.within)}`],
     ["every", text?.every],
+    ["zone", text?.zone],
     ["over", text?.over],
     ["for", text?.for],
     ["alarm", text?.alarm && limits(text.alarm)],

@@ -15,7 +15,7 @@ const PAUSE_MS = 400;
 
 /** The field that the root's message names. */
 function blame(message) {
-  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|over|for|alarm)`/)?.[1];
+  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|zone|over|for|alarm)`/)?.[1];
   return named ?? (/cannot name a query/.test(message) ? "name" : "sql");
 }
 
@@ -114,10 +114,11 @@ export function Editor({ name: key, text = null }) {
     <${Card} title=${key ? `Edit ${key}` : "New query"} class="named">
       <form class="editor" onSubmit=${save}>
         ${field("name", "Name", "", { required: true, readonly: Boolean(key) || isBusy })}
-        ${field("sql", "SQL", "One aggregate, from latest or readings. ORDER BY it with a LIMIT to rank.", sql)}
+        ${field("sql", "SQL", "Aggregates, from latest or readings. Give several an alias each. ORDER BY one with a LIMIT to rank.", sql)}
         <div class="fields">
           ${field("within", "Within", "The error allowed: 2, 0.5%, or 0 for exact.", { required: true })}
-          ${field("every", "Every", "The window over readings, such as 1h.")}
+          ${field("every", "Every", "The window over readings, such as 1h, 1d, 1w or 1mo.")}
+          ${field("zone", "Zone", "Of windows and local hours, such as Europe/London. By default, UTC.")}
           ${field("over", "Over", "With every: one sliding row this long, such as 24h.")}
           ${field("for", "For", "Over latest: how long the WHERE must hold, such as 30m.")}
           ${field("above", "Alarm above", "Optional.", limit)}

@@ -58,9 +58,10 @@ function Windows({ answer, group, draw }) {
   const every = newest - previous || Infinity;
   const points = starts.flatMap((start, at) => {
     const row = byWindow.get(start);
-    const end = Math.max(start + 1, Math.min(start + every, store.time) - 1);
+    const next = row.window_end ?? start + every;
+    const end = Math.max(start + 1, Math.min(next, store.time) - 1);
     const level = row.no_readings ? { value: null } : { ...drawn(row), isCurrent: row.settled && !row.lacks };
-    const gap = starts[at + 1] > start + every ? [{ time: end + 1, value: null }] : [];
+    const gap = starts[at + 1] > next ? [{ time: end + 1, value: null }] : [];
     return [{ ...level, time: start }, { ...level, time: end }, ...gap];
   });
   return draw(points);
@@ -85,6 +86,7 @@ export function rangeBar(rows, marks) {
 
 export function RowTable({ answer, rows, chosen }) {
   const bar = rangeBar(rows, alarmLevels(answer));
+  const aliases = Object.keys(rows[0].values ?? {});
   const line = (row) => {
     const address = amended({ group: groupKey(row.group), sensor: null });
     return html`
@@ -94,6 +96,7 @@ export function RowTable({ answer, rows, chosen }) {
         <td class="num"><${Value} row=${row} /></td>
         <td class="dim">${interval(row)}</td>
         <td class="wide">${row.value !== null && bar(row)}</td>
+        ${aliases.map((alias) => html`<td class="num"><${Value} row=${{ ...row, ...row.values[alias] }} /></td>`)}
         <td class="num dim">${row.settled ? "" : duration(store.age(row))}</td>
         <td><${RowState} answer=${answer} row=${row} /></td>
       </tr>
@@ -101,7 +104,7 @@ export function RowTable({ answer, rows, chosen }) {
   };
   const columns = Object.keys(rows[0].group).join(" · ") || "Group";
   return html`
-    <${Table} headings=${[columns, ">Value", "Truth is", "", ">Behind", "State"]}>
+    <${Table} headings=${[columns, ">Value", "Truth is", "", ...aliases.map((alias) => `>${alias}`), ">Behind", "State"]}>
       ${rows.slice(0, MOST_ROWS_LISTED).map(line)}
     <//>
     <${More} count=${rows.length - MOST_ROWS_LISTED} noun="row" />

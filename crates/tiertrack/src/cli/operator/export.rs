@@ -11,6 +11,7 @@ use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Every, Millis, Time, Zone};
 
+use super::archive::questions;
 use super::text::spinner;
 use super::{ClientArgs, escape};
 use crate::client::Client;
@@ -41,6 +42,8 @@ pub enum Command {
         #[command(flatten)]
         client: ClientArgs,
     },
+    /// Every reading of a period, with its labels, from the archive.
+    Parquet(questions::ParquetArgs),
 }
 
 #[derive(clap::Args)]
@@ -56,6 +59,7 @@ pub struct Period {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Windows { query, period, client } => windows(&client.connect()?, &query, &period),
+        Command::Parquet(args) => questions::export_parquet(args),
         Command::Readings { sensor, period, client } => readings(&sensor, &period, &client),
     }
 }

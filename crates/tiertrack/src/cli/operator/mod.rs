@@ -55,9 +55,11 @@ pub enum Command {
     Rejections(rejections::Args),
     /// List the readings that depots keep and cannot judge yet, or accept or discard them.
     Pending(pending::Args),
-    /// Write settled windows, or a sensor's record, as CSV.
+    /// Write settled windows, or a sensor's record, as CSV. Or write every reading as Parquet.
     #[command(subcommand)]
     Export(export::Command),
+    /// Ask a question about the past, of the archive, and print the answer as CSV.
+    Ask(archive::questions::AskArgs),
     /// Print a sensor's readings from the archive, by their own times, as CSV.
     Record(archive::record::Args),
     /// Write a printable report from the archive, on a sensor, a depot or a label.
@@ -87,6 +89,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Rejections(args) => rejections::run(args),
         Command::Pending(args) => pending::run(args),
         Command::Export(command) => export::run(command),
+        Command::Ask(args) => archive::questions::ask(args),
         Command::Record(args) => archive::record::run(args),
         Command::Report(args) => archive::report::run(args),
         Command::Catalog(command) => catalog::run(command),

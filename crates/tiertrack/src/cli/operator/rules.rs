@@ -3,6 +3,7 @@
 use serde_json::{Value, json, to_value};
 use tiertrack_query::RuleText;
 
+use super::archive::questions;
 use super::text::table;
 use super::{Output, addressable, escape};
 use crate::daemon::root::api::rules::{RuleList, StandingRule};
@@ -36,9 +37,14 @@ enum Change {
     },
     /// Delete a rule. Its excursions stay listed.
     Delete { name: String },
+    /// Try a rule on the archive, and print the excursions that it would have found, as CSV.
+    Test(questions::RuleArgs),
 }
 
 pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
+    if let Some(Change::Test(args)) = change {
+        return questions::try_rule(args);
+    }
     let (client, path) = (output.client.connect()?, |name: &str| format!("/api/v1/rules/{}", escape(name)));
     let warn =
         |rule: &StandingRule| rule.warnings.iter().for_each(|it| eprintln!("warning: rule `{}`: {it}", rule.name));
@@ -54,6 +60,7 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
                 format!("Saved {name}.\n")
             })
         }
+        Some(Change::Test(_)) => unreachable!("it needs no root, and is done above"),
         Some(Change::Delete { name }) => {
             client.delete(&path(&name))?;
             output.print(json!({ "deleted": name }), |_: Value| format!("Deleted {name}.\n"))

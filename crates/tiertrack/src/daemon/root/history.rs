@@ -3,6 +3,8 @@
 //! The ledger's pages are packed and shared, so a [`ReadSnapshot`] of millions of rows is small. Only one part of it at a time
 //! is turned into rows and JSON.
 
+mod sheet;
+
 use std::io;
 
 use bytes::Bytes;
@@ -11,6 +13,7 @@ use serde::Serialize;
 use tiertrack_protocol::answers::Answer;
 use tiertrack_root::{Position, ReadSnapshot, Selection};
 
+use self::sheet::Sheet;
 use super::Root;
 use super::feed::refusal;
 use super::memory::Evicted;
@@ -26,17 +29,21 @@ struct Progress {
     position: Position,
     /// The query whose list of rows is open.
     open: Option<u32>,
+    /// If CSV is wanted instead.
+    sheet: Option<Sheet>,
 }
 
 impl Progress {
     /// The next part, and whether it is the last.
     fn write(&mut self, snapshot: &ReadSnapshot) -> (Vec<u8>, bool) {
-        let mut json = Vec::new();
-        if !std::mem::replace(&mut self.has_begun, true) {
-            begin(&mut json, &snapshot.sources());
-        }
+        let (mut json, is_first) = (Vec::new(), !std::mem::replace(&mut self.has_begun, true));
         let answers = snapshot.next_rows(&mut self.position, ROWS_A_PART);
         let is_last = answers.is_empty();
+        match &self.sheet {
+            Some(sheet) => return (sheet.write(is_first, &answers), is_last),
+            None if is_first => begin(&mut json, &snapshot.sources()),
+            None => {}
+        }
         for mut answer in answers {
             let rows = std::mem::take(&mut answer.rows);
             let mut is_first = self.open != Some(answer.id);
@@ -64,20 +71,22 @@ fn begin<T: Serialize>(json: &mut Vec<u8>, object: &T) {
 }
 
 impl Root {
-    /// The JSON of one consistent snapshot.
+    /// The JSON or CSV of one consistent snapshot.
     pub(super) async fn history(
         &self,
         selection: Selection,
+        as_csv: bool,
     ) -> Result<impl Stream<Item = io::Result<Bytes>> + Send + use<>, ApiError> {
         let root = self.clone();
         let look = move || {
             let snapshot =
                 root.group.read(|state| state.0.read_for_answer(&selection, root.time(), &root.leader_clocks()))?;
             let size = snapshot.size();
-            Ok(root.feed.past.keep(snapshot, size))
+            let sheet = as_csv.then(|| Sheet::new(snapshot.catalog(), selection.queries.as_deref()));
+            Ok((root.feed.past.keep(snapshot, size), Progress { sheet, ..Progress::default() }))
         };
-        let snapshot = self.feed.past.in_turn(look).await.map_err(refusal)?;
-        let parts = stream::try_unfold(Some((self.clone(), snapshot, Progress::default())), async |reply| {
+        let (snapshot, progress) = self.feed.past.in_turn(look).await.map_err(refusal)?;
+        let parts = stream::try_unfold(Some((self.clone(), snapshot, progress)), async |reply| {
             let Some((root, snapshot, mut progress)) = reply else { return Ok(None) };
             let feed = root.feed.clone();
             let write = move || {

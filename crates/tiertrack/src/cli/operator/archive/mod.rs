@@ -1,5 +1,6 @@
 //! The commands that read the archive. They need no running node, though they can say more when given a root.
 
+pub mod questions;
 pub mod record;
 pub mod report;
 mod verify;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::HeaderMap;
-use axum::http::header::{CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
@@ -35,6 +35,8 @@ pub(super) struct Wanted {
     from: Option<i64>,
     /// Show no window that starts later than this.
     to: Option<i64>,
+    /// `csv` gives a snapshot's rows as CSV, as `Accept: text/csv` does.
+    format: Option<String>,
 }
 
 impl FromRequestParts<Root> for Wanted {
@@ -50,6 +52,8 @@ impl FromRequestParts<Root> for Wanted {
                 "query" => drop(wanted.query.insert(value)),
                 "from" => wanted.from = Some(time()?),
                 "to" => wanted.to = Some(time()?),
+                "format" if ["csv", "json"].contains(&&*value) => wanted.format = Some(value),
+                "format" => return Err(ApiError::bad_request("`format` must be csv or json")),
                 _ => {}
             }
         }
@@ -77,11 +81,19 @@ impl Wanted {
 
 /// One consistent snapshot of the answers.
 #[utoipa::path(get, path = "/api/v1/answers", operation_id = "get_answers", params(Wanted),
-    responses((status = 200, body = Answers), (status = "default", body = Refusal)))]
-pub(super) async fn snapshot(State(root): State<Root>, viewer: Viewer, wanted: Wanted) -> Result<Response, ApiError> {
-    let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")];
-    if wanted.from.is_some() || wanted.to.is_some() {
-        return Ok((headers, Body::from_stream(root.history(wanted.selection()).await?)).into_response());
+    responses((status = 200, content((Answers = "application/json"), (String = "text/csv"))), (status = "default", body = Refusal)))]
+pub(super) async fn snapshot(
+    State(root): State<Root>,
+    viewer: Viewer,
+    wanted: Wanted,
+    request: HeaderMap,
+) -> Result<Response, ApiError> {
+    let accepts_csv = request.get(ACCEPT).is_some_and(|types| types.as_bytes().starts_with(b"text/csv"));
+    let as_csv = wanted.format.as_ref().map_or(accepts_csv, |format| format == "csv");
+    let content_type = if as_csv { "text/csv; charset=utf-8" } else { "application/json" };
+    let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")];
+    if as_csv || wanted.from.is_some() || wanted.to.is_some() {
+        return Ok((headers, Body::from_stream(root.history(wanted.selection(), as_csv).await?)).into_response());
     }
     let frame = wanted.first_frame(&root, &viewer).await?;
     Ok((headers, leased(root.feed.json(&frame, &wanted.query).await?)?).into_response())

@@ -1,0 +1,176 @@
+//! `tiertrack ask`, `rules test` and `export parquet`: the commands that read a whole fleet's past.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Error, ensure};
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use tiertrack_archive::{Archive, Findings, Scanner};
+use tiertrack_ask::{Excursion, Exported, Question};
+use tiertrack_query::{Every, Field, RuleText, Time, Zone};
+
+use super::{ArchiveArgs, block_on, stretch};
+use crate::cli::operator::text::some_of;
+use crate::daemon::depot::parse::Thousandths;
+use crate::utc::{self, rfc3339};
+
+#[derive(clap::Args)]
+struct Past {
+    #[command(flatten)]
+    archive: ArchiveArgs,
+    /// The earliest time of a reading: 2027-01-04, 2027-01-04T09:30:00.000Z, or Unix milliseconds.
+    #[arg(long, value_name = "TIME")]
+    from: String,
+    /// The latest. One at which a day or a window begins is left out, so --from 2027-01-01 --to 2027-02-01 is just January.
+    #[arg(long, value_name = "TIME")]
+    to: String,
+}
+
+#[derive(clap::Args)]
+pub struct AskArgs {
+    /// A query over `readings`. It needs no bound, and may have any ORDER BY and LIMIT.
+    sql: String,
+    #[command(flatten)]
+    past: Past,
+    /// Give rows for each window of this length, such as 1h, 1d, 1w or 1mo.
+    #[arg(long, value_name = "LENGTH")]
+    every: Option<String>,
+    /// The time zone of windows, of local hours, and of a --from or --to that has no offset.
+    #[arg(long, default_value = "UTC", value_parser = Zone::named)]
+    zone: Zone,
+}
+
+#[derive(clap::Args)]
+pub struct RuleArgs {
+    /// A condition, written like a query's WHERE.
+    #[arg(long, value_name = "CONDITION")]
+    when: String,
+    /// How long it must hold, from 5s to 1d.
+    #[arg(long = "for", value_name = "LENGTH")]
+    held_for: String,
+    #[command(flatten)]
+    past: Past,
+}
+
+#[derive(clap::Args)]
+pub struct ParquetArgs {
+    /// It gets a folder for each day in UTC. What an earlier export wrote for those days is replaced.
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    #[command(flatten)]
+    past: Past,
+}
+
+pub fn ask(AskArgs { sql, past, every, zone }: AskArgs) -> anyhow::Result<()> {
+    let every = every.map(|text| Every::parse(&text, zone)).transpose().map_err(Error::msg)?;
+    let question = Question { sql: &sql, period: past.period(zone, every)?, every, zone };
+    let answer = past.read(async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
+    let mut csv = csv::Writer::from_writer(io::stdout().lock());
+    csv.write_record(every.map(|_| "window").into_iter().chain(answer.headings()))?;
+    for (window, fields) in answer.rows() {
+        let fields = fields.into_iter().map(|field| match field {
+            Field::Null => String::new(),
+            Field::Number(number) => number.to_string(),
+            Field::Text(text) => text.into(),
+        });
+        csv.write_record(window.map(|start| utc::in_zone(start, zone)).into_iter().chain(fields))?;
+    }
+    csv.flush()?;
+    remark_on(&answer.findings, &question.period);
+    Ok(())
+}
+
+pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<()> {
+    let rule: RuleText = serde_json::from_value(serde_json::json!({ "when": when, "for": held_for }))?;
+    let period = past.period(Zone::UTC, None)?;
+    let (found, findings) =
+        past.read(async |scanner, progress| tiertrack_ask::try_rule(scanner, &rule, period.clone(), progress).await)?;
+    let mut csv = csv::Writer::from_writer(io::stdout().lock());
+    csv.write_record(["sensor", "depot", "start", "end", "min", "max"])?;
+    for Excursion { sensor, depot, run } in &found {
+        let [min, max] = [run.extremes.min, run.extremes.max].map(|value| Thousandths(value).to_string());
+        csv.write_record([
+            &**sensor,
+            depot,
+            &rfc3339(run.start),
+            &run.end.map(rfc3339).unwrap_or_default(),
+            &min,
+            &max,
+        ])?;
+    }
+    csv.flush()?;
+    remark_on(&findings, &period);
+    Ok(())
+}
+
+pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Result<()> {
+    let period = past.period(Zone::UTC, None)?;
+    let Exported { days, findings } = past.read(async |scanner, progress| {
+        tiertrack_ask::export_parquet(scanner, &folder, period.clone(), progress).await
+    })?;
+    eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
+    remark_on(&findings, &period);
+    Ok(())
+}
+
+impl Past {
+    fn period(&self, zone: Zone, every: Option<Every>) -> anyhow::Result<Range<Time>> {
+        let read = |option, text: &str| {
+            utc::parse_in(text, zone).map_err(|fix| Error::msg(format!("{option} is {text:?}; {fix}")))
+        };
+        let (from, to) = (read("--from", &self.from)?, read("--to", &self.to)?);
+        let days = Every::parse("1d", zone).map_err(Error::msg)?;
+        let begins_another = every.into_iter().chain([days]).any(|every| every.start_of(to) == to);
+        let period = from..to + Time::from(!begins_another);
+        ensure!(!period.is_empty(), "--to must be later than --from; for one day, give the next as --to");
+        Ok(period)
+    }
+
+    /// Shows progress on standard error, if that is a terminal.
+    fn read<T>(&self, work: impl AsyncFnOnce(&Scanner, &dyn Fn(f64)) -> tiertrack_ask::Result<T>) -> anyhow::Result<T> {
+        let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
+        bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
+        bar.tick();
+        block_on(async {
+            let scanner = Archive::open(&self.archive.archive)?.scanner().await?;
+            Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
+        })
+    }
+}
+
+/// Says what the result may lack.
+fn remark_on(Findings { readings, depots, is_migrated, undescribed }: &Findings, period: &Range<Time>) {
+    let (mut stretches, mut tails) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (depot, shortfall) in depots {
+        let lost = shortfall.lost.iter().map(|times| (times, "was lost before it could be archived"));
+        let (tail, holes): (Vec<_>, Vec<_>) = shortfall.missing.iter().partition(|times| times.1 == period.end - 1);
+        let holes = holes.into_iter().map(|times| (times, "was not found. Run `tiertrack archive verify`"));
+        lost.chain(holes).for_each(|it| stretches.entry(it).or_default().push(depot));
+        // Depots that are merely a minute or two behind are named together.
+        for (after, to) in tail {
+            let (times, names) = tails.entry(after / 600_000).or_insert(((after, to), Vec::new()));
+            times.0 = after.min(times.0);
+            names.push(depot);
+        }
+    }
+    stretches.extend(tails.into_values().map(|(times, names)| ((times, "is not archived yet, or is missing"), names)));
+    for ((times, fate), names) in stretches {
+        eprintln!("What {} logged {} {fate}.", some_of(&names), stretch(times));
+    }
+    if *readings == 0 {
+        eprintln!("The archive has no readings of that period from any sensor that could count.");
+    }
+    if *is_migrated {
+        eprintln!(
+            "Readings that a release before 0.4 archived have the labels that their sensors had at the migration."
+        );
+    }
+    if !undescribed.is_empty() {
+        eprintln!(
+            "The archive has no labels for {}, so they are taken to be empty.",
+            some_of(&Vec::from_iter(undescribed))
+        );
+    }
+}
