@@ -46,7 +46,7 @@ use self::fetch::Fetching;
 pub use self::fetch::{LookedUp, Rebuild, WalkId};
 use self::history::KeptHistory;
 use self::inquiries::PendingInquiry;
-pub use self::neighbours::{to_watch, watchers_of};
+pub use self::neighbours::{hubs_in_order, to_watch, watchers_of};
 use self::relay::Relay;
 pub use self::uplink::Minute;
 use self::uplink::Uplink;

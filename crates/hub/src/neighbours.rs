@@ -1,6 +1,20 @@
-//! Which hubs watch which. Hubs are numbered in the fleet's order.
+//! Which hubs watch which, and which a depot falls back on. Hubs are numbered in the fleet's order.
 
 use std::collections::BTreeSet;
+
+/// A hub's depots are dealt among so many fallbacks that each gets no more than about this many.
+const GUESTS_OF_A_FALLBACK: usize = 128;
+
+/// Every hub, in the order in which a depot should try them. `siblings` is how many depots have its home.
+///
+/// A small hub's depots all have one order, since they move most cheaply together. The hub after their home is always one of
+/// their two standbys, because it watches that and so has their copy.
+pub fn hubs_in_order(depot: &str, home: usize, siblings: usize, count: usize) -> impl Iterator<Item = usize> + use<> {
+    let fallbacks = siblings.div_ceil(GUESTS_OF_A_FALLBACK).min(count - 1).max(1);
+    let first = 1 + (xxhash_rust::xxh3::xxh3_64(depot.as_bytes()) % fallbacks as u64) as usize;
+    let steps = [0, first].into_iter().chain((1..count).filter(move |&step| step != first));
+    steps.take(count).map(move |step| (home + step) % count)
+}
 
 /// The hubs that this one of `count` should watch: the one before it, whose depots stand by here, and one far
 /// from it in the list, in case neighbours fail together.
@@ -10,4 +24,28 @@ pub fn to_watch(hub: usize, count: usize) -> impl Iterator<Item = usize> {
 
 pub fn watchers_of(hub: usize, count: usize) -> impl Iterator<Item = usize> {
     (0..count).filter(move |&other| to_watch(other, count).any(|watched| watched == hub))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_hubs_depots_spread_over_many_fallbacks_and_each_stands_by_at_a_watcher() {
+        let mut guests = [0; 100];
+        for depot in 0..3000 {
+            let order = Vec::from_iter(hubs_in_order(&format!("d{depot}"), 90, 3000, 100));
+            assert!(order[0] == 90 && order.len() == 100 && BTreeSet::from_iter(&order).len() == 100);
+            assert!(watchers_of(90, 100).any(|watcher| order[1..3].contains(&watcher)));
+            guests[order[1]] += 1;
+        }
+        assert!(guests.into_iter().max() < Some(160), "{guests:?}");
+    }
+
+    #[test]
+    fn a_small_hubs_depots_go_round_the_ring_together() {
+        for depot in ["d1", "d2", "d3"] {
+            assert!(hubs_in_order(depot, 2, 128, 4).eq([2, 3, 0, 1]) && hubs_in_order(depot, 0, 3000, 1).eq([0]));
+        }
+    }
 }

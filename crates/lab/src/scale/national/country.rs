@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tiertrack::daemon::hub::{Driver, Storage};
 use tiertrack::node::block_on;
 use tiertrack::workload::sensors::Traces;
-use tiertrack_hub::watchers_of;
+use tiertrack_hub::{hubs_in_order, watchers_of};
 use tiertrack_protocol::Route;
 use tiertrack_query::Fleet;
 use tiertrack_store::Limits;
@@ -72,8 +72,8 @@ impl Country {
             threads: HashMap::new(),
         };
 
-        let ring = |home| routes[home..].iter().chain(&routes[..home]).take(MOST_HUBS).cloned().collect();
-        let rings: Vec<Arc<[Route]>> = (0..routes.len()).map(ring).collect();
+        let mut at_home = HashMap::<_, usize>::new();
+        fleet.depots.iter().for_each(|depot| *at_home.entry(&depot.hub).or_default() += 1);
         let mut shares = Vec::from_iter((0..threads).map(|_| Vec::new()));
         let traces = Traces::new(fleet, args.shape.seed, args.national.profile).depots;
         for (number, (depot, trace)) in fleet.depots.iter().zip(traces).enumerate() {
@@ -81,7 +81,9 @@ impl Country {
             let ledger = country.ledgers[number].clone();
             let gateway = Gateway::new(trace, tally.add_depot(&depot.name), ledger, country.totals.clone());
             let endpoint = Endpoint::new(network.clone(), Node::Depot(number), &depot.name, rng.fork());
-            let site = DepotSite::new(number, rings[home].clone(), network.clone(), endpoint, gateway);
+            let order = hubs_in_order(&depot.name, home, at_home[&depot.hub], routes.len());
+            let hubs = order.take(MOST_HUBS).map(|hub| routes[hub].clone()).collect();
+            let site = DepotSite::new(number, hubs, network.clone(), endpoint, gateway);
             shares[number % threads].push(site);
             country.homes.push(home);
         }

@@ -1,5 +1,6 @@
 //! Where each node of a network listens, and the command line that follows from it.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -130,6 +131,8 @@ impl Plan {
     pub fn nodes(&self, program: &Path, folder: &Folder, state: &Folder) -> Vec<Node> {
         let with_role = |role| self.sites.iter().filter(|site| site.role == role).collect::<Vec<_>>();
         let (roots, hubs) = (with_role(Role::Root), with_role(Role::Hub));
+        let mut at_home = HashMap::<_, usize>::new();
+        self.sites.iter().for_each(|site| *at_home.entry(&site.home).or_default() += 1);
         let node = |site: &Site| {
             let (data, tls) = (state.data(site), folder.tls(site));
             let mut command = vec![program.display().to_string(), site.role.to_string()];
@@ -172,10 +175,9 @@ impl Plan {
                     }
                 }
                 Role::Depot => {
-                    // The same order for all depots of one home, so that they move together.
                     let home = hubs.iter().position(|hub| Some(&hub.name) == site.home.as_ref()).unwrap_or(0);
-                    let ring = hubs[home..].iter().chain(&hubs[..home]);
-                    ring.take(MAX_HUBS).for_each(|hub| option("--hub", &hub.remote(1)));
+                    let order = tiertrack_hub::hubs_in_order(&site.name, home, at_home[&site.home], hubs.len());
+                    order.take(MAX_HUBS).for_each(|hub| option("--hub", &hubs[hub].remote(1)));
                 }
             }
             if site.role == Role::Hub && self.archive.is_none() {

@@ -66,7 +66,7 @@ fn cannot_sign(error: crate::pki::Error) -> ApiError {
     ApiError::unavailable(format!("this root has no issuer ({error}); give it one with `tiertrack cert renew`"))
 }
 
-/// The hubs that a depot may dial and whose addresses are known: its home, and then those after it in the fleet's order.
+/// The hubs that a depot may dial and whose addresses are known: its home, and then its fallbacks.
 pub(super) fn hubs_for(state: &State, depot: DepotId) -> Result<Vec<Route>, ApiError> {
     let (hubs, home) = (&state.catalog().hubs, state.catalog().depots[depot as usize].home as usize);
     let route = |id: usize| {
@@ -78,7 +78,10 @@ pub(super) fn hubs_for(state: &State, depot: DepotId) -> Result<Vec<Route>, ApiE
         let name = &hubs[home].name;
         ApiError::unavailable(format!("the address of {name} is not known yet; start it, or give one in hubs.csv"))
     })?;
-    Ok((home..hubs.len()).chain(0..home).filter_map(route).take(MOST_HUBS).collect())
+    let depots = &state.catalog().depots;
+    let siblings = depots.iter().filter(|it| it.home as usize == home && it.retired_at.is_none()).count();
+    let order = tiertrack_hub::hubs_in_order(&depots[depot as usize].name, home, siblings, hubs.len());
+    Ok(order.filter_map(route).take(MOST_HUBS).collect())
 }
 
 impl Root {
