@@ -63,6 +63,9 @@ pub struct HubCopies {
     ever_taken: HashMap<(usize, u64), Ranges>,
     /// The same for each hub.
     taken_by: HashMap<(usize, u64), BTreeMap<usize, Ranges>>,
+    /// When a link last had trouble, and when a hub was last down or unwatched.
+    troubled_at: Option<Instant>,
+    unwatched_at: Option<Instant>,
     /// Records that were checked to have been copied, that were excused, and that were read back.
     counts: [u64; 3],
 }
@@ -215,12 +218,20 @@ impl World {
         let is_well =
             self.now.saturating_sub(CAUGHT_UP_WITHIN) > disks_well_at.max(self.faulted_at).unwrap_or(0).max(0);
         let Weather { latency, loss_percent, .. } = self.plan.weather;
-        // A round trip and two lost packets take 1.5 s. If the depot moves meanwhile, its new hub asks it again and then takes as long.
-        let leeway =
-            if latency <= WIRED && loss_percent == 0 { 0 } else { 2 * (1500 + 2 * self.plan.tuning.beat.as_millis()) };
         let is_up = |hub: usize| self.net.host(Node::Hub(hub)) == Host::Up && self.oracle.roster.hubs[hub];
         let is_watched = |hub: usize| is_up(hub) && self.relays.iter().any(|relay| relay.watched.contains(&hub));
-        let has_watchers = loss_percent == 0 && self.net.troubles.is_empty() && (0..self.relays.len()).all(is_watched);
+        let (is_clear, are_watched) = (self.net.troubles.is_empty(), (0..self.relays.len()).all(is_watched));
+        let HubCopies { troubled_at, unwatched_at, .. } = &mut self.hub_copies;
+        let [is_clear, are_watched] = [(troubled_at, is_clear), (unwatched_at, are_watched)].map(|(at, is_well)| {
+            *at = if is_well { *at } else { Some(self.now) };
+            at.is_none_or(|at| self.now - at > CAUGHT_UP_WITHIN)
+        });
+        let has_watchers = loss_percent == 0 && is_clear && are_watched;
+        // A round trip and two lost packets take 1.5 s, and a hub waits 5 s at most. If the depot moves meanwhile, its new hub takes as long again.
+        let leeway = match is_clear {
+            true if latency <= WIRED && loss_percent == 0 => 0,
+            _ => 2 * (if is_clear { 1500 } else { 5000 } + 2 * self.plan.tuning.beat.as_millis()),
+        };
         for source in answers.sources.iter().filter(|_| self.judges_copies()).collect::<Vec<_>>() {
             let (depot, copied_to): (usize, _) = (source.depot[1..].parse()?, source.copied_to);
             let reported = self.hub_copies.depots.entry(depot).or_default();
@@ -275,6 +286,9 @@ impl World {
         if uncopied.is_empty() {
             return Ok(());
         }
+        // A second machine that has had to break cannot give what only the first has. The source shows that as a hole.
+        let broke_at = self.cursor_of(depot).and_then(|it| it.broke_at).filter(|_| self.copies.contains_key(&depot));
+        let after = after.max(broke_at.unwrap_or(after));
         // The disk that the hub asked may have been another than has the name now.
         let (on_disk, has_had_others) = (self.on_disk(depot, after)?, self.has_had_other_disks(depot));
         let kept = uncopied.iter().find(|batch| on_disk.contains(batch) && !has_had_others);
