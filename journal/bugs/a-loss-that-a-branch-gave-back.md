@@ -12,3 +12,6 @@ An open cut ends at the next reading, so it must first reach past whatever those
 **Test.** `a_reading_that_a_branch_gives_back_keeps_its_log_time_and_is_not_listed_as_lost`.
 
 Seeds 100130, 100451 and 102211 were the same bug. Seed 102761 left a loss unlisted, but only in the log in memory: a cut that joined a gap took the gap away, and did not begin where the line then ended, as a cut on disk does.
+
+Seed 464 showed nothing for a loss. A clone was covered past the original's damage, and the original then took the clone's cursor for one of its own that the damage had hidden. It now shows a reset if it had
+logged other readings by that cursor's time. If it had logged none, nothing on it can tell the two apart, and only the alarm for its damaged file stands.

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
 
+use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_protocol::{Cursor, LostRange, Now};
 use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip, is_gone};
 
@@ -68,6 +69,16 @@ impl<L: Log> Depot<L> {
         });
         parts.push((from, to));
         read.or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) }).map(|()| parts)
+    }
+
+    /// Whether the line has readings from between these log times at one that `others` lack. A slow clock could date any there.
+    pub(super) fn has_logged_besides(&self, others: &[Batch], after: Time, to: Time) -> io::Result<bool> {
+        let (after, mut has_any) = (self.log.gaps().last().map_or(after, |gap| gap.to.max(after)), false);
+        self.log.batches(after, (to - CLOCKS_AGREE).max(after), &mut |_, batch| {
+            has_any = has_readings(batch) && others.binary_search_by_key(&batch.logged_at, |it| it.logged_at).is_err();
+            if has_any { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(has_any && !self.was_slow_at_cut)
     }
 
     /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.

@@ -85,6 +85,9 @@ impl<L: Log> Depot<L> {
             }
             _ => is_damaged(time),
         };
+        // Damage can hide whether this disk made the cursor. It did not, if it was logging something else by then.
+        let is_same_disk =
+            is_same_disk && (damage.is_empty() || !self.has_logged_besides(&batches, base.time.max(shared), time)?);
         let mut records = self.losses_after(now, time)?;
         records.extend((!is_same_disk).then_some(Record::Reset { at: time, noticed_at: self.clock.at(now) }));
         self.rebase(Switch { shared, base: Some(base), fetched: batches, sealed: time, records }, cursor)?;

@@ -373,3 +373,20 @@ fn a_cut_that_joins_a_gap_lists_both_as_lost() {
     let lost = source(&mut world).lost;
     assert_eq!(logged.map(|time| lost.iter().any(|it| (it.0..=it.1).contains(&time))), [false, true, true]);
 }
+
+/// The cut reaches back to a reading that the image has too, so it might have taken the image's cursor as well.
+#[test]
+fn a_damaged_disk_shows_a_reset_if_an_image_was_covered_past_its_damage() {
+    let (mut world, start) = unjudged();
+    let swap = Action::Swap { depot: 1 };
+    let shared = send(&mut world, start + 1).unwrap();
+    play(&mut world, &[(CUT, 0), (BACKUP, 0)]);
+    let destroyed = send(&mut world, start + 2).unwrap();
+    world.stop(DEPOT, Host::Off);
+    world.sites[1].disk().damage_at_end(shared - 1, destroyed).unwrap();
+    play(&mut world, &[(START, 2000)]);
+    send(&mut world, start + 3);
+    play(&mut world, &[(swap, 0), (MEND, 0), (START, 30_000), (swap, 0), (START, 30_000)]);
+    let shown = source(&mut world);
+    assert!(shown.readings == 2 && shown.reset_at.is_some(), "{shown:?}");
+}
