@@ -71,3 +71,21 @@ Listing is later than it was. A third of the time is left to intake on purpose, 
 A depot that starts with no saved totals at its cursor rebuilds its evaluator before it reports: its open windows, and each `for`. That has bounded memory now, but is not sliced. Totals are saved as soon as a
 look back that trailed is confirmed, so that a restart seldom repeats it. The simulator's logs are too short to need slices, so one seed in three has a world with a slow `Pace`. The lab's checker does not
 know of `looking_back`, since no benchmark's log is long enough to show it.
+
+## Why `ListedLate` was met in a fifth of all seeds
+
+It excuses a run that is covered and not yet listed while its depot looks back, and 422 of CI's 2,000 seeds needed it. The known issue is only about depots that take over 2 s to read a rule's `for`.
+
+| Change | Seeds that need it |
+|---|---|
+| None | 225 of 1,000 |
+| The simulator's slow depots also wait up to 2 s before they report. They had that switched off | 72 of 800 |
+| With the three fixes below | 1 of 400 |
+
+The excuse had hidden three faults of the product:
+
+- While older log was being fetched, the search did not begin at all, though the last `for` was on the disk. A rebuilt depot fetches two days.
+- A second rule was not searched for until the look back for the first had ended.
+- A sensor of which nothing had been read yet passed for decided.
+
+For the first two the preview now searches by itself, only until it can tell which runs are excursions. Restarting the look back for each new rule would have been less code, but a stream of edits would then starve it.

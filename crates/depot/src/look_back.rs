@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_query::{Gap, Log, LookBack, Millis, STRETCH};
+use tiertrack_query::{Gap, Log, LookBack, Millis, Preview, STRETCH};
 
 use super::Depot;
 use super::numbering::Numbering;
@@ -47,6 +47,9 @@ pub(super) struct LookingBack {
     due_at: Option<Mono>,
     /// The past that it must read is being fetched, and reports go on meanwhile.
     awaits_fetch: bool,
+    /// When the session's preview began to search by itself, and whether reports still wait for that.
+    preview_began_at: Mono,
+    is_preview_awaited: bool,
 }
 
 struct Job {
@@ -64,7 +67,14 @@ struct Job {
 
 impl LookingBack {
     pub fn new(pace: Pace) -> LookingBack {
-        LookingBack { pace, job: None, due_at: Some(Mono::ZERO), awaits_fetch: false }
+        LookingBack {
+            pace,
+            job: None,
+            due_at: Some(Mono::ZERO),
+            awaits_fetch: false,
+            preview_began_at: Mono::ZERO,
+            is_preview_awaited: false,
+        }
     }
 
     pub fn abandon(&mut self) {
@@ -77,8 +87,8 @@ impl LookingBack {
 
     pub fn holds_report(&self, session: &Session) -> bool {
         let is_young = self.job.as_ref().map_or(0, |job| job.slices) < self.pace.before_report;
-        let is_awaited = self.pace.before_report > 0 && self.job.as_ref().is_some_and(|job| job.is_awaited);
-        self.due_at(session).is_some() && (is_young || is_awaited) && !self.awaits_fetch
+        let is_awaited = self.is_preview_awaited || self.job.as_ref().is_some_and(|job| job.is_awaited);
+        self.due_at(session).is_some() && (is_young && !self.awaits_fetch || is_awaited && self.pace.before_report > 0)
     }
 
     /// `None` if there is nothing to do until the session has moved on.
@@ -111,18 +121,31 @@ impl<L: Log> Depot<L> {
         let owed_at = self.session.as_ref().filter(|it| it.look_back_for.is_some()).map(|it| it.cursor);
         let gap = owed_at.and_then(|cursor| self.gap_that_rules_read(cursor));
         self.looking_back.awaits_fetch = gap.is_some_and(|gap| self.fetch_gap(gap));
-        if self.looking_back.awaits_fetch {
-            (self.looking_back.job, self.looking_back.due_at) = (None, Some(mono + 10 * self.looking_back.pace.rest));
-            return Ok(());
-        }
         let (state, Some(session)) = (&mut self.looking_back, &mut self.session) else { return Ok(()) };
         // One that has barely begun makes way for one that takes in any newer rules too.
         let is_kept = |job: &Job| job.slices > state.pace.before_report && job.serves(session, &self.log);
-        state.job.take_if(|job| !session.has_looked_back && !is_kept(job));
-        session.has_looked_back = true;
+        state.job.take_if(|job| state.awaits_fetch || !session.has_looked_back && !is_kept(job));
+        if !std::mem::replace(&mut session.has_looked_back, true) {
+            state.preview_began_at = mono;
+        }
         let Some(first) = session.look_back_for else { return Ok(()) };
-        if mono < *state.due_at.get_or_insert(mono + state.pace.rest) {
+        // A rule's excursions must not wait for a fetch of older log, or for an earlier rule.
+        let layout = &session.numbering.layout;
+        let lacks_a_rule = |job: &Job| layout.monitors.iter().any(|it| it.terms.born > *job.look_back.versions().end());
+        let must_search = state.awaits_fetch || state.job.as_ref().is_some_and(lacks_a_rule);
+        let new = || Preview::new(&session.evaluator, layout, first - 1);
+        let preview = must_search.then(|| session.preview.get_or_insert_with(new)).filter(|it| !it.has_decided());
+        state.is_preview_awaited = preview.is_some() && mono + state.pace.rest < state.preview_began_at + DECISION_WAIT;
+        if state.awaits_fetch && preview.is_none() {
+            state.due_at = Some(mono + 10 * state.pace.rest);
             return Ok(());
+        }
+        let due_at = state.due_at.unwrap_or(Mono::NEVER).min(mono + state.pace.rest);
+        if mono < *state.due_at.insert(due_at) {
+            return Ok(());
+        } else if let Some(preview) = preview {
+            state.due_at = None;
+            return preview.search(&self.log, state.pace.slice);
         }
         let (numbering, cursor) = (session.numbering.clone(), session.cursor);
         let (log, began_at) = (&self.log, state.job.as_ref().map_or(mono, |job| job.began_at));

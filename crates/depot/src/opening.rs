@@ -181,12 +181,12 @@ impl<L: Log> Depot<L> {
         if cursor.is_at_break() {
             return Evaluator::at(&MemoryLog::new(), layout, floor, cursor.time);
         }
-        if let Some(evaluator) = self.snapshots.rewind(&self.log, &layout, cursor)? {
-            return Ok(evaluator);
-        }
-        match self.gap_that_rules_read(cursor).filter(|_| !layout.monitors.is_empty()) {
+        let rewound = self.snapshots.rewind(&self.log, &layout, cursor)?;
+        // Totals say nothing of the runs of a rule that came after them.
+        let needs_past = rewound.as_ref().map_or(!layout.monitors.is_empty(), Evaluator::has_met_gap);
+        match self.gap_that_rules_read(cursor).filter(|_| needs_past) {
             Some(gap) => Err(gone(gap.to)),
-            None => Evaluator::at(&self.log, layout, floor, cursor.time),
+            None => rewound.map_or_else(|| Evaluator::at(&self.log, layout, floor, cursor.time), Ok),
         }
     }
 }

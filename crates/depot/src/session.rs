@@ -287,14 +287,13 @@ impl Session {
         let is_due = |event: &ExcursionEvent| {
             // A period can confirm a run with no new reading, and so even after its sensor has been retired. The root cuts a run there.
             let fleet = facts.fleet_at(event.at).map_or(layout.fleet, |it| it.min(layout.fleet));
-            let (owner, last) = self.evaluator.owner_of(layout, event);
-            let is_over = layout.is_over(owner, fleet, event.at)
-                && (last < Some(event.at) || matches!(event.stage, Stage::Cut(_)));
+            let is_over = layout.is_over(self.evaluator.owner_of(layout, event), fleet, event.at)
+                && (matches!(event.stage, Stage::Cut(_)) || !self.evaluator.is_of_a_reading(log, event));
             !is_over && is_in_time(event) && !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms))
         };
         [&mut found, &mut own].into_iter().for_each(|events| events.retain(is_due));
         if old.looking_back.is_some() {
-            found = as_repeatable(found, |event| (event.rule, self.evaluator.owner_of(layout, event).0));
+            found = as_repeatable(found, |event| (event.rule, self.evaluator.owner_of(layout, event)));
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });

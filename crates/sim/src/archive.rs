@@ -231,15 +231,12 @@ impl World {
                 !is_judged || !counted.is_empty(),
                 "the archive has a reading that does not count: {depot} {reading:?}"
             );
-            // Restored roots give the versions of the fleet other meanings.
             let fleet = piece.fleets.at(batch.logged_at);
             // The record of a change may be in a hole.
             let is_unknown = fleet.is_none()
                 && has_changed_fleet
                 && self.oracle.truths[number].breaks.iter().any(|it| batch.logged_at <= it.0);
-            let is_its = |it: &(Time, Version)| {
-                it.0 == batch.logged_at && (shelf.was_restored || Some(it.1) == fleet || is_unknown)
-            };
+            let is_its = |it: &(Time, Version)| it.0 == batch.logged_at && (Some(it.1) == fleet || is_unknown);
             ensure!(
                 !is_judged || piece.marks.is_none() || counted.iter().any(is_its),
                 "the archive has a reading under the wrong log time or fleet: {depot} {reading:?} at {} under {fleet:?}, not {counted:?}",

@@ -45,6 +45,8 @@ struct Run {
     has_stood: Option<bool>,
     /// A break came before its depot had looked back, so it stays as it was listed then, if it was.
     was_previewed: bool,
+    /// It was over before its rule began, though after the coverage of that time.
+    is_optional: bool,
 }
 
 /// One rule at one depot.

@@ -114,6 +114,19 @@ impl World {
         Ok(())
     }
 
+    /// Call when a process asks for log. It may get none, or have no room for it.
+    pub fn note_fetch(&mut self, node: Node) -> Result<()> {
+        let depot = node.depot().expect("only a depot fetches");
+        let to = self.site(node).log().gaps().last().map(|gap| gap.to);
+        if self.is_judged()
+            && to > self.oracle.truths[depot].events.unreadable_to
+            && (self.site(node).log().full || self.may_have_a_hole(node, (0, to.unwrap_or(0)), 0)?)
+        {
+            self.oracle.truths[depot].events.unreadable_to = to;
+        }
+        Ok(())
+    }
+
     /// Call when a process says that it cannot know its values at the root's cursor. A hub's own cursor may be ahead of that.
     pub fn note_giving_up(&mut self, node: Node) -> Result<()> {
         let depot = node.depot().expect("only a depot gives up");

@@ -19,6 +19,8 @@ struct Value {
 #[derive(Clone, Default)]
 pub struct Ledger {
     sent: HashMap<Key, Vec<Value>>,
+    /// The log time of each one's first record, unless that was pending.
+    first_logged_at: HashMap<Key, Option<Time>>,
     /// What the covered logs have, as readings that count and as pending ones.
     counted: HashMap<Key, i64>,
     kept: HashMap<Key, Option<Doubt>>,
@@ -35,12 +37,18 @@ impl Ledger {
         }
     }
 
-    pub fn write(&mut self, key: Key, value: i64) -> Result<()> {
+    /// A pending reading has no log time yet.
+    pub fn write(&mut self, key: Key, value: i64, logged_at: Option<Time>) -> Result<()> {
+        self.first_logged_at.entry(key).or_insert(logged_at);
         match self.sent.get_mut(&key).into_iter().flatten().find(|it| it.value == value) {
             Some(sent) => sent.written += 1,
             None => bail!("a reading was logged that was never sent: {key:?} is {value}"),
         }
         Ok(())
+    }
+
+    pub fn first_logged_at(&self, key: Key) -> Option<Time> {
+        *self.first_logged_at.get(&key)?
     }
 
     /// The values that any disk has had for it.

@@ -11,7 +11,8 @@ use super::pick;
 use super::plan::{Ending, Plan};
 use super::question::Question;
 
-const SLOW: Pace = Pace { slice: 24, passes: 1, before_report: 0, rest: Duration::from_millis(300) };
+/// Reports wait for it as they do in the product, so that it is excused for no more than it must be.
+const SLOW: Pace = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
 
 impl Plan {
     /// One seed in three has such a world, made from one of its others.

@@ -199,7 +199,8 @@ impl World {
         let is_kept = |(&root, since): (&usize, &Option<Instant>)| {
             root == leader || self.control.roots[root].is_in_touch(now) && since.is_some_and(|it| now - it > HEARSAY)
         };
-        let has_rebooted = !watch.keepers.iter().any(is_kept);
+        // The time that a root has kept is of no use with a backup from before it was set.
+        let has_rebooted = watch.is_unbounded || !watch.keepers.iter().any(is_kept);
         let is_free = watch.is_unbounded && watch.keepers.is_empty();
         ensure!(has_rebooted || now - astray_since >= LASTING, "a step was taken before it had lasted: by {step} ms");
         let size = if has_rebooted { from_recorded } else { step };

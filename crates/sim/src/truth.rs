@@ -60,6 +60,8 @@ pub struct Events {
     pub damage: Vec<Gap>,
     /// The last log time that any of its disks has dropped.
     pub trimmed_to: Option<Time>,
+    /// The same, of what it may have been unable to fetch again.
+    pub unreadable_to: Option<Time>,
     /// Of the last reading that its present disk has acknowledged.
     pub last_logged_at: Option<Time>,
     pub roots_were_restored: bool,
@@ -259,6 +261,14 @@ impl DepotTruth {
             ensure!(
                 !is_its_only_log || fleet >= self.version_at(self.covered_to),
                 "a source's fleet is wrong: it was ahead of {line:?}"
+            );
+            // "They match the receipts, except that a lost or copied disk, or a move, may make a reading count once elsewhere or later."
+            let has_moved = entry.sensors.iter().any(|it| it.id == sensor.id && it.moved_at.is_some())
+                || entry.sensors.get(sensor.id.number).is_none_or(|first| first.id != sensor.id);
+            let receipt = ledger.first_logged_at((sensor.id, reading.time));
+            ensure!(
+                receipt.is_none_or(|it| it == logged_at) || self.may_have_rebased() || has_moved,
+                "a reading counts at another log time than its receipt's: {line:?}, not {receipt:?}"
             );
             let device = entry.device(&sensor.name).expect("it has that name");
             let fact =

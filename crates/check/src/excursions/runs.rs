@@ -109,12 +109,13 @@ impl Runs {
     pub fn allow(&self, listed: &Listed, (before, after): Covered) -> bool {
         let has_ended =
             self.failed_at.iter().any(|&(logged_at, time)| Some(logged_at) <= before && time > listed.start);
+        let passes_a_failure = |end: Ms| self.failed_at.iter().any(|it| listed.start < it.1 && it.1 < end);
         let covered = || self.points.iter().filter(|it| Some(it.logged_at) <= after);
         let is_read = |time: Ms| covered().any(|it| it.time == time);
         let has_had = |value| covered().any(|it| listed.overlaps(&(it.time..=it.time)) && is_same(it.value, value));
         self.loose.iter().any(|(span, from, _)| Some(*from) <= after && listed.overlaps(span))
             && is_read(listed.start)
-            && (listed.cut || listed.end.map_or(!has_ended, is_read))
+            && (listed.cut || listed.end.map_or(!has_ended, |end| is_read(end) && !passes_a_failure(end)))
             && has_had(listed.min)
             && has_had(listed.max)
     }

@@ -122,6 +122,9 @@ struct Track {
     run: Option<Run>,
     /// The log no longer shows whether the root has an open excursion, so the next reading that fails is reported anyway.
     is_in_doubt: bool,
+    /// The search for its run came to a gap of the log too soon.
+    #[serde(skip)]
+    has_met_gap: bool,
     /// Nothing has ended or moved its run since it was made.
     #[serde(skip)]
     is_unbroken: bool,
@@ -213,6 +216,10 @@ impl ExcursionFinder {
 
     pub(super) fn with_relabels(self, relabels: &Relabels) -> ExcursionFinder {
         ExcursionFinder { relabels: relabels.clone(), ..self }
+    }
+
+    pub(super) fn has_met_gap(&self) -> bool {
+        self.tracks.iter().any(|track| track.has_met_gap)
     }
 
     pub fn time(&self) -> Time {

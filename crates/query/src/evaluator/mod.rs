@@ -146,10 +146,21 @@ impl Evaluator {
         if layout.fleet > fleet { self.finder.repeat_open(is_new) } else { Vec::new() }
     }
 
-    /// The number whose retirement ends an event's run under `layout`, and when that sensor last logged a reading under any labels.
-    pub fn owner_of(&self, layout: &Layout, event: &ExcursionEvent) -> (SensorNo, Option<Time>) {
-        let newest = self.plan.relabels.newest(event.sensor, &self.latest.last).map(|it| it.logged_at);
-        let late = last_late(self.plan.relabels.stay(&event.sensor), &self.latest.late);
+    /// Whether some run may have begun before a gap of the log, and so be listed already under an earlier start.
+    pub fn has_met_gap(&self) -> bool {
+        self.finder.has_met_gap()
+    }
+
+    /// Whether an event's sensor logged a reading just then, under any labels. Otherwise time alone has caused it.
+    pub fn is_of_a_reading(&self, log: &dyn Log, event: &ExcursionEvent) -> bool {
+        log.tip_at(event.at).is_ok_and(|tip| {
+            let newest = self.plan.relabels.newest(event.sensor, &tip.last).map(|it| it.logged_at);
+            newest.max(last_late(self.plan.relabels.stay(&event.sensor), &tip.facts.late)) == Some(event.at)
+        })
+    }
+
+    /// The number whose retirement ends an event's run under `layout`.
+    pub fn owner_of(&self, layout: &Layout, event: &ExcursionEvent) -> SensorNo {
         let later = self.plan.relabels.stay(&event.sensor).iter().skip_while(|&&no| no != event.sensor).skip(1);
         let goes_on = |no: &&SensorNo| {
             layout
@@ -157,7 +168,7 @@ impl Evaluator {
                 .iter()
                 .any(|it| it.rule == event.rule && it.sensors.contains(&event.sensor) && it.sensors.contains(no))
         };
-        (*later.take_while(goes_on).last().unwrap_or(&event.sensor), newest.max(late))
+        *later.take_while(goes_on).last().unwrap_or(&event.sensor)
     }
 
     /// Moves on to `to`, which is later than [`Evaluator::time`]. It stops short, though always later than it was and

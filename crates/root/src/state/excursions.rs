@@ -233,7 +233,12 @@ impl State {
         let is_needed = !events.is_empty() || followed.any(|no| sensors[usize::from(no)].retired.is_some());
         let relabels = if is_needed { Relabels::of(sensors) } else { Relabels::default() };
         let (report, mut ended_repeats) = (Report { depot, before, relabels: &relabels }, Vec::new());
-        events.iter().for_each(|&event| self.take_event(report, event, &mut ended_repeats));
+        // The start of a run may yet move while its depot looks back, so no other is to be taken for its repeat.
+        let looked_back = self.cursor(depot).looked_back();
+        let is_final =
+            |it: &ExcursionEvent| self.catalog.rules.get(it.rule).is_some_and(|it| it.terms.born <= looked_back);
+        let (first, previewed): (Vec<_>, Vec<_>) = events.iter().copied().partition(is_final);
+        first.into_iter().chain(previewed).for_each(|event| self.take_event(report, event, &mut ended_repeats));
         self.cut_as_of_report(report, events);
         if !ended_repeats.is_empty() || !self.excursions.repeats.is_empty() {
             self.review_repeats((depot, &relabels), ended_repeats);

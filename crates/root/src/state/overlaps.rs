@@ -67,7 +67,7 @@ impl State {
         let twins = self
             .namesakes(id)
             .flat_map(|id| self.excursions.of_same_run(id).chain(self.excursions.widened_to(id)))
-            .filter(|(other, _)| Some(&self.excursions.rule(other.rule).name) == name);
+            .filter(|(other, it)| it.start(*other) == id.start && Some(&self.excursions.rule(other.rule).name) == name);
         // Until its depot has looked back, a run may have begun sooner than it says.
         let unfinished =
             self.catalog.rules.get(id.rule).filter(|it| it.terms.born > self.cursor(id.depot).looked_back());

@@ -27,6 +27,7 @@ mod future_readings;
 mod holes;
 mod hub_disks;
 mod judges;
+mod listings;
 mod loans;
 mod looking_back;
 mod lost_disks;

@@ -115,6 +115,10 @@ impl Runs<'_> {
             ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
             let end = shown.end.filter(|_| !shown.is_cut);
             ensure!(end.is_none_or(|end| self.has_ever(end, false)), "an excursion ends wrongly: {id:?}, {shown:?}");
+            // A reading that fails, and is the newest when it comes, ends any excursion for good.
+            let in_order = self.facts.iter().filter(|it| it.1.next.is_none()).map(|it| it.1.logged.reading.time);
+            let mut inside = in_order.filter(|&time| !shown.is_cut && shown.overlaps(time, time));
+            ensure!(inside.all(|time| self.has_ever(time, true)), "two runs are listed as one: {id:?}, {shown:?}");
             let within = || readings.iter().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
             let has_had = [shown.extremes.min, shown.extremes.max].map(|value| within().any(|it| it.value == value));
             ensure!(has_had == [true; 2], "an excursion's extremes are wrong: {id:?}, {shown:?}");
@@ -234,6 +238,7 @@ mod tests {
     #[test]
     fn an_excursion_ends_at_a_reading_that_has_failed() {
         assert_eq!(judge(&[10, 20, 30, -40, 15], &[(10, 30)]).unwrap(), "an excursion ends wrongly");
+        assert_eq!(judge(&[10, 20, -30, 40, -60, 50], &[(10, 60)]).unwrap(), "two runs are listed as one");
     }
 
     #[test]

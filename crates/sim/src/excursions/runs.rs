@@ -1,12 +1,14 @@
 //! Follows one rule's runs forward through a depot's covered log. They are the true runs where the readings came in order.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use tiertrack_protocol::Cursor;
 use tiertrack_query::{Profile, Time};
 
 use super::{Ruling, Run, Scene, TOLERANCE, Trail};
 use crate::roster::{Depot, Sensor};
-use crate::truth::Fact;
+use crate::truth::{DepotTruth, Fact, Logged};
 
 impl Ruling {
     /// `None` if either answer is right: for a sensor that has had a period for only part of the run.
@@ -22,14 +24,15 @@ impl Ruling {
             |deadline| !is_long && Some(deadline) > self.since && run.ended_at.is_none_or(|at| Some(at) > self.since);
         let is_new = |deadline| Some(last.logged_at) > self.since || was_pending(deadline);
         let are_new = Vec::from_iter(self.deadlines(run, sensor).map(|(deadline, _)| is_new(deadline)));
-        match run.has_stood {
+        let verdict = match run.has_stood {
             _ if !are_new.contains(&true) => Some(false),
             _ if is_long => Some(true),
             _ if !periods.contains(&true) => Some(false),
             _ if are_new.contains(&false) => None,
             Some(true) if periods.contains(&false) => None,
             has_stood => has_stood,
-        }
+        };
+        verdict.filter(|&is_one| !(is_one && run.is_optional))
     }
 
     /// When a run will have stood for long enough, and whether that waits for an upload. A depot goes by the latest profile that it
@@ -54,6 +57,12 @@ impl Ruling {
         if verdicts.contains(&true) {
             run.has_stood = (is_sure && !verdicts.contains(&false)).then_some(true);
         }
+    }
+
+    /// Where a depot reported a sensor's retirement, if that was before the rule began. Its runs are then among those that "may also" be listed.
+    fn retired_before_it_began(&self, sensor: &Sensor, truth: &DepotTruth) -> Option<Time> {
+        let first = truth.reports().iter().find(|it| Some(it.cursor.fleet) >= sensor.retired_in)?;
+        (first.cursor.version < self.born && first.at <= self.began_at? + TOLERANCE).then_some(first.cursor.time)
     }
 
     /// Takes in what has been covered since the last call.
@@ -95,8 +104,10 @@ impl Ruling {
         let has_come =
             self.shown_since < Some(truth.covered_to) || self.began_at.map(|at| at + TOLERANCE) < truth.reached_at;
         let is_due = self.since.is_some() && made_at < truth.covered_to && has_come;
-        if cursor.version >= self.born || is_due || (scene.is_at_rest && !retired) {
-            trail.heard_at.get_or_insert(truth.covered_to);
+        let mut retired_unheard = BTreeMap::new();
+        if trail.heard_at.is_none() && (cursor.version >= self.born || is_due || (scene.is_at_rest && !retired)) {
+            trail.heard_at = Some(truth.covered_to);
+            retired_unheard = std::mem::take(&mut trail.retired);
         }
         if trail.heard_at.is_some() {
             for fact in &truth.facts[std::mem::replace(&mut trail.facts, truth.facts.len())..] {
@@ -124,6 +135,7 @@ impl Ruling {
                         rule_ended_at: None,
                         has_stood: Some(false),
                         was_previewed: false,
+                        is_optional: false,
                     };
                     trail.running.entry(sensor).or_insert(run).readings.push(logged);
                 } else if let Some(run) = trail.running.get_mut(&sensor) {
@@ -134,6 +146,10 @@ impl Ruling {
                     end(&mut trail, sensor, logged.reading.time, false);
                 }
             }
+        }
+        for (sensor, shown_at) in retired_unheard {
+            self.wait_until(trail.running.get_mut(&sensor), &sensors[sensor], shown_at, false);
+            end(&mut trail, sensor, shown_at, true);
         }
         trail.was_left_out |= made_at == Time::MAX && scene.released >> depot & 1 == 1 && self.ended.is_some();
         let is_gone = |sensor: usize| {
@@ -151,7 +167,15 @@ impl Ruling {
         for sensor in (0..sensors.len()).filter(|&sensor| is_gone(sensor)) {
             end(&mut trail, sensor, truth.covered_to, true);
             let is_retired = sensors[sensor].retired_in.is_some_and(|version| version <= cursor.fleet);
-            trail.retired.extend(is_retired.then_some((sensor, truth.covered_to)));
+            let is_news = is_retired && !trail.retired.contains_key(&sensor);
+            trail
+                .retired
+                .extend((is_news || is_retired && trail.heard_at.is_some()).then_some((sensor, truth.covered_to)));
+            if is_news && let Some(time) = self.retired_before_it_began(&sensors[sensor], truth) {
+                let is_over =
+                    |it: &Logged| self.spell_of(entry, it.reading.sensor.into()) == sensor && it.logged_at <= time;
+                trail.ended.iter_mut().for_each(|run| run.is_optional |= run.readings.iter().all(is_over));
+            }
         }
         trail.is_looking_back = (cursor.looked_back() + 1..=cursor.version).contains(&self.born);
         ensure!(!(trail.is_looking_back && scene.is_at_rest) || *retired, "it never ends looking back");

@@ -152,8 +152,9 @@ impl Ruling {
         if verdict == Some(false) {
             return Ok(());
         }
-        // A new rule looks back only as far as a log must be kept, which here is seconds.
-        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.events.trimmed_to);
+        // A new rule looks back only as far as the log can be had.
+        let is_trimmed =
+            self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.events.unreadable_to);
         // Nor need it look back for more than a day.
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
         let a_day_back = last_before.map(|it| it.reading.time - DAY);
@@ -181,7 +182,7 @@ impl Ruling {
             if twins.iter().any(|&twin| agrees(twin)) {
                 return Ok(());
             }
-            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.trimmed_to);
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.unreadable_to);
             let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
             let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
             let is_due = verdict.is_some() && !run.was_previewed && !(is_trimmed && length < self.rule.held_for);

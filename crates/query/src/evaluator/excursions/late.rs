@@ -60,6 +60,8 @@ impl Track {
                 .last()
                 .is_some_and(|it| matches!(it.stage, Stage::Found { end: RunEnd::Open, .. }));
             self.run.iter_mut().for_each(|run| run.is_confirmed |= is_open);
+            // A preview knows of no run until it has seen a reading in order.
+            self.is_in_doubt |= is_open;
         }
         if self.run.is_some_and(|run| !run.is_confirmed && run.confirmed_at(monitor, self.sensor, now).is_some()) {
             self.confirm(monitor, now, events);

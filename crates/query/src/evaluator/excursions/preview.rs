@@ -20,6 +20,8 @@ pub struct Preview {
     /// The log time that the finder began at, knowing of no run.
     start: Time,
     finder: ExcursionFinder,
+    /// Its own, if no look back is searching for all of its rules.
+    search: Option<RunSearch>,
 }
 
 impl Preview {
@@ -28,7 +30,20 @@ impl Preview {
         let monitors = Vec::from_iter(layout.monitors.iter().filter(|it| it.terms.born > looked_back).cloned());
         let start = RunSearch::start_for(&monitors, present.floor, present.time);
         let finder = ExcursionFinder::blank(&monitors, &present.plan.relabels, start).begun_at(start);
-        Preview { floor: present.floor, start, finder }
+        Preview { floor: present.floor, start, finder, search: None }
+    }
+
+    /// Whether [`Preview::search`] has read far enough to tell which runs are excursions.
+    pub fn has_decided(&self) -> bool {
+        self.finder.tracks.is_empty() || self.search.as_ref().is_some_and(RunSearch::has_decided)
+    }
+
+    /// Reads back about `aim` readings by itself, for rules whose look back has to wait.
+    pub fn search(&mut self, log: &dyn Log, aim: u64) -> io::Result<()> {
+        let rules = (&self.finder.monitors[..], &self.finder.relabels);
+        let search = self.search.take().map_or_else(|| RunSearch::of_new(log, rules, self.floor, self.start), Ok)?;
+        let search = self.search.insert(search);
+        if search.is_done() { Ok(()) } else { search.step(log, aim).map(drop) }
     }
 
     pub fn advance(
@@ -39,7 +54,8 @@ impl Preview {
     ) -> io::Result<Vec<ExcursionEvent>> {
         // What follows a gap is told while that is being fetched. It then starts again where the look back does.
         let gap_end = log.gaps().iter().filter(|gap| gap.after < to).map(|gap| gap.to).max();
-        let search = look_back.map(|it| &it.run_search).filter(|it| gap_end <= Some(it.finder.time));
+        let search = self.search.as_ref().or(look_back.map(|it| &it.run_search));
+        let search = search.filter(|it| gap_end <= Some(it.finder.time));
         let start = search.map(|it| it.finder.time).or(gap_end.filter(|&end| end > self.finder.time));
         if let Some(start) = start.filter(|&start| start != self.start) {
             (self.start, self.finder) = (start, self.finder.begun_at(start));

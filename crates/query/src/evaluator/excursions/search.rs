@@ -52,7 +52,7 @@ impl RunSearch {
     ) -> io::Result<RunSearch> {
         let tip = match (!places.is_empty()).then(|| log.tip_at(finder.time)).transpose() {
             Err(error) if is_gone(&error) => {
-                places.iter().for_each(|&place| finder.tracks[place].is_in_doubt = !is_new);
+                places.iter().for_each(|&place| finder.tracks[place].note_gap(true, is_new));
                 Tip::default()
             }
             tip => tip?.unwrap_or_default(),
@@ -61,8 +61,9 @@ impl RunSearch {
         for place in places {
             let track = &finder.tracks[place];
             let late_at = last_late(relabels.stay(&track.sensor), &tip.facts.late);
-            progress[place] = Some(Progress { late_at, ..Progress::default() });
-            wanted.extend(relabels.newest(track.sensor, &tip.last).map(|it| it.sensor).filter(|&no| track.follows(no)));
+            let newest = relabels.newest(track.sensor, &tip.last).map(|it| it.sensor).filter(|&no| track.follows(no));
+            progress[place] = Some(Progress { late_at, is_done: newest.is_none(), ..Progress::default() });
+            wanted.extend(newest);
         }
         let chains = Chains::new((relabels, floor), (&tip.last, &tip.facts.late), wanted);
         Ok(RunSearch { finder, is_new, progress, chains })
@@ -77,13 +78,15 @@ impl RunSearch {
         let is_like = |&place: &usize| self.finder.monitors[self.finder.tracks[place].monitor].rule == monitor.rule;
         let place =
             like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.places_of(no)).find(is_like)?;
-        Some((self.finder.tracks[place].run, self.is_done() || self.progress[place].is_some_and(|it| it.is_done)))
+        let (track, is_done) =
+            (&self.finder.tracks[place], self.is_done() || self.progress[place].is_some_and(|it| it.is_done));
+        Some((track.run, is_done && !track.has_met_gap))
     }
 
     /// Whether it has read far enough to tell which runs are excursions, though perhaps not where they began.
     pub fn has_decided(&self) -> bool {
         let is_short = |it: &Track| {
-            it.run.is_some_and(|run| run.last.time - run.first.time < self.finder.monitors[it.monitor].terms.held_for)
+            it.run.is_none_or(|run| run.last.time - run.first.time < self.finder.monitors[it.monitor].terms.held_for)
         };
         let mut unfinished =
             self.finder.tracks.iter().zip(&self.progress).filter(|it| it.1.is_some_and(|it| !it.is_done));
@@ -143,7 +146,7 @@ impl Track {
         if !self.follows(sensor) {
             return false;
         } else if before.is_none() && monitor.predicate.reads_previous() {
-            self.is_in_doubt = !new;
+            self.note_gap(true, new);
             return false;
         }
         if !monitor.predicate.holds(reading, before.flatten()) {
@@ -159,7 +162,11 @@ impl Track {
         } else {
             length >= monitor.terms.held_for && reading.logged_at <= checkpoint
         };
-        self.is_in_doubt = !new && !is_enough && before.is_none();
+        self.note_gap(!is_enough && before.is_none(), new);
         !is_enough
+    }
+
+    fn note_gap(&mut self, has_met_gap: bool, is_new: bool) {
+        (self.has_met_gap, self.is_in_doubt) = (has_met_gap, has_met_gap && !is_new);
     }
 }

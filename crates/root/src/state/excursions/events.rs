@@ -10,6 +10,10 @@ use crate::state::overlaps::{EndedRepeat, Repeat};
 impl State {
     pub(super) fn take_event(&mut self, report: Report, event: ExcursionEvent, ended_repeats: &mut Vec<EndedRepeat>) {
         let Report { depot, before, relabels } = report;
+        // An end that a look back tells again may fall within a later excursion. Its own run has been found with these extremes.
+        let is_end = matches!(event.stage, Stage::Ended(_) | Stage::Cut(_));
+        let is_retold = is_end && before.looking_back.is_some() && event.at <= before.time;
+        let event = ExcursionEvent { extremes: event.extremes.filter(|_| !is_retold), ..event };
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
