@@ -34,7 +34,7 @@ pub(super) struct DrillDown(VecDeque<Task>);
 impl DrillDown {
     pub fn ask(&mut self, id: u64, question: Question) {
         if self.0.len() < MOST_WAITING {
-            self.0.push_back(Task { id, question, read_to: None, late: None, stretches: Stretches::of(question) });
+            self.0.push_back(Task::new(id, question));
         }
     }
 
@@ -92,7 +92,29 @@ fn may_lack(log: &dyn Log, from: Time, to: Time) -> bool {
         || log.tip().facts.reset_at.is_some_and(|at| !was_newer(at) && !has_read_since(at))
 }
 
+/// The same history, for someone at the depot.
+pub struct HistoryRead(Task);
+
+impl<L: Log> super::Depot<L> {
+    /// `None` if it has never had such a sensor.
+    pub fn begin_history(&self, name: &str, (from, to): (Time, Time), points: u16) -> Option<HistoryRead> {
+        let sensor = self.numbering.at_root(*self.numbering.all_of_name(name).last()?)?;
+        Some(HistoryRead(Task::new(0, Question::History { sensor, from, to, points })))
+    }
+
+    /// Reads one piece. After the last it returns the samples, and whether the log may lack some of the period.
+    pub fn read_history(&self, HistoryRead(task): &mut HistoryRead) -> io::Result<Option<(Vec<Sample>, bool)>> {
+        let is_done = task.read_piece(&self.log, &self.numbering)?;
+        let lacks_some = |it: &Stretches| may_lack(&self.log, it.period().start, it.period().end - 1);
+        Ok(task.stretches.as_ref().filter(|_| is_done).map(|it| (it.samples().collect(), lacks_some(it))))
+    }
+}
+
 impl Task {
+    fn new(id: u64, question: Question) -> Task {
+        Task { id, question, read_to: None, late: None, stretches: Stretches::of(question) }
+    }
+
     /// Returns whether that was the last piece.
     fn read_piece(&mut self, log: &dyn Log, numbering: &Numbering) -> io::Result<bool> {
         let (Question::History { sensor, from, to, .. }, Some(stretches)) = (self.question, &mut self.stretches) else {

@@ -13,6 +13,7 @@ mod held;
 mod holes;
 mod intake;
 mod judging;
+mod local;
 mod look_back;
 mod losses;
 mod messages;
@@ -43,7 +44,7 @@ mod trimming;
 mod upload;
 mod welcome;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -51,16 +52,18 @@ use tiertrack_protocol::clock::LogClock;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::ProcessId;
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, SEAL_LEASE};
+use tiertrack_protocol::timing::{CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, SEAL_LEASE, STALE_AFTER};
 use tiertrack_protocol::{DepotConfig, Effects, Event, Now, Route};
 use tiertrack_query::{Cut, Gap, Layout, Log, Millis, Time};
 
 use self::archive::Archiver;
+pub use self::drill_down::HistoryRead;
 use self::fetch::Fetcher;
 pub use self::from_copy::values_from_copy;
 use self::full_disk::Unsaved;
 use self::holes::Holes;
 pub use self::intake::{Incoming, IntakeError, Malformed, Receipt};
+pub use self::local::{FOLLOW_EVERY, Listing, LocalExcursion, LocalExcursions, NoteError, SideFiles};
 use self::look_back::LookingBack;
 pub use self::look_back::Pace;
 pub use self::moves::Place;
@@ -76,6 +79,7 @@ pub use self::pending::{MOST_PENDING, Origin};
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
+pub use self::silence::LastReading;
 use self::snapshots::Snapshots;
 pub use self::snapshots::totals_to_bytes;
 use self::standing::Standing;
@@ -104,6 +108,8 @@ pub struct Status {
     pub log_time: Time,
     /// How far the root is known to cover it, since this start.
     pub confirmed: Option<Time>,
+    /// That is recent enough for the root not to show it as stale.
+    pub is_heard: bool,
     /// No existing answer needs the readings logged by this time, even after a restart.
     pub totals_saved_to: Option<Time>,
     /// Why its last attempt to report failed, if none has succeeded since.
@@ -171,6 +177,12 @@ pub struct Depot<L> {
     errands: Errands,
     answering: Answering,
     releasing: Releasing,
+    /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
+    note_replies: BTreeMap<u64, Option<(u64, tiertrack_protocol::relay::Outcome)>>,
+    /// How far the roots covered it when it last heard of a change of rules, since this start.
+    rules_came_at: Time,
+    /// The runs that previews have lately reported, for its own list to take their ids.
+    previewed: Vec<tiertrack_query::ExcursionEvent>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     fault: Option<String>,
@@ -232,6 +244,9 @@ impl<L: Log> Depot<L> {
             errands: Errands::default(),
             answering: Answering::default(),
             releasing: Releasing::default(),
+            note_replies: BTreeMap::new(),
+            rules_came_at: Time::MAX,
+            previewed: Vec::new(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),
@@ -297,6 +312,7 @@ impl<L: Log> Depot<L> {
             hub: self.parents.active_hub().map(str::to_owned),
             log_time: self.clock.at(now),
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
+            is_heard: self.session.is_some() && self.clock.at(now) <= self.confirmed + STALE_AFTER,
             totals_saved_to: self.snapshots.saved_to(),
             fault: self.fault.clone(),
             has_no_room: self.has_no_room || self.unsaved != Unsaved::Nothing,

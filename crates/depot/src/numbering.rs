@@ -106,5 +106,10 @@ fn translated(
     for monitor in &mut layout.monitors {
         monitor.sensors = monitor.sensors.iter().map(|&no| own(no)).collect::<io::Result<_>>()?;
     }
+    for unless in &mut layout.site.unless {
+        for no in unless.sensors.iter_mut().chain(unless.causes.iter_mut().map(|cause| &mut cause.0)) {
+            *no = own(*no)?;
+        }
+    }
     Ok(layout)
 }

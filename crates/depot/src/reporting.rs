@@ -81,6 +81,8 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
+        self.previewed.append(&mut session.previewed);
+        self.previewed.truncate(super::local::MOST_KEPT);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {

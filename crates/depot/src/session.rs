@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_query::{
     Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Preview, Stage, Step, Time, Version,
-    as_repeatable,
+    as_repeatable, explain,
 };
 
 use super::archive::Archiver;
@@ -51,6 +51,8 @@ pub(super) struct Session {
     pub has_looked_back: bool,
     /// Of the rules that it has yet to look back for.
     pub preview: Option<Preview>,
+    /// What that gave for the last report.
+    pub previewed: Vec<ExcursionEvent>,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
@@ -106,6 +108,7 @@ impl Session {
             found: Vec::new(),
             has_looked_back: false,
             preview: None,
+            previewed: Vec::new(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             loan: 0,
@@ -274,7 +277,8 @@ impl Session {
     ) -> io::Result<Vec<ExcursionEvent>> {
         let (layout, mut found) = (&self.numbering.layout, std::mem::take(&mut self.found));
         if let Some(preview) = &mut self.preview {
-            found.extend(preview.advance(log, look_back, self.evaluator.time())?);
+            self.previewed = preview.advance(log, look_back, self.evaluator.time())?;
+            found.extend(&self.previewed);
         }
         let ended = BTreeMap::from_iter(
             layout.monitors.iter().filter(|it| it.terms.ended.is_some()).map(|it| (it.rule, it.terms)),
@@ -297,7 +301,11 @@ impl Session {
         }
         let at_root =
             |event: ExcursionEvent| Some(ExcursionEvent { sensor: self.numbering.at_root(event.sensor)?, ..event });
-        Ok(found.into_iter().chain(own).filter_map(at_root).collect())
+        found.append(&mut own);
+        let mut explained =
+            explain(log, (layout, &self.numbering.relabels), (old.time, self.evaluator.time()), &found)?;
+        explained.retain(|event| !ended.get(&event.rule).is_some_and(|&terms| old.is_past_end_of(terms)));
+        Ok(found.into_iter().chain(explained).filter_map(at_root).collect())
     }
 
     /// Moves towards `to`, but not past `limit`.

@@ -1,11 +1,12 @@
 //! Which sensors are silent at a cursor, and how long the depot may count as fresh for the sake of the rest.
 
-use tiertrack_query::{Evaluator, SensorNo, Version};
+use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Version};
 
+use super::Depot;
 use super::numbering::Numbering;
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::{LOG_TIME_ERROR, SENSOR_QUIET};
-use tiertrack_protocol::{FreshnessLimit, Silence, Silent};
+use tiertrack_protocol::timing::{LOG_TIME_ERROR, SENSOR_QUIET, STALE_AFTER};
+use tiertrack_protocol::{FreshnessLimit, Now, Silence, Silent};
 
 struct Quiet {
     /// The root's number for the sensor.
@@ -39,4 +40,24 @@ pub(super) fn silent(numbering: &Numbering, evaluator: &Evaluator, fleet: Versio
 
 pub(super) fn freshness(numbering: &Numbering, evaluator: &Evaluator, fleet: Version) -> FreshnessLimit {
     FreshnessLimit::of(working(numbering, evaluator, fleet).filter(|it| !it.is_silent).filter_map(|it| it.overdue))
+}
+
+pub struct LastReading {
+    /// By its number in the log.
+    pub sensor: SensorNo,
+    pub reading: Option<Logged>,
+    pub is_silent: bool,
+}
+
+impl<L: Log> Depot<L> {
+    /// Of each working sensor, as the log stands.
+    pub fn last_readings(&self, now: Now) -> Vec<LastReading> {
+        let working = (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors).filter(|it| it.1.retired.is_none());
+        let lasts = working.map(|(sensor, entry)| {
+            let reading = self.numbering.relabels.newest(sensor, &self.log.tip().last).map(|it| it.logged);
+            let is_overdue = |it: Logged| self.clock.at(now) > it.logged_at + entry.profile().grace() + STALE_AFTER;
+            LastReading { sensor, reading, is_silent: reading.is_none_or(is_overdue) }
+        });
+        lasts.collect()
+    }
 }

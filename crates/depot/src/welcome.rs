@@ -61,6 +61,9 @@ impl<L: Log> Depot<L> {
         }
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
+        if own.as_ref().is_some_and(|own| own.layout.site.rules.last() != config.layout.site.rules.last()) {
+            self.rules_came_at = cursor.time;
+        }
         // Restored roots may have given its fleet's version to another.
         let is_news = |own: &Layout| {
             own.fleet != config.layout.fleet || own.last_to_be_heard() < config.layout.last_to_be_heard()

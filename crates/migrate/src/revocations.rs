@@ -49,8 +49,7 @@ mod tests {
         let (catalog, mut backup) = (Catalog::found(&fleet, &Default::default()).unwrap().into(), State::default());
         backup.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time: 0 });
         for (name, byte) in [("leaver", 1), ("stayer", 4)] {
-            let change =
-                Change::CreateToken { name: name.into(), token: Token { hash: [byte; 32], role: Role::Admin } };
+            let change = Change::CreateToken { name: name.into(), token: Token::new([byte; 32], Role::Admin) };
             backup.apply(Command::Admin { who: "admin".into(), time: byte.into(), change });
         }
 

@@ -26,6 +26,20 @@ pub enum Role {
 pub struct Token {
     pub hash: TokenHash,
     pub role: Role,
+    /// Only in a depot's config, where it signs the notes of a token that may make them.
+    pub name: Option<String>,
+}
+
+impl Token {
+    pub fn new(hash: TokenHash, role: Role) -> Token {
+        Token { hash, role, name: None }
+    }
+}
+
+impl Role {
+    pub fn may_acknowledge(&self) -> bool {
+        matches!(self, Role::Admin | Role::Acknowledge)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +65,11 @@ impl DepotConfig {
 
     /// What the bearer of a token may do at this depot.
     pub fn authorize(&self, hash: &TokenHash) -> Option<&Role> {
-        self.tokens.iter().find(|token| token.hash == *hash).map(|token| &token.role)
+        self.token(hash).map(|token| &token.role)
+    }
+
+    pub fn token(&self, hash: &TokenHash) -> Option<&Token> {
+        self.tokens.iter().find(|token| token.hash == *hash)
     }
 }
 

@@ -19,7 +19,7 @@ pub fn layout_under(sql: &str, sensors: usize, every: &str, twins: usize, rules:
     };
     let (sql, within) = (sql.into(), Within::Absolute(1.0));
     let query = QueryText { sql, within, every: Some(every.into()), ..QueryText::default() };
-    let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), unit: None };
+    let rule = RuleText { when: "value = 1".into(), held_for: "5s".into(), ..RuleText::default() };
     let catalog = Catalog::found(&fleet, &(0..twins).map(|no| (format!("q{no}"), query.clone())).collect());
     let rules = (0..rules).map(|no| (format!("x{no}"), rule.clone())).collect();
     catalog.unwrap().with_rules(&rules).unwrap().compiler().layout(0)

@@ -27,6 +27,7 @@ pub mod inquiry;
 pub mod intervals;
 pub mod io;
 pub mod message;
+pub mod notes;
 pub mod packets;
 pub mod pending;
 pub mod rebalance;

@@ -1,4 +1,4 @@
-//! What one depot says to another about sensors that have moved between them.
+//! What one depot says to another about sensors that have moved between them. Its [notes](crate::notes) go to the root in the same way.
 //!
 //! Depots have no links to each other, so it goes up to the root and down again, out of spare budget. Nobody on the way keeps or
 //! repeats anything. The depot that asks has the readings on its disk, and asks again until each is dealt with.
@@ -8,6 +8,7 @@ use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
+use crate::notes::DepotNote;
 use crate::{Cursor, END_OF_TIME};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub enum Body {
     Pass(Parcel),
     /// Runs of outcomes, in the parcel's order. There are none if it could not be delivered.
     Reply(Vec<(Outcome, u16)>),
+    /// For the root itself, so `peer` means nothing. The reply has one outcome.
+    Note(Box<DepotNote>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,11 +85,13 @@ impl Relayed {
         match &self.body {
             Body::Check(_, parcel) | Body::Pass(parcel) => parcel.size(),
             Body::Reply(runs) => runs.len(),
+            // The very longest goes alone.
+            Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
         }
     }
 
     pub fn is_bounded(&self) -> bool {
-        self.size() <= Parcel::MOST_BYTES
+        if let Body::Note(note) = &self.body { note.is_sound() } else { self.size() <= Parcel::MOST_BYTES }
     }
 }
 

@@ -102,8 +102,7 @@ impl Catalog {
 
     fn user_of(&self, label: Label) -> Option<String> {
         let query = self.queries.values().find(|it| it.group_by.contains(&label) || it.labels().contains(&label));
-        let rule =
-            self.rules.by_id.values().find(|rule| rule.is_in_force() && rule.condition.labels().contains(&label));
+        let rule = self.rules.by_id.values().find(|rule| rule.is_in_force() && rule.reads(label));
         query.map(|query| format!("query `{}`", query.name)).or(rule.map(|rule| format!("rule `{}`", rule.name)))
     }
 

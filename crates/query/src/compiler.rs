@@ -19,6 +19,7 @@ pub struct Compiler<'a> {
     first: QueryId,
     matcher: Matcher<'a>,
     rules: MonitorCompiler<'a>,
+    sites: crate::SiteCompiler<'a>,
     recipes: HashMap<Recipe, Arc<Recipe>>,
 }
 
@@ -39,13 +40,15 @@ impl<'a> Compiler<'a> {
             first,
             matcher: Matcher::new(catalog, catalog.queries.range(first..).map(|(_, query)| query)),
             rules: MonitorCompiler::new(catalog),
+            sites: crate::SiteCompiler::new(catalog),
             recipes: HashMap::new(),
         }
     }
 
     /// The layout of one of the catalog's depots.
     pub fn layout(&mut self, depot: DepotId) -> Layout {
-        let (monitors, depot) = (self.rules.monitors(depot), &self.catalog.depots[depot as usize]);
+        let monitors = self.rules.monitors(depot);
+        let (site, depot) = (self.sites.site(depot, &monitors), &self.catalog.depots[depot as usize]);
         let mut measures = Vec::<Measure>::new();
         let mut twins = HashMap::with_capacity(self.matcher.queries());
         let mut sets = HashSet::<Arc<[SensorNo]>>::default();
@@ -94,6 +97,7 @@ impl<'a> Compiler<'a> {
             revived,
             stays,
             stale_after: depot.stale_after,
+            site,
             ..layout
         };
         let version = layout.departures().map(|it| it.closed.unwrap_or(it.version)).fold(layout.version, Version::max);

@@ -30,10 +30,11 @@ impl Layout {
             branches: _,
             stays,
             stale_after,
+            site,
         } = self;
         let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
         let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, lineage, monitors, stays))
+        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, lineage, monitors, stays, site))
             .wrapping_add(of_ended)
             .wrapping_add(of_revived)
             .wrapping_add(if stale_after.is_quiet() { hash(&mut Vec::new(), stale_after) } else { 0 })

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Branch, Every, Fold, Lineage, Millis, Monitor, Predicate, Profile, Scale, Span, Stays, Time, Version,
+    Allowance, Branch, Every, Fold, Lineage, Millis, Monitor, Predicate, Profile, Scale, Site, Span, Stays, Time,
+    Version,
 };
 
 /// A sensor's index in its depot. Never reused.
@@ -88,6 +89,8 @@ pub struct Layout {
     pub stays: Stays,
     #[serde(default)]
     pub stale_after: crate::StaleAfter,
+    #[serde(default)]
+    pub site: Site,
 }
 
 impl Layout {

@@ -1,7 +1,7 @@
 //! What is asked, and of whom: fleets, standing queries, and their evaluation over a depot's log.
 //!
 //! The root compiles the fleet and the queries (the [`Catalog`]) into one [`Layout`] per depot. A depot runs an
-//! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL or reads labels.
+//! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL.
 
 mod aggregate;
 mod bounds;
@@ -49,11 +49,13 @@ mod revision;
 mod rewording;
 mod rules;
 mod shared;
+mod site;
 mod span;
 mod sql;
 mod stale_after;
 mod stays;
 mod stored;
+mod unless;
 mod warnings;
 mod zone;
 
@@ -89,9 +91,11 @@ pub use retirements::Coverage;
 pub use revision::*;
 pub use rules::*;
 pub use shared::*;
+pub use site::*;
 pub use span::*;
 pub use stale_after::*;
 pub use stays::*;
+pub use unless::*;
 pub use zone::Zone;
 
 /// Unix milliseconds.

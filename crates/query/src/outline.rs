@@ -83,7 +83,9 @@ impl Outline {
 }
 
 pub(crate) fn predicate_bytes(layout: &Layout) -> (usize, usize) {
-    let of_monitors = layout.monitors.iter().map(|monitor| 40 + monitor.predicate.most_bytes()).sum();
+    let of_monitors = layout.monitors.iter().map(|monitor| 40 + monitor.predicate.most_bytes());
+    let of_causes = layout.site.unless.iter().flat_map(|it| &it.causes).map(|cause| 20 + cause.1.most_bytes());
+    let of_monitors = of_monitors.chain(of_causes).sum();
     (layout.predicates.iter().map(Predicate::most_bytes).sum(), of_monitors)
 }
 

@@ -43,8 +43,11 @@ impl Pinned {
 impl Catalog {
     /// Call after a change of fleet, with the catalog as it was. A rule in force keeps its columns from being dropped.
     pub fn pin_ended_rules(&mut self, before: &Catalog) {
-        for rule in self.rules.by_id.values_mut().filter(|rule| rule.pinned.is_none()) {
-            if rule.condition.labels().into_iter().any(|label| self.schema.name(label) != before.schema.name(label)) {
+        let is_gone = |label| self.schema.name(label) != before.schema.name(label);
+        for rule in self.rules.by_id.values_mut() {
+            // What it has yet to list is then not explained, which can only page too much.
+            rule.unless.take_if(|unless| unless.labels().any(is_gone));
+            if rule.pinned.is_none() && rule.condition.labels().into_iter().any(is_gone) {
                 rule.pinned = Some(Pinned::new(before, &rule.condition).into());
             }
         }

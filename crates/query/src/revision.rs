@@ -20,8 +20,10 @@ use crate::{
 /// What a change of queries does to one layout, beside deleting some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates.
+    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates. It has labels only
+    /// if the columns have changed.
     added: Layout,
+    has_labels: bool,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
     tightest: Vec<Allowance>,
 }
@@ -114,7 +116,11 @@ impl<'a> Reviser<'a> {
             lists,
         };
         (added.sensors, added.lineage) = Default::default();
-        Some(Revised { outline, amendment: Amendment { added, tightest }, kept })
+        let has_labels = self.before.schema != self.after.schema;
+        if !has_labels {
+            added.site.labels = Default::default();
+        }
+        Some(Revised { outline, amendment: Amendment { added, has_labels, tightest }, kept })
     }
 }
 
@@ -132,9 +138,12 @@ impl Layout {
     /// This layout without the `deleted` queries, and with an amendment. `None` if that is malformed. Only the digest can
     /// show whether it was meant for this layout.
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
-        let Amendment { mut added, tightest } = amendment;
+        let Amendment { mut added, has_labels, tightest } = amendment;
         added.sensors.clone_from(&self.sensors);
         added.lineage.clone_from(&self.lineage);
+        if !has_labels {
+            added.site.labels = self.site.labels.clone();
+        }
         if !added.is_sound() || !self.is_sound() {
             return None;
         }

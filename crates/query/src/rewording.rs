@@ -26,10 +26,17 @@ impl Catalog {
         Some(id)
     }
 
-    /// Gives a rule new words and a new unit, if it would find the same. Otherwise it changes nothing.
+    /// Gives a rule new words, a new unit and a new severity, if it would find the same. Otherwise it changes nothing.
     pub fn reword_rule(&mut self, name: &str, text: &RuleText) -> Option<RuleId> {
         let (new, (id, old)) = (ExcursionRule::compile(name, text, &self.schema).ok()?, self.rules.named(name)?);
-        if old.terms.held_for != new.terms.held_for || !agree(&old.condition, &new.condition) {
+        let explains_alike = match (&old.unless, &new.unless) {
+            (Some(old), Some(new)) => {
+                (old.same, old.grace, old.at_most) == (new.same, new.grace, new.at_most)
+                    && agree(&old.condition, &new.condition)
+            }
+            (old, new) => old == new,
+        };
+        if old.terms.held_for != new.terms.held_for || !explains_alike || !agree(&old.condition, &new.condition) {
             return None;
         }
         self.version += Version::from(old.text != new.text);

@@ -8,14 +8,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::condition::{Condition, Label};
 use crate::pinned::Pinned;
 use crate::query::{Flaw, duration};
 use crate::sql::{self, Schema};
+use crate::unless::UnlessClause;
 use crate::{
-    Catalog, DepotEntry, DepotId, LONGEST_FOR, Millis, Predicate, Problems, Relabels, SensorNo, Shared, Time, Version,
+    Catalog, DepotEntry, DepotId, IdScheme, LONGEST_FOR, Millis, Predicate, Problems, Relabels, SensorNo, Shared, Time,
+    UnlessText, Version,
 };
 
 /// Never reused: a changed rule gets a new id.
@@ -28,9 +31,10 @@ pub const MAX_RULES: usize = 1_000;
 pub const MAX_ENDED_RULES: usize = 1_000;
 const SHORTEST_FOR: Millis = 5_000;
 const LONGEST_UNIT: usize = 16;
+const LONGEST_SEVERITY: usize = 32;
 
 /// A rule as its author wrote it, in `rules.toml` or the API.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RuleText {
     /// A condition, written like a query's `WHERE`.
@@ -41,6 +45,30 @@ pub struct RuleText {
     /// The unit of measure to show beside values, such as `"°C"`.
     #[serde(default)]
     pub unit: Option<String>,
+    /// One word for alerts to be routed by, such as `"warning"`. By default, `"critical"`.
+    #[serde(default)]
+    pub severity: Option<String>,
+    /// What explains an excursion, so that it does not page.
+    #[serde(default)]
+    pub unless: Option<UnlessText>,
+}
+
+/// JSON leaves out a `severity` or an `unless` that is not given, since a rule's revision is a digest of that. postcard needs every field.
+impl Serialize for RuleText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (RuleText { when, held_for, unit, severity, unless }, needs_all) = (self, !serializer.is_human_readable());
+        let mut fields = serializer.serialize_struct("RuleText", 5)?;
+        fields.serialize_field("when", when)?;
+        fields.serialize_field("for", held_for)?;
+        fields.serialize_field("unit", unit)?;
+        if needs_all || severity.is_some() {
+            fields.serialize_field("severity", severity)?;
+        }
+        if needs_all || unless.is_some() {
+            fields.serialize_field("unless", unless)?;
+        }
+        fields.end()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +80,7 @@ pub struct ExcursionRule {
     /// When it was changed or deleted, by the roots' time.
     pub ended_at: Option<Time>,
     pub(crate) condition: Condition,
+    pub(crate) unless: Option<UnlessClause>,
     /// Stands in for the condition of an ended rule, once a column that it reads has been dropped.
     pub(crate) pinned: Option<Shared<Pinned>>,
     /// By depot, how far it was covered when the rule was made. One that has joined since has logged nothing before that.
@@ -117,10 +146,21 @@ impl ExcursionRule {
         if text.unit.as_ref().is_some_and(|unit| unit.len() > LONGEST_UNIT || unit.contains(char::is_control)) {
             return Err(blame("unit")(format!("`unit` is not a short symbol; use up to {LONGEST_UNIT} bytes")));
         }
+        let is_in_word = |it: char| it.is_alphanumeric() || matches!(it, '_' | '-');
+        let is_word = |text: &String| (1..=LONGEST_SEVERITY).contains(&text.len()) && text.chars().all(is_in_word);
+        if !text.severity.as_ref().is_none_or(is_word) {
+            return Err(blame("severity")("`severity` is not one short word; use one such as \"warning\"".into()));
+        }
+        let unless = text.unless.as_ref().map(|text| UnlessClause::compile(text, schema)).transpose();
+        let unless = unless.map_err(|why| format!("in `unless`, {why}")).map_err(blame("unless"))?;
         let terms = RuleTerms { held_for, ..RuleTerms::default() };
         let (name, text) = (name.into(), text.clone());
         let (ended_at, pinned, starts, kept_for) = Default::default();
-        Ok(ExcursionRule { name, text, terms, ended_at, condition, pinned, starts, kept_for })
+        Ok(ExcursionRule { name, text, terms, ended_at, condition, unless, pinned, starts, kept_for })
+    }
+
+    pub(crate) fn reads(&self, label: Label) -> bool {
+        self.unless.iter().flat_map(UnlessClause::labels).chain(self.condition.labels()).any(|it| it == label)
     }
 
     /// Its terms in one depot's log time.
@@ -152,6 +192,8 @@ impl ExcursionRule {
 pub struct RuleSet {
     pub(crate) by_id: BTreeMap<RuleId, ExcursionRule>,
     next: RuleId,
+    #[serde(default)]
+    pub ids: IdScheme,
 }
 
 impl RuleSet {
@@ -222,12 +264,12 @@ impl Catalog {
         rules.iter().filter_map(|(name, text)| Some((name.as_str(), add(name, text).err()?))).collect()
     }
 
-    /// Adds or replaces a rule from `since` on. A replaced rule ends then, unless nothing but its unit differs.
+    /// Adds or replaces a rule from `since` on. A replaced rule ends then, unless only its unit or its severity differs.
     pub fn put_rule(&mut self, name: &str, text: &RuleText, since: Time) -> Result<RuleId, Problems> {
         let refusal = |flaw| Problems(vec![describe_flaw(name, &flaw)]);
         let mut rule = ExcursionRule::compile(name, text, &self.schema).map_err(refusal)?;
         if let Some((id, old)) = self.rules.named(name)
-            && (&old.text.when, old.terms.held_for) == (&text.when, rule.terms.held_for)
+            && (&old.text.when, old.terms.held_for, &old.unless) == (&text.when, rule.terms.held_for, &rule.unless)
         {
             self.version += Version::from(old.text != *text);
             self.rules.by_id.entry(id).and_modify(|old| old.text = rule.text);

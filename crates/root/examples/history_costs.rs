@@ -59,7 +59,7 @@ fn main() {
             .for_each(|it| it.labels = vec![format!("new{count}")]);
         measure(&format!("{count} relabelled"), &mut state, admin(Change::ApplyFleet(fleet.clone().into())));
     }
-    let text = RuleText { when: "kind = 'kind1' AND value > 8".into(), held_for: "30m".into(), unit: None };
+    let text = RuleText { when: "kind = 'kind1' AND value > 8".into(), held_for: "30m".into(), ..RuleText::default() };
     measure("a rule", &mut state, admin(Change::PutRule { name: "warm".into(), text }));
     measure("a revocation", &mut state, admin(Change::RevokeCertificate { serial: u64::MAX }));
 }

@@ -437,14 +437,17 @@ impl World {
             }
             Action::PutRule { number, seed } => {
                 let (name, rule) = (format!("x{number}"), Rule::random(&mut Rng::with_seed(seed)));
-                (Change::PutRule { name: name.clone(), text: rule.text() }, Some(Edit::Rule(name, Some(rule))))
+                (
+                    Change::PutRule { name: name.clone(), text: self.plan.text_of(&rule) },
+                    Some(Edit::Rule(name, Some(rule))),
+                )
             }
             Action::DeleteRule { number } => {
                 (Change::DeleteRule { name: format!("x{number}") }, Some(Edit::Rule(format!("x{number}"), None)))
             }
             Action::ToggleToken { depot } => {
                 let name = Node::Depot(depot).to_string();
-                let token = Token { hash: [depot as u8; 32], role: Role::Send(name.clone()) };
+                let token = Token::new([depot as u8; 32], Role::Send(name.clone()));
                 match self.control.state.authorize(&token.hash) {
                     Some(_) => (Change::RevokeToken { name }, None),
                     None => (Change::CreateToken { name, token }, None),

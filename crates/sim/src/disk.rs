@@ -10,6 +10,7 @@ use tiertrack_query::{
 pub struct Disk {
     log: MemoryLog,
     pub full: bool,
+    pub side_files: super::staff::Files,
     /// It is no longer full once something has been trimmed. Otherwise something else takes that room.
     pub is_freed_by_trimming: bool,
     pub is_nearly_full: bool,
@@ -36,7 +37,13 @@ pub struct Disk {
 impl Disk {
     /// A backup, on a disk that has nothing wrong with it.
     pub fn copy(&self) -> Disk {
-        Disk { log: self.log.clone(), trimmed: self.trimmed, saved_to: self.saved_to, ..Disk::default() }
+        Disk {
+            log: self.log.clone(),
+            trimmed: self.trimmed,
+            saved_to: self.saved_to,
+            side_files: self.side_files.clone(),
+            ..Disk::default()
+        }
     }
 
     pub fn copy_without_note(&self, or_totals: bool) -> Disk {

@@ -19,6 +19,7 @@ mod delivery;
 mod disk;
 mod excursions;
 mod expected;
+mod explanations;
 mod families;
 mod forms;
 mod gap;
@@ -49,6 +50,7 @@ mod rule_times;
 mod script;
 mod sensors;
 mod site;
+mod staff;
 mod storage;
 mod survivors;
 mod tap;
@@ -171,7 +173,7 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let mut plan = Plan {
         forbidden: args.forbid.clone(),
         rebuilt_at_rest: seed.is_multiple_of(7).then_some(seed as usize / 7 % 2),
-        ..Plan::random(seed).with_copy().with_rules().with_archive().with_hub_disks().with_disorder()
+        ..Plan::random(seed).with_copy().with_rules().with_staff().with_archive().with_hub_disks().with_disorder()
     };
     args.tune.iter().for_each(|setting| plan.tuning.set(setting).expect("the settings were tried first"));
     let others =

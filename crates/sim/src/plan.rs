@@ -39,6 +39,10 @@ pub struct Plan {
     pub roster: Roster,
     pub questions: BTreeMap<String, Question>,
     pub rules: BTreeMap<String, Rule>,
+    /// That of every rule.
+    pub unless: Option<super::explanations::Unless>,
+    /// Whether depots keep lists of their own, and people write notes there.
+    pub has_staff: bool,
     pub tuning: Tuning,
     pub weather: Weather,
     pub commit_delay: Millis,
@@ -94,6 +98,8 @@ impl Plan {
             ending: Ending::Healed,
             forbidden: Vec::new(),
             rebuilt_at_rest: None,
+            unless: None,
+            has_staff: false,
             rules: BTreeMap::new(),
         }
     }
@@ -143,6 +149,8 @@ impl Plan {
             steps: Vec::new(),
             ending,
             forbidden: Vec::new(),
+            unless: None,
+            has_staff: false,
             rebuilt_at_rest: None,
             rules: BTreeMap::new(),
         };

@@ -23,6 +23,7 @@ pub struct Site {
     pub holdings: Holdings,
     pub read_to: Mark,
     pub backup: Option<(Disk, Holdings)>,
+    pub staff: super::staff::Staff,
     pub was_full: bool,
     pub clock: Clock,
     pub sensors: Sensors,
@@ -67,6 +68,7 @@ impl Site {
             holdings: Holdings::default(),
             read_to: Mark::default(),
             backup: None,
+            staff: super::staff::Staff::new(plan.seed, number),
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
@@ -116,6 +118,7 @@ impl Site {
     }
 
     pub fn stop(&mut self) {
+        self.staff.list = None;
         self.idle_disk = std::mem::take(self.disk());
         (self.process, self.wake_at, self.idle_disk.failed) = (None, NEVER, false);
     }

@@ -156,6 +156,7 @@ fn check_rest(world: &mut World) -> Result<()> {
     world.check_damage_is_shown()?;
     world.check_corrections_are_shown()?;
     world.check_all_archived()?;
+    world.check_depots_lists()?;
     world.control.state.audit_allowances(true).map_err(|why| anyhow!("allowance has leaked: {why}"))?;
     world.check_all_copied()
 }
@@ -188,6 +189,9 @@ fn count(world: &mut World) -> Counts {
         ("takeovers", total(|truth| truth.takeovers)),
         ("rows_superseded", oracle.rows_superseded),
         ("logs_trimmed", trimmed),
+        ("excursions_explained", world.count_excursions(|it| it.is_explained)),
+        ("excursions_past_grace", world.count_excursions(|it| it.explained_until.is_some() && !it.is_explained)),
+        ("excursions_noted_at_depots", world.count_excursions(|it| it.notes().any(super::staff::is_staffs))),
         ("readings_archived", world.store.found),
         ("readings_lost_unarchived", world.store.excused),
     ];

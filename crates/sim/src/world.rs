@@ -109,7 +109,7 @@ impl World {
         let trace = trace || (cfg!(test) && std::env::var_os("TRACE").is_some());
         let mut rng = Rng::with_seed(plan.seed);
         let queries = plan.questions.iter().map(|(name, question)| (name.clone(), question.text())).collect();
-        let rules = plan.rules.iter().map(|(name, rule)| (name.clone(), rule.text())).collect();
+        let rules = plan.rules.iter().map(|(name, rule)| (name.clone(), plan.text_of(rule))).collect();
         let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?.with_rules(&rules)?);
         let founding = Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: EPOCH };
         let roots = (0..plan.roots).map(|_| Root::off(Clock::new(&mut rng, plan.true_clocks))).collect();
@@ -413,6 +413,7 @@ impl World {
                 return self.perform_at_hub(hub, metered, effects);
             }
             Node::Depot(depot) => {
+                self.attend(depot)?;
                 let process = self.sites[depot].process.as_mut().expect("only a running depot is stepped");
                 let effects = process.step(now, arrival.event());
                 self.read_disk(node)?;
@@ -577,7 +578,8 @@ impl World {
         if all_windows {
             self.audit_at = self.now + 8000 + self.now / 50;
         }
-        self.look(all_windows)
+        self.look(all_windows)?;
+        if all_windows { self.check_explanations() } else { Ok(()) }
     }
 
     /// Elects any root that is running, if most are.

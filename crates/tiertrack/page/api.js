@@ -1,7 +1,10 @@
-// Calls to the root that served the page, and the token that they carry.
+// Calls to the root or depot that served the page, and the token that they carry.
 
 const TOKEN = "tiertrack.token";
 const TIMEOUT_MS = 30_000;
+
+export const isDepot = "depot" in document.documentElement.dataset;
+export const NO_ANSWER = `the ${isDepot ? "depot" : "root"} does not answer`;
 
 /** A token that is pasted from a message may come with quotes, spaces, unseen characters or the name of its scheme. */
 const bare = (pasted) => pasted.replace(/\p{Cf}/gu, "").replace(/^[\s'"`‘’“”„«»]*(Bearer\s+)?|[\s'"`‘’“”«»]+$/gi, "");
@@ -21,7 +24,7 @@ export class Refusal extends Error {
 }
 
 function unanswered() {
-  throw new Refusal(0, "the root does not answer");
+  throw new Refusal(0, NO_ANSWER);
 }
 
 /**

@@ -1,7 +1,8 @@
 // The frame around every view. It redraws on its own clock, not on each event, so that the stream's pace cannot
 // swamp it and the stream's end cannot freeze it looking current.
 
-import { token } from "./api.js";
+import { isDepot, token } from "./api.js";
+import { connectToDepot, depot } from "./depot.js";
 import { clock, duration } from "./format.js";
 import { connect, link, repeat } from "./live.js";
 import { queryDrafts } from "./query-draft.js";
@@ -25,7 +26,7 @@ const VIEWS = new Map([
   ["overview", Overview],
   ["answers", Answers],
   ["network", Network],
-]);
+].slice(0, isDepot ? 2 : undefined));
 
 function App() {
   if (!token.get()) return html`<${SignIn} />`;
@@ -46,10 +47,10 @@ function App() {
   `;
   return html`
     <header class="top">
-      <a class="brand" href="#/"><img src="page/icon.svg" alt="" />tiertrack</a>
+      <a class="brand" href="#/"><img src="page/icon.svg" alt="" />${depot.uplink?.depot ?? "tiertrack"}</a>
       <nav>${[...VIEWS].map(tab)}</nav>
       ${link.isLive() && html`<span class="live">Live</span>`}
-      ${store.time !== null && html`<span class="dim clock">${store.status?.root} · ${clock(store.time)} UTC</span>`}
+      ${store.time !== null && html`<span class="dim clock">${store.status && `${store.status.root} · `}${clock(store.time)} UTC</span>`}
       <button class="quiet" onClick=${signOut} title=${isReady && `${store.caller.name}, with the role ${store.caller.role}`}>
         Sign out
       </button>
@@ -88,7 +89,7 @@ function SignIn() {
       <span class="brand"><img src="page/icon.svg" alt="" />tiertrack</span>
       <label>Token<input name="token" type="password" autocomplete="current-password" required autofocus /></label>
       ${link.refusal && html`<p class="problem" role="alert">Sign-in was refused: ${link.refusal}.</p>`}
-      <button class="primary">Enter the control room</button>
+      <button class="primary">${isDepot ? "See this depot" : "Enter the control room"}</button>
       <p class="dim">The first token is in <code>nodes.json</code>. It is kept in this browser until you sign out.</p>
     </form>
   `;
@@ -106,7 +107,7 @@ function redraw() {
 
 redraw();
 history.replaceState("visited", "");
-connect();
+(isDepot ? connectToDepot : connect)();
 repeat(sendNotes, RESEND_MS);
 setInterval(redraw, REDRAW_MS);
 addEventListener("redraw", redraw);

@@ -5,7 +5,7 @@
 // is slow, has stopped or has fallen behind shows as an age, whatever this machine's clock says. So does a root's clock
 // that loses time, and connecting again tells the two apart.
 
-import { events, get, token } from "./api.js";
+import { NO_ANSWER, events, get, token } from "./api.js";
 import { setOwner } from "./drafts.js";
 import { route } from "./route.js";
 import { store } from "./store.js";
@@ -21,6 +21,13 @@ const POLL_MS = 1000;
 const NODES_POLL_MS = 15000;
 /** Of each sort. The counts say how many more there are. */
 const MOST_EXCURSIONS = 100;
+/** Whatever is still out of range comes before whatever is over, and what needs nobody comes last. */
+export const SORTS = {
+  open: { open: true, acknowledged: false, explained: false },
+  answered: { open: true, acknowledged: true, explained: false },
+  over: { open: false, acknowledged: false, explained: false },
+  explained: { open: true, explained: true },
+};
 
 export const link = {
   /** On this machine's monotonic clock, when the store was last current. */
@@ -60,7 +67,7 @@ export async function repeat(work, gap) {
 }
 
 function note(error, used) {
-  link.trouble = error.status ? error.message : "the root does not answer";
+  link.trouble = error.status ? error.message : NO_ANSWER;
   // Someone may have signed in with another since this was asked.
   if ((error.status === 401 || error.status === 403) && used === token.get()) {
     link.refusal = error.message;
@@ -68,7 +75,7 @@ function note(error, used) {
   }
 }
 
-async function identify() {
+export async function identify() {
   const used = token.get();
   if (store.caller?.token === used) return;
   store.caller = { ...(await get("whoami", null, AbortSignal.timeout(ABANDON_MS))), token: used };
@@ -108,14 +115,13 @@ async function pollNodes() {
 
 export async function pollExcursions() {
   const [{ view, rule }, signal, askedAt] = [route(), AbortSignal.timeout(ABANDON_MS), performance.now()];
-  const list = (open, acknowledged) =>
-    get("excursions", { open, acknowledged, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
-  const lists = view === "excursions" ? [list(true, false), list(false, false), list(true, true)] : [];
-  const [counts, open, over, answered] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
+  const list = (filter) => get("excursions", { ...filter, limit: MOST_EXCURSIONS, ...(rule && { rule }) }, signal);
+  const lists = view === "excursions" ? Object.values(SORTS).map(list) : [];
+  const [counts, open, answered, over, explained] = await Promise.all([get("excursions/counts", null, signal), ...lists]);
   // A note may have been saved, and the lists fetched again, while this was on its way.
   if (askedAt < store.excursions?.askedAt) return;
   store.counts = counts;
-  store.excursions = { open, over, answered, rule, askedAt };
+  store.excursions = { open, answered, over, explained, rule, askedAt };
   link.excursionsAt = performance.now();
 }
 

@@ -4,9 +4,9 @@ use std::error::Error as _;
 use std::io::{self, Read};
 use std::time::Duration;
 
-use reqwest::Method;
 use reqwest::blocking::{RequestBuilder, Response};
 use reqwest::header::IF_MATCH;
+use reqwest::{Method, Url};
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
 
@@ -34,6 +34,11 @@ pub(crate) fn system_authorities() -> RootCertStore {
     let mut authorities = public_authorities();
     authorities.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     authorities
+}
+
+pub(crate) fn parse_url(text: &str) -> Result<Url, &'static str> {
+    let url = text.parse::<Url>().ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or("give a URL such as http://host:9093")
 }
 
 /// Why a call failed.

@@ -43,11 +43,12 @@ struct Unconfirmed {
 
 impl<L: Log> Depot<L> {
     pub(crate) fn hear_relayed(&mut self, now: Now, conn: Conn, message: Relayed) {
-        if self.session.as_ref().is_none_or(|session| session.conn != conn) {
+        if self.session.as_ref().is_none_or(|session| session.conn != conn) || self.hear_of_note(&message) {
             return;
         }
         let outcome = self.check_ready().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
+            Body::Note(_) => Ok(()),
             Body::Pass(parcel) => self.take_parcel(now, &message, parcel),
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);
@@ -125,12 +126,12 @@ impl<L: Log> Depot<L> {
     }
 
     /// No other process has the same, so a late reply to one is never taken for a reply to this.
-    pub(super) fn next_relay_id(&mut self) -> u64 {
+    pub(crate) fn next_relay_id(&mut self) -> u64 {
         self.answering.asked += 1;
         self.boot.wrapping_add(self.answering.asked)
     }
 
-    pub(super) fn send_relayed(&mut self, mono: Mono, message: Relayed) {
+    pub(crate) fn send_relayed(&mut self, mono: Mono, message: Relayed) {
         if let Some(session) = &self.session {
             self.parents.send(mono, session.conn, DepotToHub::Relayed(message), &mut self.out);
         }

@@ -42,7 +42,7 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
         intervals: old.intervals.into_iter().filter_map(interval).collect(),
     };
     let (beat, limit_ppm) = (Duration::from_millis(old.tuning.beat), old.tuning.limit_ppm);
-    let token = |(name, (hash, old, created_at))| (name, Token { hash, role: role(old) }, created_at);
+    let token = |(name, (hash, old, created_at))| (name, Token::new(hash, role(old)), created_at);
     let parts = Parts {
         version: old.version,
         founded_at,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleId, RuleText, Time, Version,
+    Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleText, Time, Version,
 };
 
 use crate::{CoveredRelease, Token, TokenHash};
@@ -88,8 +88,6 @@ pub struct Beginning {
     /// Each with its name, and when it was made.
     pub tokens: Vec<(String, Token, Time)>,
     pub revocations: Revocations,
-    /// Excursions' ids have the numbers of the sensors that were added by this version, and of these rules.
-    pub numbered: (Version, BTreeMap<String, RuleId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

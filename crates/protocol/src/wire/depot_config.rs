@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo};
+use tiertrack_query::{Cell, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo, Site};
 
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
@@ -56,6 +56,7 @@ pub(super) fn code(
         mut branches,
         mut stays,
         mut stale_after,
+        mut site,
     } = Layout::clone(&layout);
     coder.digest(context!(Field::Layout, 9), expected, &mut digest);
     coder.int(Field::Layout, &[1], old.layout.version.into(), &mut version);
@@ -79,6 +80,7 @@ pub(super) fn code(
     let mut listed = Vec::from_iter(stays);
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
+    code_site(coder, &old.layout.site, &mut site);
     let recipes =
         Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
     let mut speller = Measures { recipes, ..Measures::default() };
@@ -99,8 +101,17 @@ pub(super) fn code(
         branches,
         stays,
         stale_after,
+        site,
     });
     *old = config.get_or_insert_with(|| Arc::new(DepotConfig { digest, layout, tokens, revoked })).clone();
+}
+
+fn code_site(coder: &mut Coder, old: &Site, Site { depot, numbered_to, rules, unless, labels }: &mut Site) {
+    coder.int(Field::Layout, &[context!(Field::Layout, 20)], old.depot.into(), depot);
+    coder.int(Field::Layout, &[context!(Field::Layout, 21)], old.numbered_to.into(), numbered_to);
+    edited(coder, 20, &old.rules, rules, plainly);
+    edited(coder, 21, &old.unless, unless, plainly);
+    coder.usually(context!(Field::Layout, 22), &old.labels, labels);
 }
 
 /// Codes where in `old` each item is, and then the items that are not there.

@@ -36,6 +36,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Found { start, end: RunEnd::At(_) } => (5, start),
             Stage::Found { start, end: RunEnd::Cut(_) } => (6, start),
             Stage::Found { start, end: RunEnd::After(_) } => (7, start),
+            Stage::Explained { from, .. } => (8, from),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -43,9 +44,16 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             coder.int(Field::Excursion, &of_kind(5), if is_history { last_when } else { *at }.into(), &mut when);
             last_when = when;
         }
-        let mut end = if let Stage::Found { end, .. } = *stage { end.time().unwrap_or(0) } else { 0 };
+        let (mut end, mut until) = match *stage {
+            Stage::Found { end, .. } => (end.time().unwrap_or(0), 0),
+            Stage::Explained { to, until, .. } => (to, until),
+            _ => (0, 0),
+        };
         if kind >= 5 {
             coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
+        }
+        if kind == 8 {
+            coder.int(Field::Excursion, &of_kind(10), end.into(), &mut until);
         }
         *stage = match kind {
             0 => Stage::Continuing,
@@ -55,6 +63,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             5 => Stage::Found { start: when, end: RunEnd::At(end) },
             6 => Stage::Found { start: when, end: RunEnd::Cut(end) },
             7 => Stage::Found { start: when, end: RunEnd::After(end) },
+            8 => Stage::Explained { from: when, to: end, until },
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

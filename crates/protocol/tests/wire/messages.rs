@@ -118,6 +118,7 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
+        any::<[u32; 3]>().prop_map(|it| Stage::Explained { from: it[0].into(), to: it[1].into(), until: it[2].into() }),
         (number!(i64), number!(i64), 0..4_usize).prop_map(|(start, end, kind)| {
             use tiertrack_query::RunEnd::{After, At, Cut, Open};
             Stage::Found { start, end: [Open, At(end), Cut(end), After(end)][kind] }
@@ -272,7 +273,7 @@ fn measure() -> impl Strategy<Value = Measure> {
 /// Configs that share some of `measures`, as one depot's do.
 fn config(measures: Vec<Measure>) -> impl Strategy<Value = Option<Arc<DepotConfig>>> {
     let sensor = ("[ab]", number!(u32)).prop_map(|(name, added)| Sensor { name, added, ..Sensor::default() });
-    let token = (0..2_u8).prop_map(|byte| Token { hash: [byte; 32], role: Role::View });
+    let token = (0..2_u8).prop_map(|byte| Token::new([byte; 32], Role::View));
     let measures = prop::sample::subsequence(measures.clone(), 0..=measures.len());
     of((number!(u32), vec(sensor, 0..3), measures, vec(token, 0..3), vec(0..2_u64, 0..3)).prop_map(
         |(version, sensors, measures, tokens, revoked)| {

@@ -8,9 +8,12 @@
 //! keeps the run's extremes, and is brought up to date at every multiple of [`CHECKPOINT`] in log time. So the depot needs
 //! them only since the last of those. Extremes merge by minimum and maximum, and repeating one does no harm.
 
+mod extent;
+mod follower;
 mod late;
 mod preview;
 mod search;
+mod spells;
 mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +23,11 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::extent::Extent;
+pub use self::follower::Follower;
 pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
+pub use self::spells::explain;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder};
 use super::chains::STRETCH;
 use super::past_gap;
@@ -73,6 +79,8 @@ pub enum Stage {
     Cut(Time),
     /// Late readings show that this much of a run is an excursion. It widens a listed one that it overlaps, or else is listed.
     Found { start: Time, end: RunEnd },
+    /// Any excursion that starts in this range, ends included, is [explained](explain) for as long as it has not outlasted `until`.
+    Explained { from: Time, to: Time, until: Time },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

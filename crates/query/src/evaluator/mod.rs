@@ -22,8 +22,8 @@ use std::sync::Arc;
 pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
-    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extremes, FoundRun, Preview, RuleTrial, RunEnd, RunFinder,
-    Stage, as_repeatable,
+    CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, Preview, RuleTrial,
+    RunEnd, RunFinder, Stage, as_repeatable, explain,
 };
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;

@@ -138,7 +138,9 @@ impl Layout {
                 && sensors.iter().all(|&sensor| usize::from(sensor) < self.sensors.len())
         };
         let tracks: usize = self.monitors.iter().map(|monitor| monitor.sensors.len()).sum();
-        tracks <= MOST_TRACKS && self.monitors.iter().all(is_sound)
+        tracks <= MOST_TRACKS
+            && self.monitors.iter().all(is_sound)
+            && self.site.unless.iter().all(|it| it.is_sound(self.sensors.len()))
     }
 }
 

@@ -243,7 +243,8 @@ fn read_queries(dir: &Path, problems: &mut Vec<String>) -> Tables<QueryText> {
 
 /// The file is optional.
 fn read_rules(dir: &Path, problems: &mut Vec<String>) -> Option<Tables<RuleText>> {
-    let (path, shape) = (dir.join("rules.toml"), "a rule is a table with `when`, `for`, and perhaps `unit`");
+    let (path, shape) =
+        (dir.join("rules.toml"), "a rule is a table with `when`, `for`, and perhaps `unit`, `severity` and `unless`");
     path.exists().then(|| Tables::read(path, "rule", shape, problems))
 }
 

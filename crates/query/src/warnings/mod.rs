@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 pub(crate) use self::misspellings::Usage;
 use crate::condition::{Condition, Label, as_number};
 use crate::rules::Residues;
+use crate::unless::UnlessClause;
 use crate::{AlarmText, Catalog, QueryText, RuleText, Zone, sql};
 
 /// One wrong column can have a different text for every sensor.
@@ -85,7 +86,19 @@ impl Catalog {
         if warnings.is_empty() && self.depots.iter().map(|depot| &**depot).all(always) {
             warnings.push("it holds whatever a sensor reads; check its limits, and AND against OR".to_owned().into());
         }
+        let unless = text.unless.as_ref().and_then(|text| UnlessClause::compile(text, &self.schema).ok());
+        if warnings.is_empty() && unless.is_some_and(|unless| !self.can_explain(&unless, &mut residues)) {
+            let why = "its `unless` can explain nothing; check that the sensors of one unit have one text in `same`";
+            warnings.push(why.to_owned().into());
+        }
         warnings
+    }
+
+    fn can_explain<'a>(&'a self, unless: &UnlessClause, of_rule: &mut Residues<'a>) -> bool {
+        self.depots.iter().zip(0..).any(|(depot, id)| {
+            let causes = self.causes(unless, id);
+            of_rule.at(depot).any(|(sensor, _)| causes.contains_key(self.label(depot, sensor.into(), unless.same)))
+        })
     }
 
     fn warn_of(&self, filter: &Condition, inner: &[Condition]) -> Vec<Warning> {

@@ -18,7 +18,7 @@ use crate::{DEPOTS, SENSORS, fleet, look_back};
 type Found = BTreeMap<(SensorNo, Time), (Option<Time>, Extremes)>;
 
 fn rule(when: &str, held_for: &str) -> RuleText {
-    RuleText { when: when.into(), held_for: held_for.into(), unit: None }
+    RuleText { when: when.into(), held_for: held_for.into(), ..RuleText::default() }
 }
 
 fn catalog() -> Catalog {

@@ -26,7 +26,7 @@ pub fn finish(
 }
 
 fn rule(when: &str, held_for: &str) -> RuleText {
-    RuleText { when: when.into(), held_for: held_for.into(), unit: None }
+    RuleText { when: when.into(), held_for: held_for.into(), ..RuleText::default() }
 }
 
 proptest! {

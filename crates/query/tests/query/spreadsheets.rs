@@ -146,8 +146,9 @@ fn a_decimal_comma_is_read_in_a_valid_range_and_named_in_a_label() {
 fn a_rule_that_is_put_later_names_the_labels_that_it_nearly_matches() {
     let (fleet, _) = read("sensors.csv", format!("{SENSORS}a,leeds,Temperature,\n")).unwrap();
     let catalog = Catalog::found(&fleet, &Queries::new()).unwrap();
-    let warnings =
-        |when: &str| catalog.rule_warnings(&RuleText { when: when.into(), held_for: "5s".into(), unit: None });
+    let warnings = |when: &str| {
+        catalog.rule_warnings(&RuleText { when: when.into(), held_for: "5s".into(), ..RuleText::default() })
+    };
     let expected = "`kind` is 'Temperature' for sensor `a`, which differs from 'temperature' only in capitals";
     assert_eq!(warnings("kind IN ('door', 'temperature') AND value > 8"), [expected]);
     assert_eq!(warnings("kind IN ('Temperature', 'temperature') AND value > 8").len(), 0);
@@ -224,7 +225,8 @@ fn padding_that_a_running_fleet_has_keeps_its_meaning_until_the_file_is_mended()
     let mut catalog = Catalog::found(&written(sensors), &Queries::new()).unwrap();
     assert!(catalog.apply(&written(sensors), 0).unwrap().is_empty());
     assert!(catalog.apply(&written(&sensors.replace("kind", " Kind")), 0).unwrap().is_empty());
-    let rule = RuleText { when: "kind = 'temperature' AND value > 8".into(), held_for: "5s".into(), unit: None };
+    let rule =
+        RuleText { when: "kind = 'temperature' AND value > 8".into(), held_for: "5s".into(), ..RuleText::default() };
     assert!(catalog.rule_warnings(&rule)[0].ends_with("differs from 'temperature' only in spaces"));
 
     let mended = sensors.replace("temperature ", "temperature") + " new ,leeds ,temperature ,\n";

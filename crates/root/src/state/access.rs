@@ -63,7 +63,7 @@ impl Access {
     pub(super) fn keep_an_administrator(&mut self, time: Time) {
         if self.tokens.values().all(|entry| entry.token.role != Role::Admin) {
             tracing::error!("every administrator's token has been revoked; restore again, with --new-admin-token");
-            self.add_token("(nobody)".to_owned(), Token { hash: [0; 32], role: Role::Admin }, time);
+            self.add_token("(nobody)".to_owned(), Token::new([0; 32], Role::Admin), time);
         }
     }
 

@@ -30,7 +30,8 @@ impl DepotAccess {
         ids: &HashMap<String, DepotId>,
     ) -> DepotAccess {
         let mut access = DepotAccess { revoked: revoked.iter().copied().collect(), ..DepotAccess::default() };
-        for token in tokens.values().map(|entry| entry.token.clone()) {
+        for (name, TokenEntry { token, .. }) in tokens {
+            let token = Token { name: token.role.may_acknowledge().then(|| name.clone()), ..token.clone() };
             match &token.role {
                 Role::Send(depot) => access.own.entry(ids[depot]).or_default().push(token),
                 Role::View | Role::Acknowledge | Role::Admin => access.common.push(token),

@@ -1,31 +1,23 @@
 //! The ids of excursions as users see them.
 //!
-//! The sensors that the network was founded with have the catalog's numbers in their ids, as do those that a migration says have had.
-//! A later one has a digest of its name and its depot's instead, which holds even if the catalog's history is lost. A name's times rise
-//! at one depot, and so the start tells apart the sensors that have had it.
-//!
-//! So it is with rules. A name that the network was founded with keeps that rule's number through every change, and another name
-//! is a digest. A run that outlasts a change of its rule is listed again under the same name, and that id ends with an ordinal.
+//! An id has the start, the sensor and the rule, as the catalog's [`tiertrack_query::IdScheme`] writes them. A run that outlasts a change of
+//! its rule is listed again under the same name, and that id ends with an ordinal.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use tiertrack_query::{Catalog, DepotEntry, DepotId, ExcursionRule, RuleId, Sensor, SensorNo};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use tiertrack_query::{Catalog, DepotId, RuleCaption, RuleId, Sensor, SensorNo, sensor_digest, sensor_in_ids};
 
 use super::State;
 use super::excursions::{ExcursionId, ExcursionRecord};
 
-fn digest(depot: &DepotEntry, sensor: &Sensor) -> String {
-    format!("{:016x}", xxh3_64_with_seed(sensor.name.as_bytes(), xxh3_64(depot.name.as_bytes())))
+fn middle_part(catalog: &Catalog, id: ExcursionId) -> String {
+    let (name, sensors) = catalog.depots.get(id.depot as usize).map_or(("", &[][..]), |it| (&it.name, &it.sensors));
+    sensor_in_ids((id.depot, name), sensors, id.sensor, catalog.rules.ids.numbered_to)
 }
 
 impl ExcursionRecord {
     pub fn text_of(&self, catalog: &Catalog, id: ExcursionId) -> String {
-        let (ExcursionId { start, depot, sensor, .. }, rule) = (id, self.last_part(id));
-        match self.named_sensor(catalog, id) {
-            Some((depot, sensor)) => format!("{start}-{}-{rule}", digest(depot, sensor)),
-            None => format!("{start}-{depot}-{sensor}-{rule}"),
-        }
+        format!("{}-{}-{}", id.start, middle_part(catalog, id), self.last_part(id))
     }
 
     /// What these texts stand for. One that is not listed here has its place in the order of ids, under a rule that does not exist.
@@ -36,7 +28,7 @@ impl ExcursionRecord {
             [start, depot, sensor, part] => {
                 let (start, depot) = (start.parse().ok()?, depot.parse().ok()?);
                 let id = ExcursionId { start, depot, sensor: sensor.parse().ok()?, rule };
-                self.named_sensor(catalog, id).is_none().then(|| listed(id, part).unwrap_or(id))
+                middle_part(catalog, id).contains('-').then(|| listed(id, part).unwrap_or(id))
             }
             [start, digest, part] => {
                 let start = start.parse().ok()?;
@@ -52,46 +44,30 @@ impl ExcursionRecord {
             .collect()
     }
 
-    /// What is to stand for a rule, unless that is its own number.
-    pub(super) fn stem_for(&self, rule: &ExcursionRule) -> Option<String> {
-        let digest = || format!("r{:08x}", xxh3_64(rule.name.as_bytes()) as u32);
-        (rule.terms.born > self.numbered_to)
-            .then(|| self.rule_numbers.get(&rule.name).map_or_else(digest, u32::to_string))
-    }
-
     /// For an excursion that is about to be listed.
     pub(super) fn next_ordinal(&self, id: ExcursionId) -> u32 {
-        let earlier = self.of_same_run(id).filter(|(other, _)| self.stem(other.rule) == self.stem(id.rule));
+        let earlier =
+            self.of_same_run(id).filter(|(other, _)| self.rule_part(other.rule, 0) == self.rule_part(id.rule, 0));
         earlier.map(|(_, it)| it.ordinal + 1).max().unwrap_or(0)
     }
 
-    fn stem(&self, rule: RuleId) -> String {
-        self.rules.get(&rule).and_then(|it| it.stem.clone()).unwrap_or_else(|| rule.to_string())
+    fn rule_part(&self, rule: RuleId, ordinal: u32) -> String {
+        self.rules.get(&rule).unwrap_or(&RuleCaption::default()).in_ids(rule, ordinal)
     }
 
     fn last_part(&self, id: ExcursionId) -> String {
-        match self.get(id).map_or(0, |it| it.ordinal) {
-            0 => self.stem(id.rule),
-            ordinal => format!("{}.{ordinal}", self.stem(id.rule)),
-        }
-    }
-
-    fn named_sensor<'a>(&self, catalog: &'a Catalog, id: ExcursionId) -> Option<(&'a DepotEntry, &'a Sensor)> {
-        let depot = catalog.depots.get(id.depot as usize)?;
-        let (sensor, earlier) = depot.sensors.get(..=usize::from(id.sensor))?.split_last()?;
-        // The successor that a restore gives a sensor is as old as that one.
-        let is_successor = || earlier.iter().any(|it| it.added == sensor.added && it.name == sensor.name);
-        (sensor.added > self.numbered_to || is_successor()).then_some((depot, sensor))
+        self.rule_part(id.rule, self.get(id).map_or(0, |it| it.ordinal))
     }
 
     fn named_sensors<'a>(&self, catalog: &'a Catalog) -> HashMap<String, Vec<(DepotId, SensorNo)>> {
         let mut all = HashMap::<_, Vec<_>>::new();
         for (depot, id) in catalog.depots.iter().zip(0..) {
             let mut seen = HashSet::new();
-            let is_named =
-                |(it, _): &(&'a Sensor, _)| it.added > self.numbered_to || !seen.insert((it.added, &it.name));
+            let is_named = |(it, _): &(&'a Sensor, _)| {
+                it.added > catalog.rules.ids.numbered_to || !seen.insert((it.added, &it.name))
+            };
             for (sensor, no) in depot.sensors.iter().zip(0..=SensorNo::MAX).filter(is_named) {
-                all.entry(digest(depot, sensor)).or_default().push((id, no));
+                all.entry(sensor_digest(&depot.name, &sensor.name)).or_default().push((id, no));
             }
         }
         all
@@ -101,17 +77,11 @@ impl ExcursionRecord {
 impl State {
     /// Makes ids have the catalog's numbers for every sensor and rule so far, as the ids that release 0.2.0 gave do.
     pub fn keep_excursion_ids(&mut self) {
-        if self.excursions.numbered_to != self.catalog.version {
-            self.excursions.numbered_to = self.catalog.version;
-        }
-        self.keep_rule_numbers();
-    }
-
-    /// Call at the founding too.
-    pub(super) fn keep_rule_numbers(&mut self) {
-        let numbers = BTreeMap::from_iter(self.catalog.rules.in_force().map(|(id, rule)| (rule.name.clone(), id)));
-        if *self.excursions.rule_numbers != numbers {
-            self.excursions.rule_numbers = numbers.into();
+        let ids = self.catalog.numbered_to(self.catalog.version);
+        if self.catalog.rules.ids != ids {
+            self.catalog.rules.ids = ids;
+            // Layouts have the scheme too.
+            *self = std::mem::take(self).rederived();
         }
     }
 }
@@ -141,7 +111,7 @@ mod tests {
     }
 
     fn rule(held_for: &str) -> RuleText {
-        RuleText { when: "value > 8".into(), held_for: held_for.into(), unit: None }
+        RuleText { when: "value > 8".into(), held_for: held_for.into(), ..RuleText::default() }
     }
 
     fn put(name: &str, held_for: &str) -> Command {

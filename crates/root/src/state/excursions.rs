@@ -8,7 +8,9 @@ mod acknowledgements;
 #[cfg(test)]
 mod any_order_tests;
 mod cuts;
+mod depot_notes;
 mod events;
+mod explanations;
 mod merging;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,16 +21,18 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
     DepotId, ExcursionEvent, Extremes, Limit, MAX_ENDED_RULES, Millis, Problems, Relabels, RuleId, RuleTerms, SensorNo,
-    Shared, Time, Version,
+    Shared, Time,
 };
 
-pub use self::acknowledgements::Acknowledgement;
 use self::merging::BySensor;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
 use super::paging::Outbox;
 use crate::State;
 use tiertrack_protocol::Cursor;
+pub use tiertrack_protocol::notes::Acknowledgement;
+use tiertrack_protocol::time::Mono;
+pub use tiertrack_query::RuleCaption;
 
 /// The newest this many are kept, and so is each depot's fair share of this many. They take about 150 MB, or at worst twice that.
 const MOST_KEPT: usize = 1_000_000;
@@ -66,21 +70,42 @@ pub struct Excursion {
     /// Its depot's last break when it was listed. No run goes on across one.
     #[serde(default)]
     broke_at: Option<Time>,
-}
-
-/// What is shown of a rule, for as long as its excursions are.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct RuleCaption {
-    pub name: String,
-    pub unit: Option<String>,
-    /// What stands for it in [ids](super::excursion_ids), if not its own number.
-    pub(super) stem: Option<String>,
+    /// Until when the spell that it began in explains it.
+    pub explained_until: Option<Time>,
+    /// It has not outlasted that.
+    #[serde(default)]
+    pub is_explained: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Page {
     excursions: BTreeMap<ExcursionId, Excursion>,
     unacknowledged: usize,
+    /// Those of them that are explained, and so wait for nobody.
+    #[serde(default)]
+    explained: usize,
+}
+
+impl Page {
+    fn count(&mut self, excursion: &Excursion, by: isize) {
+        if excursion.acknowledgements.is_empty() {
+            self.unacknowledged = self.unacknowledged.strict_add_signed(by);
+            self.explained = self.explained.strict_add_signed(by * isize::from(excursion.is_explained));
+        }
+    }
+
+    fn insert(&mut self, id: ExcursionId, excursion: Excursion) {
+        self.count(&excursion, 1);
+        self.excursions.insert(id, excursion);
+    }
+
+    fn remove(&mut self, id: ExcursionId) -> Option<Excursion> {
+        self.excursions.remove(&id).inspect(|excursion| self.count(excursion, -1))
+    }
+
+    fn waiting(&self) -> usize {
+        self.unacknowledged - self.explained
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,10 +118,6 @@ pub struct ExcursionRecord {
     count: usize,
     /// Counts every change, so that a reader can tell that there has been none.
     changes: u64,
-    /// The last version of the catalog that release 0.2.0 made. Ids have numbers for the sensors that it had.
-    pub(super) numbered_to: Version,
-    /// The rules that were in force in that version, or else at the founding.
-    pub(super) rule_numbers: Shared<BTreeMap<String, RuleId>>,
     /// Runs that are not listed under one rule for now, since they are under another of its name.
     pub(super) repeats: Shared<BTreeMap<(DepotId, SensorNo, RuleId), Repeat>>,
     /// The first covered time at which each retired sensor's depot had the change.
@@ -104,6 +125,15 @@ pub struct ExcursionRecord {
     /// Of those whose starts have moved.
     #[serde(default)]
     widened: Shared<BTreeSet<ListPlace>>,
+    /// Those with an explanation that have changed since it was last judged whether they are explained.
+    #[serde(default)]
+    unreviewed: BTreeSet<ExcursionId>,
+    /// When each that is open and explained will no longer be. An entry may outlive that.
+    #[serde(default)]
+    expiring: Shared<BTreeSet<(Time, ExcursionId)>>,
+    /// By when each depot will have got back the room that its notes have used.
+    #[serde(default)]
+    notes_repaid_at: Shared<BTreeMap<DepotId, Mono>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -122,14 +152,14 @@ impl ExcursionRecord {
         (ExcursionId { start: self.get(id).map_or(id.start, |it| it.start(id)), ..id }, id.start)
     }
 
-    /// Those before `before`, newest first. With `only_unacknowledged`, pages that have none are not read.
+    /// Those before `before`, newest first. With `only_waiting`, just those that [wait](Excursion::is_waiting), and pages that have none are not read.
     pub fn newest_first(
         &self,
         before: Option<ListPlace>,
-        only_unacknowledged: bool,
+        only_waiting: bool,
     ) -> impl Iterator<Item = (ExcursionId, &Excursion)> {
         let pages = self.pages.range(..=before.map_or(i64::MAX, |it| it.0.start.div_euclid(PAGE))).rev();
-        let pages = pages.filter(move |(_, page)| !only_unacknowledged || page.unacknowledged > 0);
+        let pages = pages.filter(move |(_, page)| !only_waiting || page.waiting() > 0);
         let wanted = (Bound::Unbounded, before.map_or(Bound::Unbounded, |it| Bound::Included(it.0)));
         let unmoved = pages.flat_map(move |(_, page)| page.excursions.range(wanted).rev());
         let unmoved = unmoved.filter(|(_, it)| it.widened_to.is_none()).map(|(&id, it)| ((id, id.start), id, it));
@@ -137,7 +167,7 @@ impl ExcursionRecord {
         let moved = moved.map(|&place| (place, ExcursionId { start: place.1, ..place.0 }));
         let all = unmoved.merge_by(moved.filter_map(|(place, id)| Some((place, id, self.get(id)?))), |a, b| a.0 > b.0);
         let all = all.filter(move |it| Some(it.0) != before).map(|(_, id, it)| (id, it));
-        all.filter(move |(_, it)| !only_unacknowledged || it.acknowledgements.is_empty())
+        all.filter(move |(_, it)| !only_waiting || it.is_waiting())
     }
 
     /// In order of depot.
@@ -145,8 +175,9 @@ impl ExcursionRecord {
         self.open.iter().map(|(&(depot, sensor, rule), &start)| ExcursionId { start, depot, sensor, rule })
     }
 
+    /// Those that are explained are left out.
     pub fn unacknowledged(&self) -> usize {
-        self.pages.values().map(|page| page.unacknowledged).sum()
+        self.pages.values().map(|page| page.waiting()).sum()
     }
 
     pub fn changes(&self) -> u64 {
@@ -171,13 +202,22 @@ impl ExcursionRecord {
     }
 
     fn amend(&mut self, id: ExcursionId) -> &mut Excursion {
+        if self.get(id).is_some_and(|it| it.explained_until.is_some()) {
+            self.unreviewed.insert(id);
+        }
         self.page(id).excursions.get_mut(&id).expect("only a listed excursion is amended")
     }
 
-    fn begin(&mut self, id: ExcursionId, excursion: Excursion) {
+    /// For a change to what its page counts.
+    fn recounting(&mut self, id: ExcursionId, change: impl FnOnce(&mut Excursion)) {
         let page = self.page(id);
-        page.excursions.insert(id, excursion);
-        page.unacknowledged += 1;
+        let mut excursion = page.remove(id).expect("only a listed excursion is amended");
+        change(&mut excursion);
+        page.insert(id, excursion);
+    }
+
+    fn begin(&mut self, id: ExcursionId, excursion: Excursion) {
+        self.page(id).insert(id, excursion);
         self.open.insert((id.depot, id.sensor, id.rule), id.start);
         self.by_sensor.get_mut().into_iter().for_each(|index| index.insert(id));
         self.count += 1;
@@ -199,9 +239,7 @@ impl ExcursionRecord {
             let place = self.place_of(id);
             self.widened.remove(&place);
             self.by_sensor.get_mut().into_iter().for_each(|index| index.remove(id));
-            let page = self.page(id);
-            page.unacknowledged -=
-                usize::from(page.excursions.remove(&id).is_some_and(|it| it.acknowledgements.is_empty()));
+            self.page(id).remove(id);
             self.outbox.forget(id);
             self.count -= 1;
         }
@@ -245,6 +283,7 @@ impl State {
             self.cut_as_of_report(report, events);
         }
         self.note_retirements_shown(depot, before);
+        self.review_explained();
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.
@@ -266,9 +305,7 @@ impl State {
         let (listed_at, record) = (self.ticked_at.unwrap_or(id.start), &mut *self.excursions);
         let predicate = self.catalog.predicate_of(rule, id.depot, id.sensor);
         let limit = predicate.limit_passed_by(extremes.max).or(predicate.limit_passed_by(extremes.min));
-        let stem = record.stem_for(rule);
-        let caption = || RuleCaption { name: rule.name.clone(), unit: rule.text.unit.clone(), stem };
-        record.rules.entry(id.rule).or_insert_with(caption);
+        record.rules.entry(id.rule).or_insert_with(|| self.catalog.rules.ids.caption(rule));
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
         record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });
         record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
@@ -294,7 +331,9 @@ impl State {
         };
         self.catalog.retire_rules(owes, has_left);
         for (id, rule) in self.catalog.rules.in_force() {
-            self.excursions.rules.entry(id).and_modify(|caption| caption.unit.clone_from(&rule.text.unit));
+            self.excursions.rules.entry(id).and_modify(|caption| {
+                (caption.unit, caption.severity) = (rule.text.unit.clone(), rule.text.severity.clone())
+            });
         }
     }
 

@@ -45,9 +45,9 @@ impl State {
         }
         (self.tuning, self.restore_id) = (tuning, time as u64);
         catalog.enter_branch(self.restore_id, 0);
-        self.access.add_token(FOUNDER.to_owned(), Token { hash: admin, role: Role::Admin }, time);
+        self.access.add_token(FOUNDER.to_owned(), Token::new(admin, Role::Admin), time);
+        catalog.rules.ids = catalog.numbered_to(0);
         self.begin_with(catalog, time);
-        self.keep_rule_numbers();
         self.timeline.fleet_changed(self.catalog.version, time);
         self.begin_history();
         self.history.earlier = Some(Default::default());
@@ -71,7 +71,6 @@ impl State {
             fleets: self.timeline.fleets.clone(),
             tokens: self.tokens().map(|(name, it)| (name.to_owned(), it.token.clone(), it.created_at)).collect(),
             revocations: self.revocations(),
-            numbered: (self.excursions.numbered_to, (*self.excursions.rule_numbers).clone()),
         };
         self.history = HistoryRecord::default().into();
         self.record(self.entry(String::new(), time, Act::Begin(beginning.into())));
@@ -102,12 +101,11 @@ impl State {
             ..State::default()
         };
         self.gathering.abandoned = Some(old.history.own.head().first);
-        let Beginning { catalog, fleets, tokens, revocations, numbered } = *beginning;
+        let Beginning { catalog, fleets, tokens, revocations } = *beginning;
         tokens.into_iter().for_each(|(name, token, time)| self.access.add_token(name, token, time));
         self.recall_joins(&revocations.joins);
         self.access.revoke(revocations);
         self.timeline.fleets = fleets;
-        (self.excursions.numbered_to, self.excursions.rule_numbers) = (numbered.0, numbered.1.into());
         let time = old.founded_at.unwrap_or(first.time);
         self.begin_with(catalog, time);
         self.mark_cursors_restored(0);

@@ -346,6 +346,7 @@ impl State {
         self.tend_arrears();
         self.release_departing();
         self.review_allowances();
+        self.expire_explanations(time);
         self.backlog.sweep(time, self.version);
         if self.ticks.is_multiple_of(120) {
             self.tidy_ledger(time);

@@ -19,11 +19,18 @@ pub(super) struct Repeat {
     /// The time of its first reading, if late readings have moved that.
     #[serde(default)]
     pub widened_to: Option<Time>,
+    pub explained_until: Option<Time>,
 }
 
 impl Repeat {
     pub fn new(start: Time, extremes: Extremes) -> Repeat {
-        Repeat { start, extremes, widened_to: None }
+        Repeat { start, extremes, widened_to: None, explained_until: None }
+    }
+
+    pub fn explain(&mut self, starts: std::ops::RangeInclusive<Time>, until: Time) {
+        if let Some(start) = self.widened_to.or(Some(self.start)).filter(|start| starts.contains(start)) {
+            self.explained_until = (start <= until).then_some(until);
+        }
     }
 
     pub fn place(self, id: ExcursionId) -> ExcursionId {
@@ -103,7 +110,8 @@ impl State {
         let start = if let Stage::Confirmed(start) | Stage::Found { start, .. } = stage { start } else { id.start };
         let widened_to =
             Some(start).filter(|&start| start < repeat.widened_to.unwrap_or(id.start)).or(repeat.widened_to);
-        let repeat = Repeat { extremes, widened_to, ..repeat };
+        let explained_until = repeat.explained_until.filter(|_| widened_to == repeat.widened_to);
+        let repeat = Repeat { extremes, widened_to, explained_until, ..repeat };
         if let Stage::Ended(end) | Stage::Cut(end) = stage {
             self.excursions.repeats.remove(&(depot, sensor, rule));
             ended.push((id, repeat, end.max(id.start), stage == Stage::Cut(end)));

@@ -15,6 +15,11 @@ impl State {
     pub(super) fn relay(&mut self, hub: HubId, messages: Vec<(DepotId, Relayed)>) {
         let depots = self.catalog.depots.len() as DepotId;
         for (from, message) in messages.into_iter().filter(|(from, it)| *from < depots && it.peer < depots) {
+            if let Body::Note(note) = &message.body {
+                let outcome = (self.hub_of(from) == Some(hub)).then(|| self.take_depot_note(from, note));
+                self.tell(hub, RootToHub::Relayed(from, message.reply(outcome.as_slice()), None));
+                continue;
+            }
             match self.route(hub, from, &message) {
                 Some((next, log)) => {
                     self.tell(next, RootToHub::Relayed(message.peer, Relayed { peer: from, ..message }, log));

@@ -154,7 +154,7 @@ mod tests {
     fn a_rule_is_refused_rather_than_make_a_depot_lose_an_ended_one() {
         let mut state = founded(1);
         let put = |no: usize| {
-            let text = RuleText { when: format!("value > {no}"), held_for: "5s".into(), unit: None };
+            let text = RuleText { when: format!("value > {no}"), held_for: "5s".into(), ..RuleText::default() };
             admin(Change::PutRule { name: "r".into(), text })
         };
         (0..1000).for_each(|no| drop(state.apply(put(no))));
@@ -169,9 +169,8 @@ mod tests {
     #[test]
     fn a_token_is_judged_when_its_change_is_applied_even_if_its_name_is_in_use_again() {
         let mut state = founded(1);
-        let create = |name: &str, hash| {
-            admin(Change::CreateToken { name: name.into(), token: Token { hash, role: Role::Admin } })
-        };
+        let create =
+            |name: &str, hash| admin(Change::CreateToken { name: name.into(), token: Token::new(hash, Role::Admin) });
         state.apply(create("ann", [1; 32]));
         state.apply(admin(Change::RevokeToken { name: "ann".into() }));
         state.apply(create("ann", [2; 32]));
@@ -204,7 +203,8 @@ mod tests {
             fleet.sensors.iter_mut().zip(labels).for_each(|(sensor, label)| sensor.labels = vec![label.into()]);
             admin(Change::ApplyFleet(fleet.into()))
         };
-        let text = RuleText { when: "line <> 'frozen' AND value < 0".into(), held_for: "5s".into(), unit: None };
+        let text =
+            RuleText { when: "line <> 'frozen' AND value < 0".into(), held_for: "5s".into(), ..RuleText::default() };
         let mut state = founded(2);
         state.apply(with_column("line", ["vaccines", "frozen"]));
         state.apply(admin(Change::PutRule { name: "too_cold".into(), text }));
@@ -232,7 +232,7 @@ mod tests {
 
         let mut state = founded(1);
         for no in 0..900 {
-            let text = RuleText { when: format!("value > {no}"), held_for: "30m".into(), unit: None };
+            let text = RuleText { when: format!("value > {no}"), held_for: "30m".into(), ..RuleText::default() };
             state.apply(admin(Change::PutRule { name: format!("r{no}"), text }));
         }
         assert!(state.duplicate().rehearse(admin(Change::ApplyFleet(fleet(1000).into()))).is_ok());

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_query::Time;
-use tiertrack_root::{Acknowledgement, Change, Command, ExcursionId, Outcome, State};
+use tiertrack_root::{Acknowledgement, Change, Command, Excursion, ExcursionId, Outcome, State};
 
 use crate::pick;
+use crate::staff::is_staffs;
 
 /// One commit in this many has a note before it.
 const ODDS: u32 = 25;
@@ -60,7 +61,10 @@ impl Shift {
     pub fn check(&self, state: &State) -> Result<()> {
         let (listed, record) = (listed(state), state.excursions());
         ensure!(listed == self.notes, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
-        let waiting = record.newest_first(None, false).count() - listed.len();
+        let waiting = record
+            .newest_first(None, false)
+            .filter(|(_, it)| it.acknowledgements.is_empty() && !it.is_explained)
+            .count();
         ensure!(record.unacknowledged() == waiting, "the count of excursions with no note is wrong: not {waiting}");
         Ok(())
     }
@@ -74,10 +78,11 @@ impl Shift {
     }
 }
 
+/// The notes that are made at depots have [a judge of their own](crate::staff).
 fn listed(state: &State) -> BTreeMap<ExcursionId, Vec<Acknowledgement>> {
     let record = state.excursions();
-    let noted = record.newest_first(None, false).filter(|(_, it)| it.acknowledged().is_some());
-    noted.map(|(id, it)| (id, it.acknowledgements.iter().map(|it| Acknowledgement::clone(it)).collect())).collect()
+    let own = |it: &Excursion| Vec::from_iter(it.notes().filter(|it| !is_staffs(it)).cloned());
+    record.newest_first(None, false).map(|(id, it)| (id, own(it))).filter(|it| !it.1.is_empty()).collect()
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ impl Rule {
     }
 
     pub fn text(&self) -> RuleText {
-        RuleText { when: self.condition.to_string(), held_for: format!("{}ms", self.held_for), unit: None }
+        RuleText { when: self.condition.to_string(), held_for: format!("{}ms", self.held_for), ..RuleText::default() }
     }
 }
 

@@ -287,7 +287,7 @@ fn a_hub_cannot_add_to_the_catalogs_history_nor_hold_up_changes() {
     world.run_for(20_000).and_then(|()| world.act(Action::Kill { node })).unwrap();
     let forged = world.histories.at_hubs.get_mut(&0).unwrap();
     let (honest, signature) = (forged.head(), forged.blocks()[0].signature.clone());
-    let act = Act::CreateToken { name: "thief".into(), token: Token { hash: [6; 32], role: Role::Admin } };
+    let act = Act::CreateToken { name: "thief".into(), token: Token::new([6; 32], Role::Admin) };
     forged.append(&Entry { version: 0, time: EPOCH, who: "admin".into(), branch: 0, act });
     let block = Block { signature, ..forged.blocks()[honest.blocks].clone() };
     forged.truncate(honest.blocks);
@@ -337,7 +337,7 @@ fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
     let mut world = network(THIEF_HUB, 1, false).unwrap();
     world.run_for(20_000).unwrap();
     let honest = world.sites[2].process.as_ref().unwrap().config().unwrap().clone();
-    let token = Token { hash: [7; 32], role: Role::Admin };
+    let token = Token::new([7; 32], Role::Admin);
     let config = Arc::new(DepotConfig::new(honest.layout.clone(), vec![token], honest.revoked.clone()));
 
     struct OnIdleLinks(Arc<DepotConfig>);

@@ -68,7 +68,7 @@ export function Latest({ depot }) {
   const lasts = new Map(fetched.data?.units.map((unit) => [unit.sensor, unit]));
   const line = ({ sensor, labels, rules }) => {
     const { value, time } = lasts.get(sensor) ?? {};
-    const isPast = rules.some(({ above, below }) => value > (above ?? Infinity) || value < (below ?? -Infinity));
+    const isPast = isPastLimit(value, rules);
     return html`
       <tr key=${sensor}>
         <td><a href=${href({ view: "sensors", sensor })}>${sensor}</a></td>
@@ -87,6 +87,9 @@ export function Latest({ depot }) {
     <//>
   `;
 }
+
+export const isPastLimit = (value, rules) =>
+  rules.some(({ above, below }) => value > (above ?? Infinity) || value < (below ?? -Infinity));
 
 /** A sensor's unit of measure is that of the rules that apply to it. */
 export const unitOf = (rules = []) => rules.find(({ unit }) => unit)?.unit ?? null;

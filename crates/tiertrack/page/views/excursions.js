@@ -1,10 +1,13 @@
 // The first screen: which units are out of range, how far, since when, and who has it.
 
-import { duration, labelled, moment, number, plural, withUnit } from "../format.js";
-import { link } from "../live.js";
+import { isDepot } from "../api.js";
+import { depot } from "../depot.js";
+import { clock, duration, labelled, moment, number, plural, withUnit } from "../format.js";
+import { SORTS, link } from "../live.js";
 import { amended, href } from "../route.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
+import { Readings, Uplink } from "./depot.js";
 import { NoteForm, Notes, beginNote, noteDrafts } from "./notes.js";
 import { Badge, Card, Trouble, useFetch } from "./parts.js";
 
@@ -12,12 +15,12 @@ const RULES_REFETCH_MS = 30_000;
 const HISTORY_REFETCH_MS = 10_000;
 /** One that the roots learned of this long after it ended was over before anyone could have known. */
 const LATE_MS = 10_000;
-/** Whatever is still out of range comes before whatever is over. */
-const SECTIONS = [
-  ["open", "Out of range, and nobody has it", { open: true, acknowledged: false }],
-  ["answered", "Out of range, and in hand", { open: true, acknowledged: true }],
-  ["over", "Over, but not yet acknowledged", { open: false, acknowledged: false }],
-];
+const TITLES = {
+  open: "Out of range, and nobody has it",
+  answered: "Out of range, and in hand",
+  over: "Over, but not yet acknowledged",
+  explained: "Out of range, but explained",
+};
 
 /** The history, narrowed. */
 const listHref = (filter) => href({ view: "excursions", history: "yes", ...filter });
@@ -26,24 +29,37 @@ export function Excursions({ at }) {
   const tab = (history, label) => html`
     <a href=${href({ view: "excursions", history, rule: at.rule })} aria-current=${at.history == history ? "true" : null}>${label}</a>
   `;
-  if (store.counts === null) return html`<p class="empty">Waiting for the root…</p>`;
+  if (store.counts === null) return html`<p class="empty">Waiting for the list…</p>`;
   return html`
     <section class="card headline ${store.counts.open_unacknowledged ? "bad" : ""}">
       <${Headline} rule=${at.rule} />
       <nav class="tabs">${tab(null, "Now")}${tab("yes", "History")}</nav>
     </section>
     ${at.history ? html`<${Past} at=${at} />` : html`<${Now} rule=${at.rule} />`}
-    <${Rules} />
+    ${isDepot ? !at.history && html`<${Readings} />` : html`<${Rules} />`}
+  `;
+}
+
+/** How much of the fleet the list speaks for. */
+function Reporting() {
+  const sources = [...store.sources.values()];
+  const stale = sources.filter((source) => source.stale).length;
+  const silent = sources.reduce((sum, source) => sum + (source.stale ? 0 : Object.keys(source.silent).length), 0);
+  return html`
+    <a href="#/network">
+      <${Badge} tone=${stale ? "warn" : "good"}>
+        ${number(sources.length - stale)} of ${plural(sources.length, "depot")} reporting
+      <//>
+      ${silent > 0 && html`<${Badge} tone="warn">${plural(silent, "silent sensor")}<//>`}
+    </a>
+    ${stale + silent > 0 && html`<span class="dim">The rest may be out of range unseen.</span>`}
   `;
 }
 
 function Headline({ rule: chosen }) {
-  const { open, open_unacknowledged, ended_unacknowledged, open_by_rule } = store.counts;
-  const sources = [...store.sources.values()];
-  const stale = sources.filter((source) => source.stale).length;
-  const silent = sources.reduce((sum, source) => sum + (source.stale ? 0 : Object.keys(source.silent).length), 0);
+  const { open, open_explained, open_unacknowledged, ended_unacknowledged, open_by_rule } = store.counts;
   const waiting = open_unacknowledged + ended_unacknowledged;
-  const inHand = open - open_unacknowledged;
+  const inHand = open - open_explained - open_unacknowledged;
   const chip = ([rule, count]) => html`
     <a class="button" href=${amended({ rule: rule === chosen ? null : rule, after: null })}
       aria-current=${rule === chosen ? "true" : null}>${rule} <b>${number(count)}</b></a>
@@ -54,14 +70,9 @@ function Headline({ rule: chosen }) {
         ${open ? plural(open, "open excursion") : "No open excursions"}${" "}
         <small>${waiting > 0 && `${number(waiting)} to acknowledge`}</small>
       </div>
-      <a href="#/network">
-        <${Badge} tone=${stale ? "warn" : "good"}>
-          ${number(sources.length - stale)} of ${plural(sources.length, "depot")} reporting
-        <//>
-        ${silent > 0 && html`<${Badge} tone="warn">${plural(silent, "silent sensor")}<//>`}
-      </a>
-      ${inHand > 0 && html`<a href=${listHref(SECTIONS[1][2])}><${Badge} tone="warn">${number(inHand)} in hand, still out of range<//></a>`}
-      ${stale + silent > 0 && html`<span class="dim">The rest may be out of range unseen.</span>`}
+      ${inHand > 0 && html`<a href=${listHref(SORTS.answered)}><${Badge} tone="warn">${number(inHand)} in hand, still out of range<//></a>`}
+      ${open_explained > 0 && html`<a href=${listHref(SORTS.explained)}><${Badge} tone="open">${number(open_explained)} explained<//></a>`}
+      <${isDepot ? Uplink : Reporting} />
       ${!link.hasExcursions() && html`<p class="problem">This list is not current.</p>`}
     </div>
     <div class="controls">${Object.entries({ ...(chosen && { [chosen]: 0 }), ...open_by_rule }).map(chip)}</div>
@@ -70,7 +81,7 @@ function Headline({ rule: chosen }) {
 
 function Now({ rule }) {
   if (!store.excursions?.open || store.excursions.rule !== rule) return null;
-  const sections = SECTIONS.map(([name, title, filter]) => ({ name, title, list: store.excursions[name], filter: { ...filter, rule } }));
+  const sections = Object.entries(SORTS).map(([name, filter]) => ({ name, title: TITLES[name], list: store.excursions[name], filter: { ...filter, rule } }));
   const shown = sections.filter(({ list }) => list.excursions.length > 0);
   const onShow = new Set(shown.flatMap(({ name, list }) => [name, ...list.excursions.map(({ id }) => id)]));
   const strays = noteDrafts.entries().filter(([key]) => !onShow.has(key));
@@ -80,14 +91,14 @@ function Now({ rule }) {
   return [strays.map(stray), shown.map((section) => html`<${List} key=${section.name} ...${section} />`)];
 }
 
-function Past({ at: { rule, sensor, open, acknowledged, after } }) {
-  const given = Object.entries({ rule, sensor, open, acknowledged, after }).filter(([, value]) => value);
+function Past({ at: { rule, sensor, open, acknowledged, explained, after } }) {
+  const given = Object.entries({ rule, sensor, open, acknowledged, explained, after }).filter(([, value]) => value);
   const turn = JSON.stringify([store.counts, store.notesSaved, Math.floor(store.time / HISTORY_REFETCH_MS)]);
   const fetched = useFetch("excursions", { limit: 100, ...Object.fromEntries(given) }, turn);
   const { data } = fetched;
   const older = data?.next && html`<a class="button" href=${amended({ after: data.next })}>Older</a>`;
-  const section = SECTIONS.find(([, , it]) => `${it.open}` === open && `${it.acknowledged}` === acknowledged);
-  const title = `${section?.[1] ?? "Every excursion"}${sensor ? ` of ${sensor}` : ""}, newest first`;
+  const isAsked = (it) => `${[it.open, it.acknowledged, it.explained]}` === `${[open, acknowledged, explained ?? false]}`;
+  const title = `${TITLES[Object.keys(SORTS).find((name) => isAsked(SORTS[name]))] ?? "Every excursion"}${sensor ? ` of ${sensor}` : ""}, newest first`;
   return html`
     <${Trouble} fetched=${fetched} />
     ${data && html`<${List} title=${title} name="history" list=${data} aside=${older} />`}
@@ -97,7 +108,7 @@ function Past({ at: { rule, sensor, open, acknowledged, after } }) {
 /** `name` keeps a note for the whole list. `chosen` is the id of one to pick out, and `filter` finds any that do not fit. */
 export function List({ title, name, list: { excursions, next }, aside, chosen, filter }) {
   const isAnswering = noteDrafts.get(name) !== null;
-  const waiting = excursions.filter((it) => !it.acknowledged);
+  const waiting = excursions.filter((it) => !it.acknowledged && !it.explained);
   const subject = `${waiting[0]?.sensor} and ${plural(waiting.length - 1, "other excursion")}`;
   const answer = () => beginNote(name, waiting.map(({ id }) => id), subject);
   const offersAll = store.mayAcknowledge && !isAnswering && waiting.length > 1;
@@ -124,14 +135,21 @@ function reading({ rule, min, max, above, below, unit }) {
   return [withUnit(worst, unit), `at worst, ${number(Math.abs(worst - limit))} ${side} its limit of ${number(limit)}`];
 }
 
+function Explanation({ it: { explained, explained_until, end } }) {
+  if (explained_until === null) return null;
+  const title = `Its rule's "unless" explains it until ${moment(explained_until)} UTC`;
+  if (!explained) return html`<${Badge} tone="warn" title=${title}>past its grace<//>`;
+  return html`<${Badge} tone="open" title=${title}>explained${end === null && ` until ${clock(explained_until)}`}<//>`;
+}
+
 function Line({ it, isChosen }) {
   const isAnswering = noteDrafts.get(it.id) !== null;
   const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`);
   const [large, small] = reading(it);
-  const isBlind = it.end === null && (store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
+  const isBlind = it.end === null && (depot.silent.has(it.sensor) || store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
   return html`
-    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged ? "answered" : ""}" aria-selected=${isChosen}>
+    <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen}>
       <a href=${href({ view: "sensors", sensor: it.sensor, excursion: it.id })}>
         <b>${it.sensor} <small>at</small> ${it.depot}</b>
         <span class="dim">${[it.rule, ...labelled(it.labels)].join(" · ")}</span>
@@ -140,14 +158,16 @@ function Line({ it, isChosen }) {
         <b>
           ${it.end === null ? "for" : "lasted"} ${duration((it.end ?? store.time) - it.start)}${" "}
           ${isBlind && html`<${Badge} tone="warn" title="It may have got worse, or ended">no recent readings<//>`}
+          ${it.severity !== "critical" && html`<${Badge} tone="open">${it.severity}<//>`}
+          <${Explanation} it=${it} />
           ${it.cut && html`<${Badge} tone="warn" title="A lost disk, or a change of rule or fleet, ended it">cut<//>`}
           ${it.end !== null && it.listed_at - it.end > LATE_MS && html`<${Badge} tone="open">learned of late<//>`}
         </b>
         <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)} UTC</span>
       </a>
       <div class="owner">
-        ${acknowledged ? html`<b>${acknowledged.by}</b>` : !store.mayAcknowledge && html`<span class="dim">nobody yet</span>`}
-        ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged ? "Add a note" : "Acknowledge"}</button>`}
+        ${acknowledged ? html`<b>${acknowledged.by}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">nobody yet</span>`}
+        ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged || it.explained ? "Add a note" : "Acknowledge"}</button>`}
       </div>
       <${Notes} notes=${it.acknowledgements} />
       ${isAnswering && html`<${NoteForm} of=${it.id} />`}

@@ -1,7 +1,7 @@
 // Writing notes on excursions. Saving a note twice is the same as saving it once, so one that got no answer is sent again
 // until it does, from whichever view is on show.
 
-import { Refusal, request } from "../api.js";
+import { NO_ANSWER, Refusal, request } from "../api.js";
 import { Drafts } from "../drafts.js";
 import { duration, moment } from "../format.js";
 import { link, pollExcursions } from "../live.js";
@@ -54,7 +54,7 @@ async function send(key, draft) {
 export function unsentNotes() {
   const stuck = noteDrafts.entries().filter(([, it]) => it.isQueued && (it.problem || !link.isLive()));
   return stuck.map(
-    ([, { subject, problem = "the root does not answer" }]) =>
+    ([, { subject, problem = NO_ANSWER }]) =>
       `Your note for ${subject} is not saved yet: ${problem}. This browser keeps it, and will go on trying.`,
   );
 }

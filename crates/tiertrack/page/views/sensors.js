@@ -1,5 +1,6 @@
 // Finding a sensor, and looking at one.
 
+import { isDepot } from "../api.js";
 import { labelled, limits, plural } from "../format.js";
 import { href } from "../route.js";
 import { store } from "../store.js";
@@ -74,7 +75,7 @@ function Sensor({ at: { sensor, excursion: chosen } }) {
       ${
         found &&
         html`<p class="facts">
-        <span>depot <a href=${href({ view: "network", depot: found.depot })}>${found.depot}</a></span>
+        ${!isDepot && html`<span>depot <a href=${href({ view: "network", depot: found.depot })}>${found.depot}</a></span>`}
         ${Object.entries(found.labels).map(fact)}${rules.map(limit)}
       </p>`
       }

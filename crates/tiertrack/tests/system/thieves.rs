@@ -82,7 +82,7 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     network.kill("h2");
     network.restart("d1");
 
-    let token = Token { hash: tiertrack::http::hash_token("the thief's"), role: tiertrack_protocol::Role::Admin };
+    let token = Token::new(tiertrack::http::hash_token("the thief's"), tiertrack_protocol::Role::Admin);
     let config = Some(DepotConfig::new(Default::default(), vec![token], Default::default()).into());
     let welcome = Welcome { config, home: Home { name: "h1".into(), address: None }, ..Default::default() };
     let bytes = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));

@@ -239,6 +239,6 @@ impl Search<'_> {
 }
 
 /// No value depends on a run, so one that reaches into a gap of the log is followed only that far.
-fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     outcome.map(Some).or_else(|error| if is_gone(&error) { Ok(None) } else { Err(error) })
 }

@@ -38,7 +38,9 @@ fn fleet(line: &str, period: &str) -> Fleet {
 
 impl Network {
     fn new(when: &str, held_for: Time, period: &'static str) -> Network {
-        let rules = [("r".into(), RuleText { when: when.into(), held_for: format!("{held_for}s"), unit: None })].into();
+        let rules =
+            [("r".into(), RuleText { when: when.into(), held_for: format!("{held_for}s"), ..RuleText::default() })]
+                .into();
         let catalog = Catalog::found(&fleet("a", period), &Default::default()).unwrap().with_rules(&rules).unwrap();
         let (mut state, log, now) = (State::default(), MemoryLog::new(), T + 1_000_000);
         let evaluator = Evaluator::at(&log, catalog.compiler().layout(0).into(), Floor::NONE, now).unwrap();

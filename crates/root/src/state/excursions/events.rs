@@ -16,6 +16,9 @@ impl State {
         let event = ExcursionEvent { extremes: event.extremes.filter(|_| !is_retold), ..event };
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
+        if let Stage::Explained { .. } = stage {
+            return self.take_explanation(report, event, ended_repeats);
+        }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
         let was_over = before.is_past_end_of(rule.terms);
         let entry = &self.catalog.depots[depot as usize];
@@ -46,8 +49,11 @@ impl State {
             broke_at: self.cursor(depot).broke_at,
         });
         // A depot that is looking back may tell again of the end of an earlier run.
-        let limit =
-            if let Stage::Ended(end) | Stage::Cut(end) = stage { end + 1 } else { run.map_or(Time::MAX, Run::limit) };
+        let limit = if let Stage::Ended(end) | Stage::Cut(end) = stage {
+            end + 1
+        } else {
+            run.map_or(Time::MAX, |run| run.end.limit())
+        };
         if self.follow_repeat((depot, numbers), event, limit, ended_repeats) {
             return;
         }
@@ -59,9 +65,9 @@ impl State {
             // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
             let start = run.id.start - Time::from(self.excursions.get(run.id).is_some());
             let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
-            let overlapped = self.excursions.overlapping(reach, run.limit());
+            let overlapped = self.excursions.overlapping(reach, run.end.limit());
             self.excursions.cut_around(run, relabels.stay(&sensor));
-            match (self.merge_run(run, &overlapped), run.ending()) {
+            match (self.merge_run(run, &overlapped), run.end.ending()) {
                 (true, _) => {}
                 (false, None) => self.list_or_hold(run.id, run.extremes),
                 (false, Some((end, is_cut))) => {

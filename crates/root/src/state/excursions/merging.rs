@@ -1,11 +1,9 @@
 //! Merges the runs that late readings have shown into the record.
-//!
-//! A listed excursion may have paged and been acknowledged, so it keeps its id and only ever widens. Where a run joins several, one takes
-//! in all of it, and the others stay as they were but are marked as cut. So the uncut excursions of a sensor under a rule never overlap.
+//! [`Extent::merge_into`] says how.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{DepotId, Extremes, RuleId, RunEnd, SensorNo, Shared, Time};
+use tiertrack_query::{DepotId, Extent, Extremes, RuleId, RunEnd, SensorNo, Shared, Time};
 
 use super::{Excursion, ExcursionId, ExcursionRecord};
 use crate::State;
@@ -40,26 +38,15 @@ pub(super) struct Run<'a> {
     pub broke_at: Option<Time>,
 }
 
-impl Run<'_> {
-    /// Its end, and whether that is a cut.
-    pub fn ending(self) -> Option<(Time, bool)> {
-        self.end.time().map(|time| (time, self.end != RunEnd::At(time)))
-    }
-
-    /// The first time that is not known to be in it.
-    pub fn limit(self) -> Time {
-        self.end.time().map_or(Time::MAX, |time| time + Time::from(self.end == RunEnd::After(time)))
-    }
-}
-
 impl Excursion {
     /// The time of its first reading. Its id has the one that it was first listed with.
     pub fn start(&self, id: ExcursionId) -> Time {
         self.widened_to.unwrap_or(id.start)
     }
 
-    fn limit(&self, id: ExcursionId) -> Time {
-        self.end.map_or(Time::MAX, |end| end.max(self.start(id) + 1))
+    pub fn extent(&self, id: ExcursionId) -> Extent {
+        let Excursion { end, is_cut, extremes, explained_until, .. } = *self;
+        Extent { start: self.start(id), end, is_cut, extremes, explained_until }
     }
 }
 
@@ -72,20 +59,30 @@ impl ExcursionRecord {
         rules.flat_map(|(&rule, _)| self.overlapping(run(rule), id.start + 1)).collect()
     }
 
-    /// The excursions of a run's sensor and rule that overlap it before `limit`.
-    pub(super) fn overlapping(&self, run: Run, limit: Time) -> Vec<ExcursionId> {
-        let ExcursionId { start: from, depot, rule, .. } = run.id;
+    fn index_of(&self, depot: DepotId) -> Option<&BTreeSet<IdAtDepot>> {
         let index = self.by_sensor.get_or_init(|| {
             let mut index = BySensor::default();
             self.pages.values().flat_map(|page| page.excursions.keys()).for_each(|&id| index.insert(id));
             index
         });
-        let Some(index) = index.0.get(&depot) else { return Vec::new() };
+        index.0.get(&depot).map(|ids| &**ids)
+    }
+
+    /// All of one sensor's under one rule.
+    pub(super) fn of_track(&self, depot: DepotId, sensor: SensorNo, rule: RuleId) -> impl Iterator<Item = ExcursionId> {
+        let own = self.index_of(depot).map(|ids| ids.range((sensor, rule, Time::MIN)..=(sensor, rule, Time::MAX)));
+        own.into_iter().flatten().map(move |&(.., start)| ExcursionId { start, depot, sensor, rule })
+    }
+
+    /// The excursions of a run's sensor and rule that overlap it before `limit`.
+    pub(super) fn overlapping(&self, run: Run, limit: Time) -> Vec<ExcursionId> {
+        let ExcursionId { start: from, depot, rule, .. } = run.id;
+        let Some(index) = self.index_of(depot) else { return Vec::new() };
         let listed = |&(sensor, rule, start): &IdAtDepot| {
             let id = ExcursionId { start, depot, sensor, rule };
             self.get(id)
                 .filter(|it| it.broke_at == run.broke_at)
-                .map(|it| (id, it.is_cut, it.start(id) < limit && from < it.limit(id)))
+                .map(|it| (id, it.is_cut, it.extent(id).overlaps(from, limit)))
         };
         let goes_on = |&(_, is_cut, overlaps): &(ExcursionId, bool, bool)| is_cut || overlaps;
         let of_number = |&no: &SensorNo| {
@@ -99,7 +96,7 @@ impl ExcursionRecord {
     /// An excursion that has ended under other labels, which the rule reads, is cut by a run that turns up within it.
     pub(super) fn cut_around(&mut self, run: Run, stay: &[SensorNo]) {
         let numbers = Vec::from_iter(stay.iter().copied().filter(|no| !run.numbers.contains(no)));
-        for id in self.overlapping(Run { numbers: &numbers, ..run }, run.limit()) {
+        for id in self.overlapping(Run { numbers: &numbers, ..run }, run.end.limit()) {
             let excursion = self.amend(id);
             excursion.is_cut = excursion.end.is_some();
         }
@@ -112,14 +109,16 @@ impl ExcursionRecord {
         ids.filter_map(|id| Some((id, self.get(id)?)))
     }
 
-    fn widen(&mut self, id: ExcursionId, start: Time, extremes: Extremes) {
-        let (place, excursion) = (self.place_of(id), self.amend(id));
-        excursion.extremes = excursion.extremes.merge(extremes);
-        if start < excursion.start(id) {
-            excursion.widened_to = Some(start);
+    /// Its start can only be moved back. It stays among the open, or out of them.
+    pub(super) fn reshape(&mut self, id: ExcursionId, new: Extent) {
+        let (place, it) = (self.place_of(id), self.amend(id));
+        (it.end, it.is_cut, it.extremes, it.explained_until) = (new.end, new.is_cut, new.extremes, new.explained_until);
+        if new.start < it.start(id) {
+            it.widened_to = Some(new.start);
             self.widened.remove(&place);
-            self.widened.insert((ExcursionId { start, ..id }, id.start));
+            self.widened.insert((ExcursionId { start: new.start, ..id }, id.start));
         }
+        self.unreviewed.extend(new.explained_until.map(|_| id));
     }
 }
 
@@ -128,43 +127,36 @@ impl State {
     pub(in crate::state) fn merge_repeat(&mut self, id: ExcursionId, repeat: Repeat, end: RunEnd) -> bool {
         let broke_at = self.cursor(id.depot).broke_at;
         let run = Run { broke_at, id: repeat.place(id), numbers: &[id.sensor], end, extremes: repeat.extremes };
-        let mut overlapped = self.excursions.overlapping(run, run.limit());
+        let mut overlapped = self.excursions.overlapping(run, run.end.limit());
         overlapped.retain(|&id| self.excursions.get(id).is_some_and(|it| !it.is_cut));
         self.merge_run(run, &overlapped)
     }
 
     pub(in crate::state) fn list_repeat(&mut self, id: ExcursionId, run: Repeat) {
         self.list_excursion(id, run.extremes);
-        if let Some(start) = run.widened_to.filter(|_| self.excursions.get(id).is_some()) {
-            self.excursions.widen(id, start, run.extremes);
+        if let Some(mut extent) = self.excursions.get(id).map(|it| it.extent(id)) {
+            run.widened_to
+                .into_iter()
+                .for_each(|start| extent.widen(Extent::of_run(start, RunEnd::Open, run.extremes)));
+            extent.explained_until = extent.explained_until.or(run.explained_until);
+            self.excursions.reshape(id, extent);
         }
     }
 
     /// Widens one of the excursions that a run has `overlapped`, and returns whether it could.
     pub(super) fn merge_run(&mut self, run: Run, overlapped: &[ExcursionId]) -> bool {
         let record = &mut *self.excursions;
-        let all = overlapped.iter().filter_map(|&id| Some((id, record.get(id)?.clone())));
-        let uncut = Vec::from_iter(all.filter(|it| !it.1.is_cut));
-        // One that is open goes on, since its alert is firing.
-        let Some(&(id, Excursion { end: old_end, .. })) = uncut.iter().min_by_key(|(id, it)| (it.end.is_some(), *id))
-        else {
-            // What has been cut stays so.
-            let cut = overlapped.iter().min().filter(|_| run.end != RunEnd::Open);
-            return cut.map(|&id| record.widen(id, run.id.start, run.extremes)).is_some();
-        };
-        record.widen(id, run.id.start, run.extremes);
-        let mut ending = run.ending();
-        for (other, excursion) in uncut {
-            record.widen(id, excursion.start(other), excursion.extremes);
-            ending = ending.zip(excursion.end).map(|(ours, end)| if end >= ours.0 { (end, false) } else { ours });
-            record.amend(other).is_cut = other != id;
+        let old = BTreeMap::from_iter(overlapped.iter().filter_map(|&id| Some((id, record.get(id)?.extent(id)))));
+        let mut new = Vec::from_iter(old.values().copied());
+        let is_merged = Extent::of_run(run.id.start, run.end, run.extremes).merge_into(&mut new);
+        for ((id, old), new) in old.into_iter().zip(new).filter(|((_, old), new)| old != new) {
+            record.reshape(id, new);
+            if old.end.is_some() && new.end.is_none() {
+                record.open.insert((id.depot, id.sensor, id.rule), id.start);
+                record.recounting(id, |excursion| excursion.is_explained = false);
+                record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+            }
         }
-        let excursion = record.amend(id);
-        (excursion.end, excursion.is_cut) = (ending.map(|it| it.0), ending.is_some_and(|it| it.1));
-        if old_end.is_some() && ending.is_none() {
-            record.open.insert((id.depot, id.sensor, id.rule), id.start);
-            record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
-        }
-        true
+        is_merged
     }
 }

@@ -171,7 +171,8 @@ fn depots_of(sensor: &str, args: &ClientArgs) -> anyhow::Result<(Client, Vec<Dep
 
 /// A root has no readings, and does not know where a depot's API is. It can say which depot to ask.
 fn check_is_no_root(client: Client, sensor: &str) -> anyhow::Result<Client> {
-    let Ok(found) = client.get(&format!("/api/v1/sensors?sensor={}", escape(sensor))) else { return Ok(client) };
+    let find = |_| client.get(&format!("/api/v1/sensors?sensor={}", escape(sensor)));
+    let Ok(found) = client.get("/api/v1/status").and_then(find) else { return Ok(client) };
     let place = match found["sensors"][0]["depot"].as_str() {
         Some(depot) => format!("{sensor} is at {depot}, so give that depot's --url"),
         None => format!("Its fleet has no sensor named {sensor}. If that was retired, give its last depot's --url"),

@@ -1,7 +1,7 @@
 //! `tiertrack rules`.
 
 use serde_json::{Value, json, to_value};
-use tiertrack_query::RuleText;
+use tiertrack_query::{RuleText, UnlessText};
 
 use super::archive::questions;
 use super::text::table;
@@ -18,7 +18,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Change {
-    /// Add or replace a rule. Changing anything but its unit cuts its open excursions.
+    /// Add or replace a rule. Changing anything but its unit or its severity cuts its open excursions.
     Put {
         #[arg(value_parser = addressable)]
         name: String,
@@ -31,6 +31,11 @@ enum Change {
         /// The unit of measure to show beside values.
         #[arg(long)]
         unit: Option<String>,
+        /// One word for its alerts to be routed by. By default, critical.
+        #[arg(long, value_name = "WORD")]
+        severity: Option<String>,
+        #[command(flatten)]
+        unless: Box<Unless>,
         /// Refuse if someone has changed it since it had this revision, which `--json` lists.
         #[arg(long, value_name = "REVISION")]
         if_revision: Option<String>,
@@ -39,6 +44,34 @@ enum Change {
     Delete { name: String },
     /// Try a rule on the archive, and print the excursions that it would have found, as CSV.
     Test(questions::RuleArgs),
+}
+
+#[derive(clap::Args)]
+struct Unless {
+    /// Explain an excursion, so that it does not page, while another sensor of its unit satisfies this.
+    #[arg(long, value_name = "CONDITION", requires = "same")]
+    unless: Option<String>,
+    /// The label that the sensors of one unit have alike.
+    #[arg(long, value_name = "LABEL", requires = "unless")]
+    same: Option<String>,
+    /// How long an excursion may outlast such a spell. By default, not at all.
+    #[arg(long, value_name = "LENGTH", requires = "unless")]
+    grace: Option<String>,
+    /// The longest that a spell lasts. By default, 1h.
+    #[arg(long, value_name = "LENGTH", requires = "unless")]
+    at_most: Option<String>,
+}
+
+impl Unless {
+    fn text(self) -> Option<UnlessText> {
+        Some(UnlessText { when: self.unless?, same: self.same?, grace: self.grace, at_most: self.at_most })
+    }
+}
+
+fn line(StandingRule { name, text, .. }: StandingRule) -> [String; 3] {
+    let unless = text.unless.map(|it| format!(", unless {} with the same {}", it.when, it.same));
+    let severity = text.severity.map(|it| format!(" ({it})"));
+    [name, text.held_for, [text.when].into_iter().chain(unless).chain(severity).collect()]
 }
 
 pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
@@ -51,10 +84,10 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
     match change {
         None => output.print(client.get("/api/v1/rules")?, |RuleList { rules }| {
             rules.iter().for_each(warn);
-            table(["rule", ">for", "when"], rules.into_iter().map(|it| [it.name, it.text.held_for, it.text.when]))
+            table(["rule", ">for", "when"], rules.into_iter().map(line))
         }),
-        Some(Change::Put { name, when, held_for, unit, if_revision }) => {
-            let text = to_value(RuleText { when, held_for, unit })?;
+        Some(Change::Put { name, when, held_for, unit, severity, unless, if_revision }) => {
+            let text = to_value(RuleText { when, held_for, unit, severity, unless: unless.text() })?;
             output.print(client.put_if(&path(&name), &text, if_revision.as_deref())?, |saved| {
                 warn(&saved);
                 format!("Saved {name}.\n")

@@ -6,14 +6,18 @@
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 #[derive(Clone, Default)]
 pub struct Background(Arc<Mutex<()>>);
 
 impl Background {
+    pub async fn turn(&self) -> OwnedMutexGuard<()> {
+        self.0.clone().lock_owned().await
+    }
+
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.0.clone().lock_owned().await;
+        let turn = self.turn().await;
         // The turn goes with the job, which runs to its end even if the client hangs up.
         let task = tokio::task::spawn_blocking(move || (job(), turn).0);
         task.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))

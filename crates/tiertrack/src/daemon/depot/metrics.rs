@@ -18,6 +18,8 @@ pub struct Metrics {
     pub mqtt_connected: Gauge,
     pub mqtt_messages: Counter,
     pub mqtt_unusable: Counter,
+    pub open_excursions: Gauge,
+    pub siren_failures: Counter,
 }
 
 impl Metrics {
@@ -34,6 +36,7 @@ impl Metrics {
         let confirmed = gauge("confirmed_timestamp_seconds", "The log time up to which the root has confirmed it");
         let damaged_files = gauge("damaged_files", "Files that were found damaged, and are still set aside");
         let mqtt_connected = gauge("mqtt_connected", "Whether it is subscribed to its broker");
+        let open_excursions = gauge("open_excursions", "Excursions that are open here, and not explained");
         let mut counter = |name, help| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
@@ -46,6 +49,8 @@ impl Metrics {
             log_failures: counter("log_failures", "Writes and reads of the log that failed"),
             mqtt_messages: counter("mqtt_messages", "MQTT messages dealt with"),
             mqtt_unusable: counter("mqtt_unusable", "MQTT messages that were not logged in full"),
+            siren_failures: counter("siren_failures", "Attempts to tell a siren that failed"),
+            open_excursions,
             ingest,
             connected,
             confirmed,

@@ -14,11 +14,13 @@ mod background;
 mod csv;
 mod earlier;
 pub mod gateways;
+mod listing;
 mod metrics;
 mod mqtt;
 pub mod offline;
 pub mod parse;
 mod sending;
+mod siren;
 mod task;
 mod unreported;
 pub mod vocabulary;
@@ -62,15 +64,17 @@ pub struct Args {
     retention: Duration,
     #[command(flatten)]
     mqtt: mqtt::Args,
+    #[command(flatten)]
+    siren: siren::Args,
 }
 
-pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
+pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
     if earlier::run_until_upgraded(&node, &hubs)? == earlier::Outcome::Stopped {
         return Ok(());
     }
     let dialer = node.dialer(Role::Depot)?;
-    let broker = Broker::new(mqtt, &node.name)?;
+    let broker = Broker::new(mqtt, &node.name, siren.alarm_topic.clone())?.map(Arc::new);
     let config = Config {
         hubs: hubs.iter().cloned().map(Route::from).collect(),
         boot: rand::random_range(1..=u64::MAX),
@@ -95,7 +99,7 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
         let vouchers = Vouchers::new(dialer.clone());
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
-        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), &node.data);
+        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), (&node.name, &node.data))?;
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 
@@ -106,7 +110,8 @@ pub fn run(Args { node, hubs, retention, mqtt }: Args) -> anyhow::Result<()> {
                 let identity = dialer.identity.clone();
                 tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
-                let routes = api::router(handle.clone(), dead_letters.clone());
+                let routes = api::router(handle.clone(), dead_letters.clone()).merge(super::page::router(true));
+                siren::start(siren, &handle, broker.as_ref())?;
                 if let Some(broker) = broker {
                     tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);
                 }

@@ -11,17 +11,22 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use tiertrack_depot::{Depot, IntakeError, Malformed, Receipt};
+use tiertrack_depot::{
+    Depot, FOLLOW_EVERY, IntakeError, LastReading, Listing, LocalExcursions, Malformed, NoteError, Receipt, Status,
+};
 use tiertrack_log::{DiskLog, Lookup, Reader, Scrub};
 use tiertrack_protocol::DepotConfig;
+use tiertrack_protocol::inquiry::Sample;
+use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_protocol::rejections::{Reason, Rejections};
 use tiertrack_protocol::time::ClockOffset;
 use tiertrack_query::{Layout, Log, Time, Version};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::background::Background;
 use super::csv::Selection;
 use super::gateways::Gateways;
+use super::listing::Folder;
 use super::metrics::Metrics;
 use super::parse::{Batch, RequestKey};
 use super::unreported::Unreported;
@@ -45,6 +50,8 @@ pub struct DepotTask {
     scrub: Scrub,
     unreported: Unreported,
     gateways: Gateways,
+    excursions: LocalExcursions,
+    folder: Folder,
     /// The log time of the log's end when a write last failed. The disk works again once the log has grown.
     failed_at: Option<Option<Time>>,
 }
@@ -54,6 +61,7 @@ pub struct DepotTask {
 struct Shown {
     config: ArcSwapOption<DepotConfig>,
     vocabulary: ArcSwap<Vocabulary>,
+    listing: watch::Sender<Option<Listing>>,
     warm: AtomicBool,
     takes_readings: AtomicBool,
     /// Its last attempt to log or to report failed.
@@ -79,7 +87,13 @@ pub struct Handle {
 }
 
 impl DepotTask {
-    pub fn new(mut depot: Depot<DiskLog>, metrics: Metrics, data: &Path) -> (DepotTask, Handle) {
+    pub fn new(
+        mut depot: Depot<DiskLog>,
+        metrics: Metrics,
+        (name, data): (&str, &Path),
+    ) -> io::Result<(DepotTask, Handle)> {
+        let mut folder = Folder(data.into());
+        let excursions = LocalExcursions::open(name, &mut folder)?;
         let unreported = Unreported::find(data);
         depot.inherit_rejections(unreported.reasons);
         let (sender, calls) = mpsc::channel(QUEUE);
@@ -91,9 +105,20 @@ impl DepotTask {
             metrics: metrics.clone().into(),
         };
         let (scrub, gateways) = (Scrub::default(), Gateways::open(data));
-        let mut task = DepotTask { depot, calls, shown, metrics, scrub, unreported, gateways, failed_at: None };
+        let mut task = DepotTask {
+            depot,
+            calls,
+            shown,
+            metrics,
+            scrub,
+            unreported,
+            gateways,
+            excursions,
+            folder,
+            failed_at: None,
+        };
         task.show();
-        (task, handle)
+        Ok((task, handle))
     }
 
     /// Runs until every handle is gone.
@@ -101,6 +126,7 @@ impl DepotTask {
         // Calls wait out the warm-up: a client would rather be answered a second late than refused.
         let mut warm_up = std::pin::pin!(tokio::time::sleep(self.depot.warm_up(clock::now()).to_std()));
         let mut scrub_rest = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut list_rest = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.depot.config().into_iter().for_each(|config| links.shun(&vouchers.still_revoked(&config.revoked)));
             links.take_shunned().into_iter().for_each(|(hub, serial)| vouchers.ask_about(hub, serial));
@@ -109,6 +135,10 @@ impl DepotTask {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
                 () = &mut warm_up, if !warm => self.shown.warm.store(true, Relaxed),
                 () = &mut scrub_rest, if warm => scrub_rest.set(tokio::time::sleep(self.scrub())),
+                () = &mut list_rest => {
+                    list_rest.set(tokio::time::sleep(self.list_excursions()));
+                    links.apply(self.depot.step(clock::now(), tiertrack_protocol::Event::Tick));
+                }
                 call = self.calls.recv(), if warm => {
                     let Some(call) = call else { return };
                     call(&mut self);
@@ -130,6 +160,23 @@ impl DepotTask {
             self.note_failure(&error, "cannot check the log");
         }
         Duration::from_millis(self.scrub.rest(self.depot.log(), now.mono.as_millis()).unsigned_abs())
+    }
+
+    /// Returns how long the next slice can wait.
+    fn list_excursions(&mut self) -> Duration {
+        let outcome = self.excursions.tend(&mut self.depot, clock::now(), &mut self.folder);
+        self.show_listing();
+        let has_more = outcome.inspect_err(|error| self.note_failure(error, "cannot list excursions")).unwrap_or(false);
+        if has_more { Duration::ZERO } else { FOLLOW_EVERY.to_std() }
+    }
+
+    fn show_listing(&self) {
+        let is_news = |new: &&Listing| self.shown.listing.borrow().as_ref().is_none_or(|old| !old.is_same(new));
+        if let Some(new) = self.excursions.listing().filter(is_news) {
+            let sounding = new.excursions().filter(|it| it.extent.end.is_none() && !it.is_explained);
+            self.metrics.open_excursions.set(sounding.count() as i64);
+            self.shown.listing.send_replace(Some(new.clone()));
+        }
     }
 
     /// Ever more rarely, since clients keep trying and the disk may be full.
@@ -307,6 +354,49 @@ impl Handle {
     /// See [`Depot::gaps_with`].
     pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> Vec<(Time, Time)> {
         self.call(move |task| task.depot.gaps_with(sensor.as_deref(), from.unwrap_or(0), to.unwrap_or(Time::MAX))).await
+    }
+
+    pub fn listings(&self) -> watch::Receiver<Option<Listing>> {
+        self.shown.listing.subscribe()
+    }
+
+    /// See [`LocalExcursions::acknowledge`].
+    pub async fn acknowledge(&self, ids: Vec<String>, given: Acknowledgement) -> Result<Acknowledgement, NoteError> {
+        self.call(move |task| {
+            task.excursions.acknowledge(&ids, &given, &mut task.folder).inspect(|_| task.show_listing())
+        })
+        .await
+    }
+
+    pub async fn status(&self) -> Status {
+        self.call(|task| task.depot.status(clock::now())).await
+    }
+
+    pub async fn last_readings(&self) -> Vec<LastReading> {
+        self.call(|task| task.depot.last_readings(clock::now())).await
+    }
+
+    /// See [`Depot::read_history`]. It is `None` if there is no such sensor.
+    pub async fn history(
+        &self,
+        sensor: String,
+        period: (Time, Time),
+        points: u16,
+    ) -> Result<Option<(Vec<Sample>, bool)>, IntakeError> {
+        let Some(mut read) = self.call(move |task| task.depot.begin_history(&sensor, period, points)).await else {
+            return Ok(None);
+        };
+        loop {
+            // Each piece waits its turn among the long jobs, so that readings are never queued behind several.
+            let outcome;
+            let _turn = self.background.turn().await;
+            (outcome, read) = self.call(move |task| (task.depot.read_history(&mut read), read)).await;
+            match outcome {
+                Ok(None) => {}
+                Ok(whole) => return Ok(whole),
+                Err(error) => return Err(self.report_failure(error).await.into()),
+            }
+        }
     }
 
     pub async fn rejections(&self) -> Rejections {

@@ -6,7 +6,7 @@ use anyhow::Context;
 use reqwest::{Proxy, Url};
 
 use super::alarms::Alertmanager;
-use crate::client::{builder_trusting, system_authorities};
+use crate::client::{builder_trusting, parse_url, system_authorities};
 use crate::pki::read_authorities;
 
 #[derive(clap::Args, Clone, Debug)]
@@ -20,11 +20,6 @@ pub(super) struct AlertmanagerArgs {
     /// An HTTP proxy to reach the Alertmanagers through. No proxy is taken from the environment.
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     alertmanager_proxy: Option<Url>,
-}
-
-fn parse_url(text: &str) -> Result<Url, &'static str> {
-    let url = text.parse::<Url>().ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    url.ok_or("give a URL such as http://host:9093")
 }
 
 impl AlertmanagerArgs {

@@ -169,7 +169,7 @@ fn keep_revoked(
     let (time, admin) = (crate::clock::now().wall.to_time(), args.tokens.new_admin_token.as_ref().map(|_| new_token()));
     let create = admin.as_ref().map(|token| Change::CreateToken {
         name: format!("restored-{time}"),
-        token: Token { hash: hash_token(token), role: TokenRole::Admin },
+        token: Token::new(hash_token(token), TokenRole::Admin),
     });
     let (is_news, count) = (revoked != Revocations::default(), revoked.tokens.len() + revoked.certificates.len());
     for change in create.into_iter().chain(is_news.then_some(Change::RevokeAgain(revoked))) {

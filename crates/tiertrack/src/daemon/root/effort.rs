@@ -116,7 +116,7 @@ mod tests {
         };
         let catalog = Catalog::found(&fleet, &Default::default()).unwrap();
         loop {
-            catalog.rule_warnings(&RuleText { when: "value > 8".into(), held_for: "5s".into(), unit: None });
+            catalog.rule_warnings(&RuleText { when: "value > 8".into(), held_for: "5s".into(), ..RuleText::default() });
         }
     }
 

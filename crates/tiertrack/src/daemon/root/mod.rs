@@ -27,7 +27,6 @@ mod leader;
 mod leaders;
 mod memory;
 mod metrics;
-mod page;
 mod peers;
 mod registrar;
 mod scans;
@@ -221,7 +220,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     duties.spawn_on(hubs::send_heartbeats(root.clone(), shared_status.clone(), receive), consensus.handle());
     let leadership = consensus
         .spawn(Leadership { root: root.clone(), questions, shared_status: shared_status.clone(), founding }.run());
-    let routes = api::router(root.clone(), registry).merge(page::router());
+    let routes = api::router(root.clone(), registry).merge(super::page::router(false));
     duties.spawn(server.serve(http::unready_if_damaged(routes, dialer.identity.clone())));
     duties.spawn(root.clone().log_trouble());
     duties.spawn(kept_time::keep_saved(args.node.tls.clone(), root.kept_time.subscribe()));

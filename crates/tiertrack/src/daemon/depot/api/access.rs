@@ -3,8 +3,8 @@
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use tiertrack_depot::IntakeError;
-use tiertrack_protocol::Role;
+use tiertrack_depot::{IntakeError, Listing};
+use tiertrack_protocol::{Role, Token};
 
 use super::Api;
 use crate::http::{ApiError, Bearer, hash_token};
@@ -19,7 +19,7 @@ impl FromRequestParts<Api> for MaySend {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        match role(parts, api).await? {
+        match token(parts, api).await?.role {
             Role::View | Role::Acknowledge => Err(ApiError::forbidden("this token may not send readings")),
             Role::Send(_) | Role::Admin => Ok(MaySend),
         }
@@ -30,16 +30,45 @@ impl FromRequestParts<Api> for MayRead {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        role(parts, api).await.map(|_| MayRead)
+        token(parts, api).await.map(|_| MayRead)
+    }
+}
+
+/// The request may see what the depot's page shows.
+pub struct Visitor {
+    pub token: Token,
+    listing: Option<Listing>,
+}
+
+impl FromRequestParts<Api> for Visitor {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
+        Ok(Visitor { token: token(parts, api).await?, listing: api.task.listings().borrow().clone() })
+    }
+}
+
+impl Visitor {
+    pub fn listing(&self) -> Result<&Listing, ApiError> {
+        let why = "this depot is still reading its log, or has not reached a hub since it was upgraded";
+        self.listing.as_ref().ok_or_else(|| ApiError::unavailable(why))
+    }
+
+    /// The name that signs its notes.
+    pub fn as_author(&self) -> Result<String, ApiError> {
+        match self.token.role.may_acknowledge() {
+            true => self.listing().map(|_| self.token.name.clone().unwrap_or_default()),
+            false => Err(ApiError::forbidden("this token cannot acknowledge; sign in with one that may")),
+        }
     }
 }
 
 /// A config lists only the tokens that are good at its depot.
-async fn role(parts: &mut Parts, api: &Api) -> Result<Role, ApiError> {
+async fn token(parts: &mut Parts, api: &Api) -> Result<Token, ApiError> {
     let config = api.task.config().ok_or(IntakeError::NotAdmitted)?;
     if config.is_retired() {
         return Err(IntakeError::Retired.into());
     }
     let bearer = Bearer::from_request_parts(parts, api).await?;
-    config.authorize(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
+    config.token(&hash_token(&bearer.0)).cloned().ok_or_else(ApiError::unauthorized)
 }

@@ -3,9 +3,11 @@
 mod access;
 mod body;
 mod budget;
+mod excursions;
 mod gaps;
 mod influx;
 mod readings;
+mod sensors;
 mod webhooks;
 
 use std::io::ErrorKind;
@@ -41,6 +43,15 @@ pub fn router(task: Handle, dead_letters: DeadLetters) -> Router {
         Api { task, dead_letters, budget: Budget::default(), exports: Arc::new(Semaphore::new(readings::EXPORTS)) };
     let write = post(influx::write).layer(map_request(influx::as_bearer));
     Router::new()
+        .route("/api/v1/excursions", get(excursions::list))
+        .route("/api/v1/excursions/counts", get(excursions::counts))
+        .route("/api/v1/excursions/acknowledge", post(excursions::acknowledge_many))
+        .route("/api/v1/excursions/{id}/acknowledge", post(excursions::acknowledge))
+        .route("/api/v1/whoami", get(sensors::whoami))
+        .route("/api/v1/uplink", get(sensors::uplink))
+        .route("/api/v1/sensors", get(sensors::list))
+        .route("/api/v1/latest", get(sensors::latest))
+        .route("/api/v1/history", get(sensors::history))
         .route("/api/v1/gaps", get(gaps::get))
         .route("/api/v1/readings", post(readings::post).get(readings::get))
         .route("/api/v1/webhooks/{name}", post(webhooks::receive).layer(map_request(influx::as_bearer)))
@@ -69,7 +80,9 @@ async fn unusable(State(api): State<Api>, _: MayRead) -> Result<Json<Vec<Unusabl
 #[derive(OpenApi)]
 #[openapi(
     info(title = "tiertrack depot", description = "Times are Unix milliseconds. A refusal is `{\"error\": \"…\"}`."),
-    paths(readings::post, readings::get, gaps::get, influx::write, influx::ping, webhooks::receive, rejections, unusable),
+    paths(readings::post, readings::get, gaps::get, influx::write, influx::ping, webhooks::receive, rejections, unusable,
+        excursions::list, excursions::counts, excursions::acknowledge, excursions::acknowledge_many,
+        sensors::whoami, sensors::uplink, sensors::list, sensors::latest, sensors::history),
     security(("token" = [])),
 )]
 struct Description;

@@ -64,6 +64,8 @@ pub struct Broker {
     connect: Connect,
     /// The depot's own filters. The fleet's mappings bring more.
     pub topics: Vec<String>,
+    /// What the depot publishes on. A filter may match that, and its messages are no readings.
+    pub own_topic: Option<String>,
 }
 
 #[derive(Debug)]
@@ -77,7 +79,7 @@ impl TimeProvider for FixedTime {
 
 impl Broker {
     /// `None` if the depot has no broker.
-    pub fn new(args: Args, depot: &str) -> anyhow::Result<Option<Broker>> {
+    pub fn new(args: Args, depot: &str, own_topic: Option<String>) -> anyhow::Result<Option<Broker>> {
         let Some(address) = args.broker else { return Ok(None) };
         let host = address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
         let host = host.context("--mqtt takes HOST:PORT")?.0.trim_matches(['[', ']']).to_owned();
@@ -114,7 +116,7 @@ impl Broker {
         };
         let (client_id, keep_alive) = (format!("tiertrack-{depot}"), KEEP_ALIVE.as_secs() as u16);
         let connect = Connect { keep_alive, client_id, clean_session: false, last_will: None, auth };
-        Ok(Some(Broker { address, tls, connect, topics: args.topics }))
+        Ok(Some(Broker { address, tls, connect, topics: args.topics, own_topic }))
     }
 
     /// Connects, and says whether the broker still had our session.

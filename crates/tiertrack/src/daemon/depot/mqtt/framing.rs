@@ -89,7 +89,7 @@ impl Encoder<Outgoing> for Framing {
 
     fn encode(&mut self, packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
         match packet {
-            Outgoing::Plain(packet) if !self.is_version_5 => Ok(packet.write(buffer, MAX_PACKET).map(drop)?),
+            Outgoing::Plain(packet) if !self.is_version_5 => Ok(packet.write(buffer, usize::MAX).map(drop)?),
             packet => version_5::encode(packet, buffer),
         }
     }

@@ -15,6 +15,7 @@ mod dead_letters;
 mod former;
 mod framing;
 mod old_spool;
+mod publishing;
 mod queue_end;
 mod redeliveries;
 mod store;
@@ -26,6 +27,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -72,7 +74,7 @@ type Message = (Publish, Option<String>);
 
 /// Reads what it keeps in the `data` folder, and returns the work that then goes on for good.
 pub fn subscribe(
-    broker: Broker,
+    broker: Arc<Broker>,
     task: Handle,
     dead_letters: DeadLetters,
     data: &Path,
@@ -82,6 +84,7 @@ pub fn subscribe(
     let store = Store {
         task: task.clone(),
         topics,
+        own_topic: broker.own_topic.clone(),
         dead_letters,
         redeliveries,
         former,
@@ -94,7 +97,7 @@ pub fn subscribe(
     Ok(futures_util::future::join(spool, keep_connected(broker, task, store, subscriptions)).map(drop))
 }
 
-async fn keep_connected(broker: Broker, task: Handle, mut store: Store, mut subscriptions: Subscriptions) {
+async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut subscriptions: Subscriptions) {
     let mut takeovers = Takeovers::default();
     let mut last_complaint = String::new();
     loop {

@@ -26,6 +26,8 @@ pub struct Store {
     pub task: Handle,
     /// The depot's own filters.
     pub topics: Vec<String>,
+    /// What the depot itself publishes on.
+    pub own_topic: Option<String>,
     pub dead_letters: DeadLetters,
     pub redeliveries: Redeliveries,
     pub former: Former,
@@ -120,6 +122,7 @@ impl Store {
         let topic = String::from_utf8_lossy(&message.topic);
         let brings_it = |filters: &[String]| filters.iter().any(|filter| includes(filter, &topic));
         match vocabulary.mappings.route(&topic) {
+            _ if self.own_topic.as_deref() == Some(&topic) => true,
             Route::Mapped(..) => false,
             Route::Ignored(_) => self.left_to_own_json(message, vocabulary).is_none(),
             Route::Unmapped => {

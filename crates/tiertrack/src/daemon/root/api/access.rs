@@ -45,9 +45,9 @@ pub struct ListedToken {
 }
 
 #[derive(Serialize, ToSchema)]
-pub(super) struct Caller {
-    name: String,
-    role: Role,
+pub(crate) struct Caller {
+    pub name: String,
+    pub role: Role,
 }
 
 /// The name and role of the token that asks.
@@ -82,7 +82,7 @@ pub(super) async fn create_token(
     }
     check_addressable(&name).map_err(ApiError::bad_request)?;
     let token = new_token();
-    root.change(&who, Change::CreateToken { name, token: Token { hash: hash_token(&token), role } }).await?;
+    root.change(&who, Change::CreateToken { name, token: Token::new(hash_token(&token), role) }).await?;
     Ok((StatusCode::CREATED, Json(Secret { token })))
 }
 

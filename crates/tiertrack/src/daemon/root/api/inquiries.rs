@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 use super::{Refusal, Viewer, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::trends::TrendPoint;
+use crate::daemon::sensors::Stretch;
 use crate::http::ApiError;
 
 #[derive(Deserialize, IntoParams)]
@@ -21,18 +22,6 @@ pub(super) struct Row {
     query: String,
     /// The row's group as a JSON object, such as `{"region":"r01"}`. Leave it out if the query has no `GROUP BY`.
     group: Option<String>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Stretch {
-    sensor: String,
-    /// By the readings' own times. By default, an hour before `to`.
-    from: Option<i64>,
-    /// At most 31 days after `from`. By default, now.
-    to: Option<i64>,
-    /// At most 500. By default, 200.
-    points: Option<u16>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -89,11 +78,10 @@ pub(super) async fn latest(
 pub(super) async fn history(
     State(root): State<Root>,
     viewer: Viewer,
-    Query(Stretch { sensor, from, to, points }): Query<Stretch>,
+    Query(stretch): Query<Stretch>,
 ) -> Result<Response, ApiError> {
-    let to = to.unwrap_or_else(|| root.time());
-    let from = from.unwrap_or(to.saturating_sub(3_600_000));
-    root.inquire(Inquiry::History { sensor, from, to, points: points.unwrap_or(200) }, viewer.since).await.map(respond)
+    let (from, to, points) = stretch.as_of(root.time());
+    root.inquire(Inquiry::History { sensor: stretch.sensor, from, to, points }, viewer.since).await.map(respond)
 }
 
 /// What a depot has refused since it started, and the names that it has heard and does not know.

@@ -1,4 +1,4 @@
-//! The control-room page, served from inside the binary. Its files hold no data, so they need no token.
+//! The page of the control room and of each depot, served from inside the binary. Its files hold no data, so they need no token.
 
 use std::path::Path;
 
@@ -6,19 +6,20 @@ use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use bytes::Bytes;
 
 /// The page holds a token and shows labels that are any text, so it may load and send nothing elsewhere.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 macro_rules! files {
-    ($($name:literal)*) => { [$(($name, include_bytes!(concat!("../../../page/", $name)).as_slice())),*] };
+    ($($name:literal)*) => { [$(($name, include_bytes!(concat!("../../page/", $name)).as_slice())),*] };
 }
 
-pub(super) fn router() -> Router {
+pub(super) fn router(is_depot: bool) -> Router {
     let files = files! {
         "index.html" "icon.svg" "style/answers.css" "style/base.css" "style/network.css"
         "api.js" "app.js" "chart.js" "format.js" "live.js" "route.js" "store.js" "trace.js"
-        "views/pending.js"
+        "views/pending.js" "depot.js" "views/depot.js" "style/depot.css"
         "views/alarms.js" "views/rejections.js" "views/answers.js" "views/drill.js" "views/editor.js" "views/map.js"
         "views/network.js" "views/overview.js" "views/parts.js" "views/pins.js" "views/rows.js"
         "views/ranking.js" "views/excursions.js" "views/sensors.js" "style/excursions.css"
@@ -27,11 +28,17 @@ pub(super) fn router() -> Router {
     };
     files.into_iter().fold(Router::new(), |router, (name, bytes)| {
         let path = if name == "index.html" { "/".into() } else { format!("/page/{name}") };
+        let bytes = if is_depot && path == "/" { marked_as_depots(bytes) } else { Bytes::from_static(bytes) };
         router.route(&path, get(async move || serve(name, bytes)))
     })
 }
 
-fn serve(name: &str, bytes: &'static [u8]) -> impl IntoResponse + use<> {
+/// The page must know where it is before anyone has signed in.
+fn marked_as_depots(html: &[u8]) -> Bytes {
+    String::from_utf8_lossy(html).replacen("<html", "<html data-depot", 1).into()
+}
+
+fn serve(name: &str, bytes: Bytes) -> impl IntoResponse + use<> {
     let kind = match Path::new(name).extension().and_then(|extension| extension.to_str()) {
         Some("html") => "text/html; charset=utf-8",
         Some("js") => "text/javascript; charset=utf-8",

@@ -1,0 +1,214 @@
+//! A depot's own list of its excursions, for the people and the siren beside it. It needs no uplink.
+//!
+//! The events of a log are a function of that log. So following them here, as they are logged, gives what the roots will list once they
+//! have been told, under the same ids. Nothing that is reported depends on this list, and it can always be made again from the log. It is
+//! saved only so that a restart has little to read, and keeps what was listed under rules that have since gone.
+
+mod listing;
+mod notes;
+mod record;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Now;
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
+use tiertrack_protocol::time::Duration;
+use tiertrack_query::{Floor, Follower, Log, Mark, Millis, RuleId, Time, is_gone};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::listing::Listing;
+pub use self::notes::NoteError;
+use self::notes::Notes;
+pub use self::record::LocalExcursion;
+pub(crate) use self::record::MOST_KEPT;
+use self::record::Record;
+use super::Depot;
+
+/// How often to [tend](LocalExcursions::tend) the list. With a delivery, that is within the 2 s that a siren is promised.
+pub const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+/// A list that is made afresh goes back this far. A day of 40 sensors at a reading a second takes about a second to read.
+const LOOK_BACK: Millis = 86_400_000;
+/// The readings of one slice, which takes some 20 ms.
+const SLICE: u64 = 100_000;
+/// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
+const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
+/// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
+const FORMAT: u8 = 1;
+const LIST_FILE: &str = "excursions";
+
+/// Small files beside the log.
+pub trait SideFiles {
+    /// `None` if there is none.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// Atomically and durably.
+    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+}
+
+/// The list, as of a place in the log.
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    record: Arc<Record>,
+    /// `None` until it has begun.
+    place: Option<(Time, Mark)>,
+    /// Those that it has all the events of.
+    rules: BTreeSet<RuleId>,
+    broke_at: Time,
+    /// The end of the log's last gap when it began. What that held may add to the list, if it is fetched.
+    began_after: Time,
+}
+
+pub struct LocalExcursions {
+    name: Arc<str>,
+    progress: Progress,
+    follower: Option<Follower>,
+    /// The last that was whole and up to date.
+    listing: Option<Listing>,
+    notes: Notes,
+    /// The log time and the rules that were last saved, and the readings that have been read since.
+    saved: (Time, BTreeSet<RuleId>, u64),
+}
+
+impl LocalExcursions {
+    /// For the depot of this `name`.
+    pub fn open(name: &str, files: &mut dyn SideFiles) -> io::Result<LocalExcursions> {
+        let read = |bytes: Vec<u8>| {
+            let (rest, sum) = bytes.split_last_chunk()?;
+            postcard::from_bytes(rest.strip_prefix(&[FORMAT])?).ok().filter(|_| xxh3_64(rest).to_le_bytes() == *sum)
+        };
+        let progress: Progress = files.read(LIST_FILE).ok().flatten().and_then(read).unwrap_or_default();
+        let saved = (progress.place.map_or(-1, |it| it.0), progress.rules.clone(), 0);
+        Ok(LocalExcursions {
+            name: name.into(),
+            progress,
+            follower: None,
+            listing: None,
+            notes: Notes::open(files)?,
+            saved,
+        })
+    }
+
+    /// `None` until the depot has its rules' names, and its log has been read. A list that is not whole could silence a siren.
+    pub fn listing(&self) -> Option<&Listing> {
+        self.listing.as_ref()
+    }
+
+    /// Does one slice of work, and returns whether there is more. A step of the depot must follow, which sends any notes.
+    pub fn tend<L: Log>(&mut self, depot: &mut Depot<L>, now: Now, files: &mut dyn SideFiles) -> io::Result<bool> {
+        self.notes.send(depot, now.mono, files);
+        let has_more = self.follow(depot, now)?;
+        if !has_more && self.follower.is_some() {
+            self.listing = Listing::of(self, depot);
+            self.fetch_beginnings(depot, now);
+            self.save_if_due(files);
+        }
+        Ok(has_more)
+    }
+
+    /// Adds a note to all of these, or to none, and returns it as the first of them keeps it. It is on disk by then.
+    pub fn acknowledge(
+        &mut self,
+        ids: &[String],
+        given: &Acknowledgement,
+        files: &mut dyn SideFiles,
+    ) -> Result<Acknowledgement, NoteError> {
+        let note_for = |id: &String| {
+            let listing = self.listing.as_ref()?;
+            let it = listing.excursions().find(|it| it.id == *id)?;
+            Some(DepotNote {
+                excursion: id.clone(),
+                sensor: listing.name_of(it.sensor).to_owned(),
+                rule: it.rule.name.clone(),
+                from: it.extent.start,
+                to: it.extent.end.unwrap_or(given.at),
+                listed_to: self.progress.place.map_or(it.listed_at, |place| place.0),
+                acknowledgement: given.clone(),
+            })
+        };
+        let notes = ids.iter().map(|id| note_for(id).ok_or_else(|| NoteError::Unknown(id.clone())));
+        let kept = self.notes.add(notes.collect::<Result<_, _>>()?, files)?;
+        self.listing.iter_mut().for_each(|listing| listing.notes = self.notes.all());
+        Ok(kept.unwrap_or_else(|| given.clone()))
+    }
+
+    fn follow<L: Log>(&mut self, depot: &mut Depot<L>, now: Now) -> io::Result<bool> {
+        let (log, layout) = (&depot.log, &depot.numbering.layout);
+        // A config of an earlier release has no names.
+        let has_names = layout.monitors.iter().all(|monitor| layout.site.rule(monitor.rule).is_some());
+        if !depot.is_admitted() || !has_names || depot.is_rebasing() {
+            self.follower = None;
+            return Ok(false);
+        }
+        // Another batch may yet share the present log time.
+        let past = if depot.clock.is_set() { depot.clock.at(now) - 1 } else { -1 };
+        let to = past.max(log.last_time().map_or(-1, |last| last - Time::from(depot.sealed < last)));
+        let floor = Floor { logged_at: log.tip().facts.broke.map_or(-1, |it| it.logged_at), time: -1 };
+        let last_gap = log.gaps().last().map_or(-1, |gap| gap.to);
+        let (earliest, progress) = (last_gap.max(floor.logged_at).max(to - LOOK_BACK), &mut self.progress);
+        let is_on_line = |&(time, mark): &(Time, Mark)| {
+            let is_filled = last_gap.max(to - 2 * LOOK_BACK) < progress.began_after;
+            (last_gap <= time && !is_filled && progress.broke_at == floor.logged_at)
+                && log.tip_at(time).is_ok_and(|tip| tip.mark == mark)
+        };
+        let mut follower = match (self.follower.take(), progress.place.filter(is_on_line)) {
+            (Some(follower), Some(_)) if follower.is_of(layout) => follower,
+            (old, Some((time, _))) => {
+                Follower::at(log, (layout, &progress.rules), floor, (earliest, time), old.as_ref())?
+            }
+            (_, None) => {
+                Arc::make_mut(&mut progress.record).go_back_to(earliest);
+                (progress.place, progress.broke_at, progress.began_after) = (None, floor.logged_at, last_gap);
+                Follower::at(log, (layout, &BTreeSet::new()), floor, (earliest, to.max(earliest)), None)?
+            }
+        };
+        let (events, read) = follower.advance(log, to, SLICE)?;
+        let (time, rules) = (follower.time(), follower.rules());
+        let mark = log.tip_at(time)?.mark;
+        let has_more = time < to || follower.has_newcomers();
+        for event in events {
+            Arc::make_mut(&mut progress.record).take((&self.name, depot), event, !progress.rules.contains(&event.rule));
+        }
+        if !has_more {
+            Record::review(&mut progress.record, depot, time);
+            for event in std::mem::take(&mut depot.previewed) {
+                Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), event);
+            }
+        }
+        (progress.place, progress.rules, self.follower) = (Some((time, mark)), rules, Some(follower));
+        self.saved.2 += read;
+        Ok(has_more)
+    }
+
+    /// A rebuilt disk has only the end of its log. An open run's id needs the start of that run, and an explanation that of a spell.
+    fn fetch_beginnings<L: Log>(&self, depot: &mut Depot<L>, now: Now) {
+        let (numbering, log, time) = (&depot.numbering, &depot.log, depot.clock.at(now));
+        if log.gaps().last().is_none_or(|gap| gap.to < time - 2 * LOOK_BACK || gap.to <= self.progress.broke_at) {
+            return;
+        }
+        let begins_at_gap = |it: &LocalExcursion| {
+            let before = log.reading_before(numbering.relabels.stay(&it.sensor), it.extent.start, time);
+            before.is_err_and(|error| is_gone(&error))
+        };
+        let for_runs = self.progress.record.all().filter(|it| it.extent.end.is_none()).any(begins_at_gap);
+        let for_spells = numbering.layout.site.unless.iter().map(|unless| 2 * unless.reach()).max();
+        if let Some(length) = for_runs.then_some(2 * LOOK_BACK).or(for_spells) {
+            depot.fetch_log(now, time - length, time);
+        }
+    }
+
+    fn save_if_due(&mut self, files: &mut dyn SideFiles) {
+        let (time, rules) = (self.progress.place.map_or(-1, |it| it.0), &self.progress.rules);
+        if (0..SAVE_AFTER.0).contains(&(time - self.saved.0)) && *rules == self.saved.1 && self.saved.2 < SAVE_AFTER.1 {
+            return;
+        }
+        self.saved = (time, rules.clone(), 0);
+        let mut bytes = postcard::to_extend(&self.progress, vec![FORMAT]).expect("a list can be serialised");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        if let Err(error) = files.replace(LIST_FILE, &bytes) {
+            tracing::warn!(%error, "cannot save the list of excursions");
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The notes that are made at a depot.
+//!
+//! Each is on disk before its author is answered, and is sent until the roots say that they have it. They list a note once however often
+//! it comes, so all are simply sent again to roots that have been restored.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
+use tiertrack_protocol::relay::{Body, Outcome, Relayed};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::RELAY_TIMEOUT;
+use tiertrack_query::Log;
+
+use super::SideFiles;
+use crate::Depot;
+
+/// It is JSON, since nothing else has what it holds and so every release must read it.
+const FILE: &str = "notes.json";
+const DAMAGED_FILE: &str = "notes.json.damaged";
+/// All are written again for each new one. This is some 10,000 of a sentence each.
+const MOST_BYTES: usize = 1 << 20;
+const MOST_ON_THE_WAY: usize = 16;
+/// The wait after the roots have said that they do not list a note's excursion yet. It doubles each time, up to about an hour.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u32 = 11;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NoteError {
+    #[error("{0:.60} is not the id of an excursion at this depot")]
+    Unknown(String),
+    #[error("{0}")]
+    NoRoom(String),
+    #[error("cannot save the note: {0}")]
+    Disk(#[from] io::Error),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Kept {
+    pub note: DepotNote,
+    /// The restore id of the roots that have it.
+    pub taken_by: Option<u64>,
+}
+
+/// Each one's are oldest first.
+pub(super) type ByExcursion = BTreeMap<String, Vec<Kept>>;
+
+struct Attempt {
+    /// The id of its message, until that is answered.
+    awaited: Option<u64>,
+    again_at: Mono,
+    failures: u32,
+}
+
+pub(super) struct Notes {
+    all: Arc<ByExcursion>,
+    /// By excursion and place, in the present session.
+    attempts: BTreeMap<(String, usize), Attempt>,
+}
+
+impl Notes {
+    pub fn open(files: &mut dyn SideFiles) -> io::Result<Notes> {
+        let bytes = files.read(FILE)?;
+        let all = bytes.as_deref().map(serde_json::from_slice).transpose().unwrap_or_else(|error| {
+            tracing::error!(%error, "the notes are damaged, and are set aside as {DAMAGED_FILE}");
+            files.replace(DAMAGED_FILE, bytes.as_deref().unwrap_or_default()).ok();
+            None
+        });
+        Ok(Notes { all: all.unwrap_or_default(), attempts: BTreeMap::new() })
+    }
+
+    pub fn all(&self) -> Arc<ByExcursion> {
+        self.all.clone()
+    }
+
+    /// Returns the first as it is kept, if that is a repeat. Room is made from the oldest excursions whose notes the roots have.
+    pub fn add(
+        &mut self,
+        notes: Vec<DepotNote>,
+        files: &mut dyn SideFiles,
+    ) -> Result<Option<Acknowledgement>, NoteError> {
+        let (mut all, mut repeats) = (ByExcursion::clone(&self.all), Vec::new());
+        for note in notes {
+            let (own, given) = (all.entry(note.excursion.clone()).or_default(), &note.acknowledgement);
+            let earlier = || own.iter().map(|kept| &kept.note.acknowledgement);
+            let repeat = earlier().find(|it| it.repeats(given)).cloned();
+            if let Some(limit) = given.lacks_room(earlier()).filter(|_| repeat.is_none()) {
+                return Err(NoteError::NoRoom(format!("excursion {} already has {limit}", note.excursion)));
+            }
+            own.extend(repeat.is_none().then_some(Kept { note, taken_by: None }));
+            repeats.push(repeat);
+        }
+        if repeats.contains(&None) {
+            let size = |own: &Vec<Kept>| own.iter().map(|kept| kept.note.size()).sum::<usize>();
+            let mut excess = all.values().map(size).sum::<usize>().saturating_sub(MOST_BYTES);
+            all.retain(|_, own| {
+                let stays = own.iter().any(|kept| kept.taken_by.is_none()) || excess == 0;
+                excess = excess.saturating_sub(if stays { 0 } else { size(own) });
+                stays
+            });
+            if excess > 0 {
+                return Err(NoteError::NoRoom("this depot can keep no more notes until its uplink is back".into()));
+            }
+            save(&all, files)?;
+            self.attempts.retain(|(id, _), _| all.contains_key(id));
+            self.all = all.into();
+        }
+        Ok(repeats.into_iter().next().flatten())
+    }
+
+    /// Takes the roots' replies, and sends what is due.
+    pub fn send<L: Log>(&mut self, depot: &mut Depot<L>, mono: Mono, files: &mut dyn SideFiles) {
+        let (roots, replies) = (depot.restore_id(), std::mem::take(&mut depot.note_replies));
+        let mut is_changed = false;
+        for ((id, place), attempt) in &mut self.attempts {
+            let Some(&(by, outcome)) = attempt.awaited.and_then(|id| replies.get(&id)?.as_ref()) else { continue };
+            (attempt.awaited, attempt.again_at) = (None, mono + (1 << attempt.failures) * FIRST_RETRY);
+            if let Some(own) = Arc::make_mut(&mut self.all).get_mut(id).filter(|_| outcome != Outcome::Unknown) {
+                (own[*place].taken_by, is_changed) = (Some(by), true);
+            }
+        }
+        // Failing this, they are only sent once more.
+        is_changed.then(|| save(&self.all, files).ok());
+        if !depot.session.as_ref().is_some_and(|session| session.is_current()) {
+            return self.attempts.clear();
+        }
+        self.attempts.retain(|(id, place), _| self.all[id][*place].taken_by != Some(roots));
+        let awaited = self.attempts.values().filter(|it| mono < it.again_at).filter_map(|it| it.awaited);
+        depot.note_replies.extend(awaited.map(|id| (id, None)));
+        let all = self.all.values().flat_map(|own| own.iter().enumerate());
+        for (place, kept) in all.filter(|(_, kept)| kept.taken_by != Some(roots)) {
+            let key = (kept.note.excursion.clone(), place);
+            let earlier = self.attempts.get(&key);
+            // One excursion's go one at a time, so that the roots list them in the order in which they were made.
+            let is_next = place == 0 || self.all[&key.0][place - 1].taken_by == Some(roots);
+            if is_next && earlier.is_none_or(|it| it.again_at <= mono) && depot.note_replies.len() < MOST_ON_THE_WAY {
+                let (id, failures) =
+                    (depot.next_relay_id(), earlier.map_or(0, |it| (it.failures + 1).min(MOST_DOUBLINGS)));
+                depot.note_replies.insert(id, None);
+                depot.send_relayed(mono, Relayed { peer: 0, id, body: Body::Note(kept.note.clone().into()) });
+                self.attempts.insert(key, Attempt { awaited: Some(id), again_at: mono + RELAY_TIMEOUT, failures });
+            }
+        }
+    }
+}
+
+fn save(all: &ByExcursion, files: &mut dyn SideFiles) -> io::Result<()> {
+    files.replace(FILE, &serde_json::to_vec(all)?)
+}
+
+impl<L: Log> Depot<L> {
+    /// Keeps a message for [`Notes::send`], and says so, if it is the reply to a note.
+    pub(crate) fn hear_of_note(&mut self, message: &Relayed) -> bool {
+        let (roots, Body::Reply(runs)) = (self.restore_id(), &message.body) else { return false };
+        let reply = (roots, runs.first().map_or(Outcome::Unknown, |run| run.0));
+        self.note_replies.get_mut(&message.id).map(|awaited| *awaited = Some(reply)).is_some()
+    }
+}

@@ -1,0 +1,259 @@
+//! Applies events to a depot's own list, as the roots do to theirs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::{
+    ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, SensorNo, Stage, Time, sensor_in_ids,
+};
+
+use crate::Depot;
+use crate::numbering::Numbering;
+
+/// The newest this many are kept, and any that are open. That is a month of defrosts for 40 units, and about 1.5 MB.
+pub(crate) const MOST_KEPT: usize = 5000;
+
+/// With the start that its id has.
+type Key = (SensorNo, RuleId, Time);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalExcursion {
+    pub id: String,
+    /// By its number in the log.
+    pub sensor: SensorNo,
+    pub rule: Arc<RuleCaption>,
+    pub extent: Extent,
+    pub is_explained: bool,
+    /// The limit that it is past, if its rule is of that form.
+    pub limit: Option<Limit>,
+    /// The log time that confirmed it.
+    pub listed_at: Time,
+    /// That of its last event.
+    changed_at: Time,
+    /// How often its run had been listed before, under rules of the same name.
+    ordinal: u32,
+    /// The log's last break when it was listed. No run goes on across one.
+    broke_at: Option<Time>,
+    /// It was found by looking back for a new rule, and may prove to be listed under the old one.
+    may_repeat: bool,
+    /// It is cut only because the list is being made afresh, and goes on if its run is found again.
+    is_interrupted: bool,
+    /// Its id has the start that a preview first gave the roots.
+    was_previewed: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Record(BTreeMap<Key, LocalExcursion>);
+
+/// The numbers that a sensor's runs under a rule go on through.
+fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'a SensorNo) -> &'a [SensorNo] {
+    let own = || numbering.layout.monitors.iter().filter(|it| it.rule == rule);
+    let goes_on = |a: &SensorNo, b: &SensorNo| own().any(|it| it.sensors.contains(a) && it.sensors.contains(b));
+    numbering
+        .relabels
+        .stay(sensor)
+        .chunk_by(goes_on)
+        .find(|it| it.contains(sensor))
+        .expect("a sensor is in its own stay")
+}
+
+impl<L: Log> Depot<L> {
+    /// The log times at which this rule ended, and at which the runs of this sensor under it did.
+    fn ends_of(&self, rule: RuleId, sensor: SensorNo) -> [Option<Time>; 2] {
+        let terms = self.numbering.layout.monitors.iter().find(|it| it.rule == rule).map(|it| it.terms);
+        let last = run_numbers(&self.numbering, rule, &sensor).last().copied().unwrap_or(sensor);
+        [terms.and_then(|terms| self.log.tip().facts.heard_at(terms.ended?)), self.retired_at(last)]
+    }
+}
+
+impl Record {
+    pub fn all(&self) -> impl Iterator<Item = &LocalExcursion> {
+        self.0.values()
+    }
+
+    /// Forgets what was learned from the log after `time`.
+    pub fn go_back_to(&mut self, time: Time) {
+        self.0.retain(|_, it| it.listed_at <= time);
+        for it in self.0.values_mut().filter(|it| it.extent.end.is_none() || it.changed_at > time) {
+            (it.extent.end, it.extent.is_cut, it.is_interrupted) = (Some(time.max(it.extent.start)), true, true);
+        }
+    }
+
+    /// Those of a sensor's runs under a rule that have any time from `from` and before `limit`, in the order of their ids.
+    fn overlapping<L: Log>(&self, depot: &Depot<L>, (sensor, rule, from): Key, limit: Time) -> Vec<Key> {
+        let broke_at = depot.log.tip().facts.broke.map(|it| it.logged_at);
+        let goes_on = |(_, it): &(&Key, &LocalExcursion)| {
+            it.extent.is_cut || it.broke_at != broke_at || it.extent.overlaps(from, limit)
+        };
+        let of_number = |&no: &SensorNo| {
+            let earlier = self.0.range((no, rule, Time::MIN)..(no, rule, from)).rev().take_while(goes_on);
+            earlier.chain(self.0.range((no, rule, from)..=(no, rule, Time::MAX)).take_while(goes_on))
+        };
+        let near = run_numbers(&depot.numbering, rule, &sensor).iter().flat_map(of_number);
+        let near = near.filter(|(_, it)| it.broke_at == broke_at && it.extent.overlaps(from, limit));
+        let mut keys = Vec::from_iter(near.map(|it| *it.0));
+        keys.sort_by_key(|key| key.2);
+        keys
+    }
+
+    fn extents(&mut self, keys: Vec<Key>, at: Time, mut change: impl FnMut(&mut Extent)) {
+        for key in keys {
+            self.0.entry(key).and_modify(|it| {
+                change(&mut it.extent);
+                it.changed_at = at;
+            });
+        }
+    }
+
+    pub fn take<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), event: ExcursionEvent, is_of_new_rule: bool) {
+        let ExcursionEvent { rule, sensor, at, stage, extremes } = event;
+        let [rule_end, retirement] = depot.ends_of(rule, sensor).map(|end| end.is_some_and(|end| end < at));
+        // A period can confirm a run with no new reading, and so even after its sensor has been retired.
+        let has_read = || {
+            let (tip, stay) = (depot.log.tip(), depot.numbering.relabels.stay(&sensor));
+            let last = |no: &SensorNo| tip.last_of(*no).map(|it| it.logged_at).max(tip.facts.late.get(no).copied());
+            stay.iter().any(|no| last(no) >= Some(at)) && !matches!(stage, Stage::Cut(_))
+        };
+        let (start, end) = match stage {
+            Stage::Explained { from, to, until } => {
+                let mut keys = self.overlapping(depot, (sensor, rule, from), to + 1);
+                keys.retain(|key| from <= self.0[key].extent.start);
+                return keys
+                    .into_iter()
+                    .for_each(|key| _ = self.0.entry(key).and_modify(|it| it.extent.explain(until)));
+            }
+            _ if rule_end || retirement && !has_read() => return,
+            Stage::Confirmed(start) => (start, RunEnd::Open),
+            Stage::Found { start, end } => (start, end),
+            Stage::Continuing | Stage::Ended(_) | Stage::Cut(_) => {
+                let end = if let Stage::Ended(end) | Stage::Cut(end) = stage { Some(end) } else { None };
+                let open = self.overlapping(depot, (sensor, rule, Time::MAX - 1), end.map_or(Time::MAX, |it| it + 1));
+                return self.extents(open, at, |it| {
+                    it.extremes = extremes.into_iter().fold(it.extremes, Extremes::merge);
+                    (it.end, it.is_cut) = (end, matches!(stage, Stage::Cut(_)));
+                });
+            }
+        };
+        let (run, key) = (Extent::of_run(start, end, extremes.unwrap_or_default()), (sensor, rule, start));
+        // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
+        let keys = self.overlapping(depot, (sensor, rule, start - Time::from(self.0.contains_key(&key))), end.limit());
+        let resumed = |it: &LocalExcursion| match it.is_interrupted {
+            true => Extent { end: Some(it.extent.start), is_cut: false, ..it.extent },
+            false => it.extent,
+        };
+        let mut merged = Vec::from_iter(keys.iter().map(|key| resumed(&self.0[key])));
+        if run.merge_into(&mut merged) {
+            for (key, extent) in keys.into_iter().zip(merged) {
+                self.0.entry(key).and_modify(|it| (it.extent, it.changed_at, it.is_interrupted) = (extent, at, false));
+            }
+        } else if let Some(new) = self.new_excursion((name, depot), key, run, at) {
+            self.0.insert(key, LocalExcursion { may_repeat: is_of_new_rule, ..new });
+            self.keep_newest(2 * MOST_KEPT);
+        }
+    }
+
+    fn new_excursion<L: Log>(
+        &self,
+        (name, depot): (&str, &Depot<L>),
+        key @ (sensor, rule_id, start): Key,
+        extent: Extent,
+        at: Time,
+    ) -> Option<LocalExcursion> {
+        let (of_root, numbering) = (&depot.config().filter(|_| !self.0.contains_key(&key))?.layout, &depot.numbering);
+        let (site, mut monitors) = (&of_root.site, numbering.layout.monitors.iter());
+        let predicate = &monitors.find(|it| it.rule == rule_id && it.sensors.contains(&sensor))?.predicate;
+        let rule = site.rule(rule_id)?.clone();
+        let is_same_run =
+            |(key, it): &(&Key, &LocalExcursion)| key.2 == start && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0);
+        let ordinal =
+            self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
+        let middle = sensor_in_ids((site.depot, name), &of_root.sensors, numbering.at_root(sensor)?, site.numbered_to);
+        Some(LocalExcursion {
+            id: format!("{start}-{middle}-{}", rule.in_ids(rule_id, ordinal)),
+            limit: predicate.limit_passed_by(extent.extremes.max).or(predicate.limit_passed_by(extent.extremes.min)),
+            broke_at: depot.log.tip().facts.broke.map(|it| it.logged_at),
+            sensor,
+            rule,
+            extent,
+            ordinal,
+            listed_at: at,
+            changed_at: at,
+            is_explained: false,
+            may_repeat: false,
+            is_interrupted: false,
+            was_previewed: false,
+        })
+    }
+
+    /// While a long look back goes on, the roots are told of a run from as far back as it has been read. Their id has that start.
+    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), event: ExcursionEvent) {
+        let (Stage::Confirmed(start) | Stage::Found { start, .. }) = event.stage else { return };
+        let key = (event.sensor, event.rule, start);
+        let found = self.overlapping(depot, key, start + 1).into_iter().find(|key| !self.0[key].was_previewed);
+        let Some((old_key, old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return };
+        let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| start > old_key.2);
+        let (key, id, ordinal) = new.map_or((old_key, old.id.clone(), old.ordinal), |it| (key, it.id, it.ordinal));
+        self.0.insert(key, LocalExcursion { id, ordinal, was_previewed: true, ..old });
+    }
+
+    fn of_stay<'a>(
+        &'a self,
+        numbering: &'a Numbering,
+        sensor: &'a SensorNo,
+    ) -> impl Iterator<Item = (&'a Key, &'a LocalExcursion)> {
+        let of_number = |&no: &SensorNo| self.0.range((no, 0, Time::MIN)..=(no, RuleId::MAX, Time::MAX));
+        numbering.relabels.stay(sensor).iter().flat_map(of_number)
+    }
+
+    /// Call once every rule has been followed to `time`. It copies the record only if there is something to change.
+    pub fn review<L: Log>(record: &mut Arc<Record>, depot: &Depot<L>, time: Time) {
+        let site = &depot.numbering.layout.site;
+        let reviewed = |(&key, old): (&Key, &LocalExcursion)| {
+            let (mut extent, caption) = (old.extent, site.rule(key.1));
+            let cut_at =
+                || depot.ends_of(key.1, key.0).into_iter().flatten().min().or(caption.is_none().then_some(time));
+            if let Some(end) = extent.end.is_none().then(cut_at).flatten().filter(|&end| end <= time) {
+                (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
+            }
+            let (is_explained, rule) = (extent.is_explained(time), caption.unwrap_or(&old.rule));
+            ((extent, is_explained, rule) != (old.extent, old.is_explained, &old.rule))
+                .then(|| (key, LocalExcursion { extent, is_explained, rule: rule.clone(), ..old.clone() }))
+        };
+        let changed = Vec::from_iter(record.0.iter().filter_map(reviewed));
+        let doubted = Vec::from_iter(record.0.iter().filter(|it| it.1.may_repeat).map(|it| *it.0));
+        if !changed.is_empty() || !doubted.is_empty() || record.0.len() > MOST_KEPT {
+            let record = Arc::make_mut(record);
+            record.0.extend(changed);
+            doubted.into_iter().for_each(|key| record.drop_repeat(depot, key));
+            record.keep_newest(MOST_KEPT);
+        }
+    }
+
+    /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it at the roots. That takes
+    /// them to have had it already, for otherwise they hear first of it under the new rule.
+    fn drop_repeat<L: Log>(&mut self, depot: &Depot<L>, key: Key) {
+        let Some(mut new) = self.0.remove(&key) else { return };
+        let is_twin = |(other, it): &(&Key, &LocalExcursion)| {
+            other.1 < key.1 && it.extent.start == new.extent.start && it.rule.name == new.rule.name
+        };
+        match self.of_stay(&depot.numbering, &key.0).filter(is_twin).max_by_key(|it| it.0.1) {
+            Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
+            Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at => {
+                (new.id, new.ordinal, new.listed_at) = (old.id.clone(), old.ordinal, old.listed_at);
+                self.0.remove(&other);
+            }
+            _ => {}
+        }
+        self.0.insert(key, LocalExcursion { may_repeat: false, ..new });
+    }
+
+    /// Drops the oldest that have ended, once there are more than `most`.
+    fn keep_newest(&mut self, most: usize) {
+        if self.0.len() > most {
+            let mut starts = Vec::from_iter(self.all().map(|it| it.extent.start));
+            let oldest = *starts.select_nth_unstable(self.0.len() - MOST_KEPT).1;
+            self.0.retain(|_, it| it.extent.start >= oldest || it.extent.end.is_none());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The notes that people write on excursions, at a root or at a depot.
+//!
+//! A note is known by its author and its words, and by no time or number. So it may arrive any number of times, by any way, with others'
+//! notes in between, and is listed once.
+
+use serde::{Deserialize, Serialize};
+use tiertrack_query::Time;
+
+use crate::END_OF_TIME;
+
+/// In characters.
+pub const LONGEST_NOTE: usize = 1000;
+/// On one excursion. That is under a megabyte.
+const MOST_NOTES: usize = 200;
+/// So no one token can leave the others without room.
+const MOST_NOTES_A_TOKEN: usize = MOST_NOTES / 2;
+/// In bytes. No id, and no name of a sensor, rule or token, is as long.
+const LONGEST_NAME: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Acknowledgement {
+    /// The name of the token that was used.
+    pub by: String,
+    pub at: i64,
+    pub note: String,
+}
+
+impl Acknowledgement {
+    pub fn check_words(note: &str) -> Result<(), String> {
+        match note.trim().is_empty() || note.chars().count() > LONGEST_NOTE {
+            true => Err(format!("say in `note` what was done, in up to {LONGEST_NOTE} characters")),
+            false => Ok(()),
+        }
+    }
+
+    pub fn repeats(&self, other: &Acknowledgement) -> bool {
+        (&self.by, &self.note) == (&other.by, &other.note)
+    }
+
+    /// Why an excursion that has these notes has no room for this one.
+    pub fn lacks_room<'a>(&self, notes: impl Iterator<Item = &'a Acknowledgement>) -> Option<String> {
+        let (by, authors) = (&self.by, Vec::from_iter(notes.map(|it| &it.by)));
+        if authors.iter().filter(|&&author| author == by).count() >= MOST_NOTES_A_TOKEN {
+            return Some(format!("{MOST_NOTES_A_TOKEN} notes from {by}, which is the most from one token"));
+        }
+        (authors.len() >= MOST_NOTES).then(|| format!("{MOST_NOTES} notes, which is the most"))
+    }
+}
+
+/// A note that was made at a depot. It names its excursion in two ways, since the roots may have listed that run under another id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepotNote {
+    pub excursion: String,
+    pub sensor: String,
+    pub rule: String,
+    /// What the excursion spanned when the note was made.
+    pub from: Time,
+    pub to: Time,
+    /// The log time that the depot had listed up to.
+    pub listed_to: Time,
+    pub acknowledgement: Acknowledgement,
+}
+
+impl DepotNote {
+    fn names(&self) -> [&str; 4] {
+        [&self.excursion, &self.sensor, &self.rule, &self.acknowledgement.by]
+    }
+
+    /// In bytes, roughly.
+    pub fn size(&self) -> usize {
+        self.names().iter().map(|name| name.len()).sum::<usize>() + self.acknowledgement.note.len() + 24
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.names().iter().all(|name| name.len() <= LONGEST_NAME)
+            && [self.from, self.to, self.acknowledgement.at].iter().all(|time| (0..END_OF_TIME).contains(time))
+            && Acknowledgement::check_words(&self.acknowledgement.note).is_ok()
+    }
+}

@@ -1,0 +1,80 @@
+//! How a run is merged into the excursions that are listed already. The roots and a depot's own list both do that, and must agree.
+//!
+//! A listed excursion may have paged and been acknowledged, so it keeps its id and only ever widens. Where a run joins several, one takes
+//! in all of it, and the others stay as they were but are marked as cut. So the uncut excursions of a sensor under a rule never overlap.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Extremes, RunEnd};
+use crate::Time;
+
+/// How far an excursion reaches, in time and in value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub start: Time,
+    pub end: Option<Time>,
+    pub is_cut: bool,
+    pub extremes: Extremes,
+    /// The last [`super::Stage::Explained`] of its start, if that explains any of it.
+    pub explained_until: Option<Time>,
+}
+
+impl RunEnd {
+    /// Its time, and whether that is a cut.
+    pub fn ending(self) -> Option<(Time, bool)> {
+        self.time().map(|time| (time, self != RunEnd::At(time)))
+    }
+
+    /// The first time that is not known to be in the run.
+    pub fn limit(self) -> Time {
+        self.time().map_or(Time::MAX, |time| time + Time::from(self == RunEnd::After(time)))
+    }
+}
+
+impl Extent {
+    pub fn of_run(start: Time, end: RunEnd, extremes: Extremes) -> Extent {
+        let is_cut = end.ending().is_some_and(|it| it.1);
+        Extent { start, end: end.time(), is_cut, extremes, explained_until: None }
+    }
+
+    /// Whether it has any time from `from` and before `limit`.
+    pub fn overlaps(self, from: Time, limit: Time) -> bool {
+        self.start < limit && from < self.end.map_or(Time::MAX, |end| end.max(self.start + 1))
+    }
+
+    /// If it is open, it is taken to have lasted until `now`.
+    pub fn is_explained(self, now: Time) -> bool {
+        self.explained_until.is_some_and(|until| self.end.unwrap_or(now) <= until)
+    }
+
+    pub fn explain(&mut self, until: Time) {
+        self.explained_until = (self.start <= until).then_some(until);
+    }
+
+    /// Takes in the start and the extremes of another.
+    pub fn widen(&mut self, other: Extent) {
+        self.extremes = self.extremes.merge(other.extremes);
+        if other.start < self.start {
+            (self.start, self.explained_until) = (other.start, other.explained_until);
+        }
+    }
+
+    /// Has one of the excursions that this run has `overlapped`, in the order of their ids, take it in. Returns whether any could.
+    pub fn merge_into(self, overlapped: &mut [Extent]) -> bool {
+        let uncut = Vec::from_iter(overlapped.iter().copied().enumerate().filter(|it| !it.1.is_cut));
+        // One that is open goes on, since its alert is firing.
+        let Some(&(own, mut whole)) = uncut.iter().min_by_key(|it| it.1.end.is_some()) else {
+            // What has been cut stays so.
+            return overlapped.first_mut().filter(|_| self.end.is_some()).map(|first| first.widen(self)).is_some();
+        };
+        whole.widen(self);
+        let mut ending = self.end.map(|end| (end, self.is_cut));
+        for (place, other) in uncut {
+            whole.widen(other);
+            ending = ending.zip(other.end).map(|(ours, end)| if end >= ours.0 { (end, false) } else { ours });
+            overlapped[place].is_cut = true;
+        }
+        overlapped[own] = Extent { end: ending.map(|it| it.0), is_cut: ending.is_some_and(|it| it.1), ..whole };
+        true
+    }
+}

@@ -1,0 +1,236 @@
+//! Explains excursions by the spells of other sensors, such as defrosts.
+//!
+//! An excursion is explained while it lies within one spell and its grace. So all that matters of the spells is one time for each
+//! possible **start**: until when an excursion that begins then is explained. That is a function of the log, and is worked out from the
+//! readings by their own times, so it is the same in whatever order they came.
+//!
+//! Whoever lists excursions keeps that time for each. One invariant makes it right: **after each step, the time of every listed start is
+//! as of that step's log.** A step therefore tells of each start that it lists, and of each range of starts whose time it has changed.
+//! Nothing is carried from one step to the next. A spell that is still going on counts as lasting its `at_most`, so one that is never
+//! heard of again still ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::ControlFlow;
+
+use super::late::unless_gone;
+use super::{ExcursionEvent, Stage};
+use crate::evaluator::series::{Numbered, Series};
+use crate::{Layout, Log, Logged, Millis, Profile, Record, Relabels, Replayed, SensorNo, Time, Unless};
+
+/// A sensor is silent after this long without a reading, beyond what its profile allows.
+const SILENT_AFTER: Millis = 10_000;
+
+/// The events that must follow `events`, which are those of the step over `after < logged_at <= to`.
+pub fn explain(
+    log: &dyn Log,
+    (layout, relabels): (&Layout, &Relabels),
+    (after, to): (Time, Time),
+    events: &[ExcursionEvent],
+) -> io::Result<Vec<ExcursionEvent>> {
+    let groups = Vec::from_iter(layout.site.unless.iter().map(|unless| Group { log, layout, relabels, unless }));
+    if groups.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut starts = BTreeMap::<_, BTreeSet<Time>>::new();
+    for event in events {
+        if let Stage::Confirmed(start) | Stage::Found { start, .. } = event.stage {
+            starts.entry((event.rule, event.sensor)).or_default().insert(start);
+        }
+    }
+    let mut news = Vec::new();
+    for (group, turns) in groups.iter().zip(turns(log, &groups, (after, to))?) {
+        let &Unless { rule, at_most, ref sensors, .. } = group.unless;
+        let mut tell = |sensor, stage| news.push(ExcursionEvent { rule, sensor, at: to, stage, extremes: None });
+        for range in joined(turns.iter().map(|time| (time - at_most, time + group.unless.reach())), 0) {
+            for stage in group.cover(range, to)?.changes_from(&group.cover(range, after)?, range) {
+                sensors.iter().for_each(|&sensor| tell(sensor, stage));
+            }
+        }
+        for (&sensor, starts) in sensors.iter().filter_map(|no| Some((no, starts.get(&(rule, *no))?))) {
+            for (first, last) in joined(starts.iter().map(|&start| (start, start)), group.unless.reach()) {
+                let cover = group.cover((first, last), to)?;
+                for &start in starts.range(first..=last).filter(|&&start| cover.explains(start).is_some()) {
+                    tell(sensor, Stage::Explained { from: start, to: start, until: cover.until(start) });
+                }
+            }
+        }
+    }
+    Ok(news)
+}
+
+/// For each group, the times of the readings at which a step may have begun, ended or moved a spell.
+fn turns(log: &dyn Log, groups: &[Group], (after, to): (Time, Time)) -> io::Result<Vec<BTreeSet<Time>>> {
+    let (mut turns, mut by_cause) = (vec![BTreeSet::new(); groups.len()], BTreeMap::<_, Vec<_>>::new());
+    for (place, group) in groups.iter().enumerate() {
+        group.stays().into_iter().flatten().for_each(|&no| by_cause.entry(no).or_default().push(place));
+    }
+    let places = |sensor| by_cause.get(&sensor).into_iter().flatten().copied();
+    unless_gone(log.replay_all(after.min(to), to, &mut |logged_at, batch, records| {
+        for &Replayed { reading, previous } in batch {
+            for place in places(reading.sensor) {
+                if !previous.is_some_and(|it| groups[place].is_steady(it, Numbered::new(reading, logged_at))) {
+                    turns[place].extend(previous.map(|it| it.time).into_iter().chain([reading.time]));
+                }
+            }
+        }
+        for record in records {
+            let &Record::Late { reading, before, after } = record else { continue };
+            let times = before.into_iter().chain([reading, after]).map(|it| it.time);
+            places(reading.sensor).for_each(|place| turns[place].extend(times.clone()));
+        }
+        ControlFlow::Continue(())
+    }))?;
+    let tip = unless_gone(log.tip_at(to))?.unwrap_or_default();
+    for (sensor, last) in by_cause.keys().filter_map(|&no| Some((no, tip.last_of(no)?))) {
+        for place in places(sensor).filter(|&place| groups[place].may_hold(sensor, last)) {
+            let falls_silent = (after..to).contains(&(last.logged_at + groups[place].silent_after(sensor)));
+            turns[place].extend(falls_silent.then_some(last.time));
+        }
+    }
+    Ok(turns)
+}
+
+/// Joins ranges that are in order, wherever they are no further `apart` than that.
+fn joined(ranges: impl Iterator<Item = (Time, Time)>, apart: Millis) -> Vec<(Time, Time)> {
+    let mut all = Vec::<(Time, Time)>::new();
+    for (from, to) in ranges {
+        match all.last_mut().filter(|last| from <= last.1 + apart) {
+            Some(last) => last.1 = to,
+            None => all.push((from, to)),
+        }
+    }
+    all
+}
+
+struct Group<'a> {
+    log: &'a dyn Log,
+    layout: &'a Layout,
+    relabels: &'a Relabels,
+    unless: &'a Unless,
+}
+
+impl<'a> Group<'a> {
+    fn stays(&self) -> BTreeSet<&'a [SensorNo]> {
+        self.unless.causes.iter().map(|(no, _)| self.relabels.stay(no)).collect()
+    }
+
+    fn profile(&self, sensor: SensorNo) -> Profile {
+        self.layout.sensors[usize::from(sensor)].profile()
+    }
+
+    fn silent_after(&self, sensor: SensorNo) -> Millis {
+        self.profile(sensor).grace() + SILENT_AFTER
+    }
+
+    fn holds(&self, Numbered { sensor, logged }: Numbered, previous: Option<Logged>) -> bool {
+        let mut own = self.unless.causes.iter().filter(|it| it.0 == sensor);
+        own.any(|it| it.1.holds(logged, previous))
+    }
+
+    fn reads_previous(&self, sensor: SensorNo) -> bool {
+        self.unless.causes.iter().any(|it| it.0 == sensor && it.1.reads_previous())
+    }
+
+    fn may_hold(&self, sensor: SensorNo, logged: Logged) -> bool {
+        self.reads_previous(sensor) || self.holds(Numbered { sensor, logged }, None)
+    }
+
+    /// Whether a reading surely leaves the spells as they were, as nearly every one does.
+    fn is_steady(&self, previous: Logged, reading: Numbered) -> bool {
+        let wait = (reading.time - previous.time).max(reading.logged_at - previous.logged_at);
+        let (held, holds) = (self.may_hold(reading.sensor, previous), self.holds(reading, None));
+        !self.reads_previous(reading.sensor) && held == holds && (!holds || wait <= self.silent_after(reading.sensor))
+    }
+
+    /// A sensor with no period has no stated pace, so readings that it sent together show no silence, however far apart they are dated.
+    fn was_silent(&self, last: Numbered, next: Option<&Numbered>, logged_by: Time) -> bool {
+        let longest = self.silent_after(last.sensor);
+        let was_unheard = next.map_or(logged_by, |next| next.logged_at) - last.logged_at > longest;
+        match next {
+            None => was_unheard,
+            Some(next) => {
+                next.time - last.time > longest && (was_unheard || self.profile(last.sensor).period.is_some())
+            }
+        }
+    }
+
+    /// It is right for the starts in this range, over what was logged by that time.
+    fn cover(&self, (from, to): (Time, Time), logged_by: Time) -> io::Result<Cover> {
+        let (&Unless { grace, at_most, .. }, mut spells) = (self.unless, Vec::new());
+        for stay in self.stays() {
+            let (readings, is_from_first) =
+                around(&Series::new(self.log, stay, logged_by), (from - self.unless.reach(), to + at_most))?;
+            // A spell that was going on at the first of these may be any age, and so explains nothing.
+            let mut spell = (!is_from_first).then_some(Time::MIN / 2);
+            for (place, &reading) in readings.iter().enumerate() {
+                let previous = place.checked_sub(1).map(|place| readings[place].logged);
+                let end = if !self.holds(reading, previous) {
+                    Some(reading.time)
+                } else {
+                    spell = spell.or(Some(reading.time));
+                    let next = readings.get(place + 1);
+                    let silence = reading.time + self.silent_after(reading.sensor);
+                    let end = self.was_silent(reading, next, logged_by).then_some(silence);
+                    end.or(next.is_none().then_some(Time::MAX))
+                };
+                if let Some((end, start)) = end.and_then(|end| Some((end, spell.take()?))) {
+                    spells.push((start, end.min(start + at_most) + grace));
+                }
+            }
+        }
+        Ok(Cover::of(spells))
+    }
+}
+
+/// A stay's readings in a range and the nearest beyond it, as far as the log has them, and whether they begin with its very first.
+fn around(series: &Series, (from, to): (Time, Time)) -> io::Result<(Vec<Numbered>, bool)> {
+    let (mut readings, mut time) = (Vec::from_iter(unless_gone(series.after(to))?.flatten()), to + 1);
+    // The second that is before the range is the first's `previous`.
+    let is_enough = |readings: &[Numbered]| readings.iter().nth_back(1).is_some_and(|it| it.time < from);
+    let is_from_first = loop {
+        match if is_enough(&readings) { None } else { unless_gone(series.before(time))? } {
+            Some(Some(reading)) => {
+                time = reading.time;
+                readings.push(reading);
+            }
+            nothing => break nothing.is_some(),
+        }
+    };
+    readings.reverse();
+    Ok((readings, is_from_first))
+}
+
+/// The starts of spells, each with the end of its grace. Both rise.
+struct Cover(Vec<(Time, Time)>);
+
+impl Cover {
+    fn of(mut spells: Vec<(Time, Time)>) -> Cover {
+        spells.sort_unstable();
+        spells.dedup_by(|later, earlier| later.1 <= earlier.1);
+        Cover(spells)
+    }
+
+    /// It is before `start` if an excursion that begins then is never explained.
+    fn until(&self, start: Time) -> Time {
+        self.0[..self.0.partition_point(|spell| spell.0 <= start)].last().map_or(0, |spell| spell.1.max(0))
+    }
+
+    fn explains(&self, start: Time) -> Option<Time> {
+        Some(self.until(start)).filter(|&until| start <= until)
+    }
+
+    fn changes_from(&self, old: &Cover, (first, last): (Time, Time)) -> Vec<Stage> {
+        let edges = self.0.iter().chain(&old.0).flat_map(|&(start, until)| [start, until + 1]);
+        let edges = edges.filter(|edge| (first..=last).contains(edge)).chain([first, last + 1]);
+        let (edges, mut changes) = (Vec::from_iter(BTreeSet::from_iter(edges)), Vec::<(Time, Time, Time)>::new());
+        for pair in edges.windows(2).filter(|pair| self.explains(pair[0]) != old.explains(pair[0])) {
+            let (from, to, until) = (pair[0], pair[1] - 1, self.until(pair[0]));
+            match changes.last_mut().filter(|last| (last.1 + 1, last.2) == (from, until)) {
+                Some(last) => last.1 = to,
+                None => changes.push((from, to, until)),
+            }
+        }
+        changes.into_iter().map(|(from, to, until)| Stage::Explained { from, to, until }).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! Which excursions are explained, as by a defrost, and so do not page.
+//!
+//! A depot says until when each is ([`tiertrack_query::explain`]). The roots' own clock ends that for one that is open, so a depot that is
+//! cut off in a defrost cannot hide a unit that stays warm.
+
+use tiertrack_protocol::timing::STALE_AFTER;
+use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time};
+
+use super::merging::Run;
+use super::{ExcursionId, Report};
+use crate::State;
+use crate::state::overlaps::EndedRepeat;
+
+impl State {
+    pub(super) fn take_explanation(&mut self, report: Report, event: ExcursionEvent, ended: &mut [EndedRepeat]) {
+        let (ExcursionEvent { rule, sensor, .. }, depot) = (event, report.depot);
+        let Stage::Explained { from, to, until } = event.stage else { return };
+        let id = ExcursionId { start: from, depot, sensor, rule };
+        let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(depot).broke_at);
+        let run = Run { id, numbers, end: RunEnd::Open, extremes: Extremes::default(), broke_at };
+        let record = &mut *self.excursions;
+        for id in record.overlapping(run, to + 1) {
+            if let Some(mut extent) = record.get(id).map(|it| it.extent(id)).filter(|it| from <= it.start) {
+                extent.explain(until);
+                record.reshape(id, extent);
+            }
+        }
+        for &sensor in numbers {
+            let is_own = |it: &&mut EndedRepeat| (it.0.sensor, it.0.rule) == (sensor, rule);
+            let ended = ended.iter_mut().filter(is_own).map(|it| &mut it.1);
+            ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(from..=to, until));
+        }
+    }
+
+    /// Call after a report's events. Only then is it known whether what they list is explained.
+    pub(super) fn review_explained(&mut self) {
+        while !self.excursions.unreviewed.is_empty() {
+            self.excursions.unreviewed.pop_first().into_iter().for_each(|id| self.review_explanation(id));
+        }
+    }
+
+    pub(in crate::state) fn expire_explanations(&mut self, now: Time) {
+        self.review_explained();
+        let due = Vec::from_iter(self.excursions.expiring.iter().copied().take_while(|it| it.0 < now));
+        for (until, id) in due {
+            if until < self.lasted_to(id) {
+                self.excursions.expiring.remove(&(until, id));
+                self.review_explanation(id);
+            }
+        }
+    }
+
+    /// An open excursion is known to have lasted as far as its depot is covered. Past that, its end may be on its way for a while.
+    fn lasted_to(&self, id: ExcursionId) -> Time {
+        self.cursor(id.depot).time.max(self.ticked_at.unwrap_or(0) - STALE_AFTER)
+    }
+
+    fn review_explanation(&mut self, id: ExcursionId) {
+        let (lasted_to, now) = (self.lasted_to(id), self.ticked_at.unwrap_or(id.start));
+        let record = &mut *self.excursions;
+        let Some((extent, was_explained)) = record.get(id).map(|it| (it.extent(id), it.is_explained)) else { return };
+        let is_explained = extent.is_explained(lasted_to);
+        let expiry = extent.explained_until.filter(|_| is_explained && extent.end.is_none());
+        record.expiring.extend(expiry.map(|until| (until, id)));
+        if is_explained == was_explained {
+            return;
+        }
+        record.recounting(id, |excursion| excursion.is_explained = is_explained);
+        if is_explained {
+            return record.outbox.forget(id);
+        }
+        record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+        extent.end.into_iter().for_each(|_| record.outbox.ended(id, now));
+    }
+}

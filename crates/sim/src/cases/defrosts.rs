@@ -1,0 +1,135 @@
+//! A rule's `unless`. The depot's first sensor is a probe, and its second tells of defrosts.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use tiertrack_query::{Reading, Time};
+
+use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, hushed, now, plan, play};
+use crate::action::Action;
+use crate::excursions::Rule;
+use crate::explanations::Unless;
+use crate::plan::Plan;
+use crate::question::Condition;
+use crate::trial::come_to_rest;
+use crate::world::World;
+
+const DEFROSTING: i64 = 500_000;
+
+/// A spell lasts at most 40 s, and has 10 s of grace.
+fn fridge() -> World {
+    let rule = Rule { condition: Condition::Between(-100, 100), held_for: 5000 };
+    let unless = Unless {
+        condition: Condition::Value(Ordering::Greater, 200),
+        is_by_kind: false,
+        grace: 10_000,
+        at_most: 40_000,
+    };
+    hushed(Plan { rules: [("x".into(), rule)].into(), unless: Some(unless), has_staff: true, ..plan() })
+}
+
+/// In seconds: when the probe is warm, when the unit defrosts, and until when its defrost sensor reads at all.
+struct Story {
+    warm: Range<Time>,
+    defrost: Range<Time>,
+    heard_until: Time,
+}
+
+impl Story {
+    fn readings(&self, began_at: Time, second: Time) -> Vec<Reading> {
+        let reading = |sensor, is_on, on| Reading {
+            sensor,
+            time: began_at + 1000 * second,
+            value: if is_on { on } else { COLD },
+        };
+        let defrost = (second < self.heard_until).then(|| reading(1, self.defrost.contains(&second), DEFROSTING));
+        [reading(0, self.warm.contains(&second), WARM)].into_iter().chain(defrost).collect()
+    }
+
+    /// Plays 90 s of it. Returns the first second at which the depot's siren sounded, and that at which the roots paged.
+    fn play(&self, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
+        let (mut world, mut firsts) = (fridge(), [None; 2]);
+        let began_at = now(&world);
+        for second in 0..90 {
+            world.send(1, &self.readings(began_at, second)).unwrap();
+            faults.iter().filter(|it| it.0 == second).for_each(|it| world.act(it.1).unwrap());
+            world.run_for(1000).unwrap();
+            let mut listed = world.sites[1].listing().into_iter().flat_map(|it| it.excursions());
+            let sounds = listed.any(|it| it.extent.end.is_none() && !it.is_explained);
+            for (first, is_on) in firsts.iter_mut().zip([sounds, pages(&world)]) {
+                *first = first.or(is_on.then_some(second));
+            }
+        }
+        play(&mut world, &[(MEND, 0)]);
+        come_to_rest(&mut world).unwrap();
+        assert_eq!(world.count_excursions(|_| true), 1, "it is listed, explained or not");
+        firsts
+    }
+}
+
+fn pages(world: &World) -> bool {
+    world.control.state.excursions().notices().next().is_some()
+}
+
+#[track_caller]
+fn assert_alarms_at(firsts: [Option<Time>; 2], second: Time) {
+    assert!(firsts.iter().all(|first| first.is_some_and(|it| (second..=second + 2).contains(&it))), "{firsts:?}");
+}
+
+const DEFROST: Story = Story { warm: 10..38, defrost: 5..30, heard_until: 90 };
+
+#[test]
+fn a_defrost_is_listed_and_never_pages_whatever_restarts_during_it() {
+    let restore = [(3, Action::BackupRoots), (20, Action::RestoreRoots)];
+    for faults in [&[][..], &[(20, Action::Reboot { depot: 1, error: 0 })], &[(20, WIPE), (20, START)], &restore] {
+        assert_eq!(DEFROST.play(faults), [None; 2], "{faults:?}");
+    }
+    assert_eq!(DEFROST.play(&[(1, CUT), (60, MEND)]), [None; 2]);
+}
+
+#[test]
+fn a_unit_that_stays_warm_past_its_grace_pages() {
+    assert_alarms_at(Story { warm: 10..90, ..DEFROST }.play(&[]), 40);
+}
+
+#[test]
+fn a_unit_whose_defrost_sensor_is_stuck_on_pages() {
+    assert_alarms_at(Story { warm: 10..90, defrost: 5..90, ..DEFROST }.play(&[]), 55);
+    assert_alarms_at(Story { warm: 70..90, defrost: 5..90, ..DEFROST }.play(&[]), 75);
+}
+
+#[test]
+fn a_unit_whose_defrost_sensor_falls_silent_pages() {
+    assert_alarms_at(Story { warm: 10..90, heard_until: 13, ..DEFROST }.play(&[]), 32);
+}
+
+#[test]
+fn a_defrost_does_not_explain_a_unit_that_was_warm_before_it() {
+    assert_alarms_at(Story { warm: 3..20, ..DEFROST }.play(&[]), 8);
+}
+
+#[test]
+fn a_depot_that_is_cut_off_in_a_defrost_is_paged_for_by_the_roots_own_clock() {
+    let [siren, page] = Story { warm: 10..90, ..DEFROST }.play(&[(20, CUT)]);
+    assert_alarms_at([siren, page.map(|second| second - 25)], 40);
+}
+
+#[test]
+fn a_past_defrost_is_explained_in_whatever_order_its_readings_come() {
+    for seed in 0..20 {
+        let (mut world, rng) = (fridge(), &mut fastrand::Rng::with_seed(seed));
+        let began_at = now(&world) - 3_600_000;
+        let mut readings = Vec::from_iter((0..50).flat_map(|second| DEFROST.readings(began_at, second)));
+        rng.shuffle(&mut readings);
+        // A probe's readings that come apart may be taken for a longer run.
+        let (probe, defrost): (Vec<_>, Vec<_>) = readings.into_iter().partition(|it| it.sensor == 0);
+        let mut batches = Vec::from_iter(defrost.chunks(rng.usize(1..50)).chain([&probe[..]]));
+        rng.shuffle(&mut batches);
+        for batch in batches {
+            world.send(1, batch).and_then(|()| world.run_for(rng.i64(0..15_000))).unwrap();
+        }
+        world.run_for(20_000).and_then(|()| come_to_rest(&mut world)).unwrap();
+        let at_depot = Vec::from_iter(world.sites[1].listing().unwrap().excursions().map(|it| it.is_explained));
+        assert_eq!((world.count_excursions(|it| it.is_explained), at_depot, pages(&world)), (1, vec![true], false));
+    }
+}

@@ -1,0 +1,166 @@
+//! The people at the depots. They see each depot's own list of excursions, and write notes on it, with or without an uplink.
+//!
+//! At rest that list must be the roots', and each note that the depot's disk still has must be at the roots once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use tiertrack_depot::{FOLLOW_EVERY, Listing, LocalExcursions, NoteError, SideFiles};
+use tiertrack_query::{DepotId, Extent};
+use tiertrack_root::{Acknowledgement, Excursion};
+
+use crate::clock::{EPOCH, Instant};
+use crate::explanations::Unless;
+use crate::pick;
+use crate::plan::Plan;
+use crate::site::Site;
+use crate::world::World;
+
+const STAFF: [&str; 2] = ["day-shift", "night-shift"];
+/// One look at the list in this many ends with a note.
+const ODDS: u32 = 40;
+
+pub fn is_staffs(note: &Acknowledgement) -> bool {
+    STAFF.contains(&&*note.by)
+}
+
+/// A disk's small files, and the notes whose authors were told that they are among those.
+#[derive(Clone, Debug, Default)]
+pub struct Files {
+    contents: BTreeMap<String, Vec<u8>>,
+    is_full: bool,
+    promised: BTreeSet<(String, String, String)>,
+}
+
+impl SideFiles for Files {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.contents.get(name).cloned())
+    }
+
+    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if self.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.contents.insert(name.into(), bytes.into());
+        Ok(())
+    }
+}
+
+pub struct Staff {
+    rng: Rng,
+    pub list: Option<LocalExcursions>,
+    look_at: Instant,
+    /// Whether they write notes unasked.
+    pub is_busy: bool,
+}
+
+impl Staff {
+    pub fn new(seed: u64, depot: usize) -> Staff {
+        Staff { rng: Rng::with_seed(seed ^ 0x57_aff0 ^ (depot as u64) << 32), list: None, look_at: 0, is_busy: true }
+    }
+}
+
+impl Plan {
+    /// One seed in three has people at its depots, and half of those have rules with an `unless`.
+    pub fn with_staff(self) -> Plan {
+        let (has_staff, rng) = (self.seed % 3 == 1, &mut Rng::with_seed(self.seed ^ 0xde_f057));
+        Plan { has_staff, unless: (has_staff && rng.bool()).then(|| Unless::random(rng)), ..self }
+    }
+}
+
+impl Site {
+    pub fn listing(&self) -> Option<&Listing> {
+        self.staff.list.as_ref()?.listing()
+    }
+
+    pub fn write_note(&mut self, id: &str, given: &Acknowledgement) -> Result<Acknowledgement, NoteError> {
+        let (list, process) = self.staff.list.as_mut().zip(self.process.as_mut()).expect("it is running");
+        let files = &mut process.log_mut().side_files;
+        let kept = list.acknowledge(&[id.into()], given, files)?;
+        files.promised.insert((id.into(), given.by.clone(), given.note.clone()));
+        Ok(kept)
+    }
+}
+
+impl World {
+    /// Call before each step of a depot.
+    pub fn attend(&mut self, depot: usize) -> Result<()> {
+        let (at, site) = (self.now, &mut self.sites[depot]);
+        let Some(process) = site.process.as_mut().filter(|_| self.plan.has_staff && site.staff.look_at <= at) else {
+            return Ok(());
+        };
+        let mut files = Files { is_full: process.log().full, ..std::mem::take(&mut process.log_mut().side_files) };
+        let list = match &mut site.staff.list {
+            Some(list) => list,
+            none => none.insert(LocalExcursions::open(&format!("d{depot}"), &mut files)?),
+        };
+        let has_more = list.tend(process, site.clock.now(at), &mut files).unwrap_or(false);
+        process.log_mut().side_files = files;
+        site.staff.look_at = if has_more { at } else { at + FOLLOW_EVERY.as_millis() };
+
+        let rng = &mut site.staff.rng;
+        let is_moved = self.feeding && site.staff.is_busy && rng.u32(0..ODDS) == 0;
+        let listed = Vec::from_iter(list.listing().filter(|_| is_moved).into_iter().flat_map(Listing::excursions));
+        let Some(id) = rng.choice(listed).map(|it| it.id.clone()) else { return Ok(()) };
+        let (by, note) = (pick(rng, &STAFF).into(), pick(rng, &["seen", "moved"]).into());
+        match site.write_note(&id, &Acknowledgement { by, at: EPOCH + at, note }) {
+            Ok(_) | Err(NoteError::Disk(_)) => Ok(()),
+            Err(error) => bail!("a depot refused a note: {error}"),
+        }
+    }
+
+    pub fn count_excursions(&self, is_counted: impl Fn(&Excursion) -> bool) -> u64 {
+        self.control.state.excursions().newest_first(None, false).filter(|it| is_counted(it.1)).count() as u64
+    }
+
+    /// Call at rest.
+    pub fn check_depots_lists(&self) -> Result<()> {
+        let mut depots = self.oracle.roster.working_depots().filter(|_| self.plan.has_staff && self.is_judged());
+        depots.try_for_each(|depot| self.check_list_of(depot).with_context(|| format!("at d{depot}")))
+    }
+
+    fn check_list_of(&self, depot: usize) -> Result<()> {
+        let (state, site) = (&self.control.state, &self.sites[depot]);
+        let (record, listing) = (state.excursions(), site.listing().context("a depot has no list of its own")?);
+        let at_root = record.newest_first(None, false).filter(|(id, _)| id.depot == depot as DepotId);
+        let at_root = BTreeMap::from_iter(at_root.map(|(id, it)| (record.text_of(state.catalog(), id), (id, it))));
+        let name_of = |no| &*self.oracle.roster.depots[depot].sensors[usize::from(no)].name;
+
+        // What a siren sounds for.
+        let ours = listing.excursions().filter(|it| it.extent.end.is_none());
+        let mut ours = Vec::from_iter(ours.map(|it| (name_of(it.sensor), &it.rule.name)));
+        let theirs = at_root.values().filter(|it| it.1.end.is_none());
+        let mut theirs = Vec::from_iter(theirs.map(|(id, _)| (name_of(id.sensor), &record.rule(id.rule).name)));
+        [&mut ours, &mut theirs].into_iter().for_each(|all| all.sort());
+        ensure!(ours == theirs, "a depot and the roots differ on what is open: {ours:?}, not {theirs:?}");
+
+        if self.has_seen_it_all(depot) {
+            // What a rule's end cuts depends on which of its changes the depot had reported under.
+            let shown = |id, it: Extent| (!it.is_cut).then_some((id, (it.start, it.end.map(|end| (end, it.extremes)))));
+            let ours = BTreeMap::from_iter(listing.excursions().filter_map(|it| shown(&it.id, it.extent)));
+            let theirs = BTreeMap::from_iter(at_root.iter().filter_map(|(text, (id, it))| shown(text, it.extent(*id))));
+            if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
+                bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
+            }
+        }
+        for (id, by, words) in &site.log().side_files.promised {
+            let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
+            let copies = at_root.get(id).map(|it| it.1.notes().filter(is_it).count());
+            ensure!(
+                copies.is_none_or(|it| it == 1),
+                "a depot's note is not at the roots once: on {id}, {copies:?} times"
+            );
+            let is_kept = listing.notes_on(id).any(|it| is_it(&it)) || listing.excursions().all(|it| it.id != *id);
+            ensure!(is_kept, "a depot has lost a note: on {id}");
+        }
+        Ok(())
+    }
+
+    /// Whether this one disk has followed the whole log, so that it must list just what the roots do.
+    fn has_seen_it_all(&self, depot: usize) -> bool {
+        let events = &self.oracle.truths[depot].events;
+        events.disk_faults == 0 && !events.was_cloned && events.damage.is_empty() && events.trimmed_to.is_none()
+    }
+}

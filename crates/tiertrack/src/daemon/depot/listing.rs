@@ -1,0 +1,55 @@
+//! A depot's own excursions in the form that a root gives, and the files that they are kept in.
+
+use std::cmp::Reverse;
+use std::io;
+use std::path::PathBuf;
+
+use tiertrack_depot::{Listing, LocalExcursion, SideFiles};
+
+use crate::daemon::excursions::{ListedExcursion, Subject};
+use crate::files::{self, Readers};
+
+/// Those that are wanted, newest first.
+pub fn describe(
+    listing: &Listing,
+    is_wanted: impl Fn(&LocalExcursion) -> bool,
+) -> impl Iterator<Item = ListedExcursion> {
+    let (mut wanted, labels) = (Vec::from_iter(listing.excursions().filter(|it| is_wanted(it))), listing.labels());
+    wanted.sort_by_key(|&it| Reverse(place(it)));
+    wanted.into_iter().map(move |it| ListedExcursion {
+        labels: labels(it.sensor).into_iter().map(|(name, text)| (name.into(), text.into())).collect(),
+        listed_at: it.listed_at,
+        ..ListedExcursion::of(it.id.clone(), subject(listing, it), it.limit, listing.notes_on(&it.id))
+    })
+}
+
+/// Where it comes in the list.
+pub fn place(it: &LocalExcursion) -> impl Ord {
+    (it.extent.start, it.sensor, &it.id)
+}
+
+pub fn subject<'a>(listing: &'a Listing, it: &'a LocalExcursion) -> Subject<'a> {
+    Subject {
+        depot: &listing.depot,
+        sensor: listing.name_of(it.sensor),
+        rule: &it.rule,
+        extent: it.extent,
+        is_explained: it.is_explained,
+        is_acknowledged: listing.notes_on(&it.id).next().is_some(),
+    }
+}
+
+pub struct Folder(pub PathBuf);
+
+impl SideFiles for Folder {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match std::fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some),
+        }
+    }
+
+    fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        files::replace(&self.0.join(name), bytes, Readers::Everyone)
+    }
+}

@@ -1,0 +1,118 @@
+//! Tells a siren beside the depot which excursions are open and not explained, by webhook and by MQTT.
+//!
+//! What is sent is the whole state, and never an event. So only the newest matters, a receiver that was away needs no backlog, and it is
+//! sent at every start. Each receiver has a task of its own, and none can hold up another, or the depot.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use reqwest::Url;
+use reqwest::header::CONTENT_TYPE;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::listing::describe;
+use super::mqtt::Broker;
+use super::task::Handle;
+use crate::client::{builder_trusting, parse_url, system_authorities};
+
+/// A receiver that has not answered in this time is tried again.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args, Clone, Debug)]
+#[group(id = "siren_options")]
+#[command(next_help_heading = "Siren")]
+pub struct Args {
+    /// Post the open excursions to this URL whenever they change, until it answers 2xx. May be repeated.
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    alarm_webhook: Vec<Url>,
+    /// Publish the same, retained, on this topic of the --mqtt broker.
+    #[arg(long, value_name = "TOPIC", requires = "broker", value_parser = parse_topic)]
+    pub alarm_topic: Option<String>,
+}
+
+fn parse_topic(text: &str) -> Result<String, &'static str> {
+    (!text.is_empty() && rumqttc::valid_topic(text)).then(|| text.to_owned()).ok_or("give a topic with no + or #")
+}
+
+/// It is empty until the depot knows.
+pub type State = watch::Receiver<Bytes>;
+
+pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>) -> anyhow::Result<()> {
+    let (sender, state) = watch::channel(Bytes::new());
+    for url in args.alarm_webhook {
+        let authorities = if url.scheme() == "https" { system_authorities() } else { rustls::RootCertStore::empty() };
+        // A redirect would turn the POST into a GET, whose 200 says nothing of the siren.
+        let client = builder_trusting(authorities).timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        let (client, name) = (client.build()?, url.origin().ascii_serialization());
+        let post = move |state| post_each(client.clone(), url.clone(), state);
+        tokio::spawn(keep_telling(name, task.clone(), state.clone(), post));
+    }
+    if let Some((topic, broker)) = args.alarm_topic.zip(broker.cloned()) {
+        let (name, clock) = (broker.address.clone(), task.log_clock());
+        let publish = move |state| broker.clone().publish_each(topic.clone(), clock(), state);
+        tokio::spawn(keep_telling(name, task.clone(), state.clone(), publish));
+    }
+    tokio::spawn(follow(task.clone(), sender));
+    Ok(())
+}
+
+async fn follow(task: Handle, sender: watch::Sender<Bytes>) {
+    let mut listings = task.listings();
+    listings.mark_changed();
+    while !sender.is_closed() && listings.changed().await.is_ok() {
+        let Some(listing) = listings.borrow_and_update().clone() else { continue };
+        let open = describe(&listing, |it| it.extent.end.is_none() && !it.is_explained);
+        let body = Bytes::from(serde_json::json!({ "open": Vec::from_iter(open) }).to_string());
+        sender.send_if_modified(|old| std::mem::replace(old, body.clone()) != body);
+    }
+}
+
+/// `tell` sends the present state and then each new one, until that fails.
+async fn keep_telling<F>(name: String, task: Handle, mut state: State, tell: impl Fn(State) -> F)
+where
+    F: Future<Output = anyhow::Result<Infallible>>,
+{
+    state.wait_for(|body| !body.is_empty()).await.ok();
+    for failures in 1_u64.. {
+        let Err(error) = tell(state.clone()).await;
+        task.metrics.siren_failures.inc();
+        if failures.is_power_of_two() {
+            tracing::warn!(failures, "cannot tell the siren at {name}: {error:#}; trying again");
+        }
+        sleep(RETRY).await;
+    }
+}
+
+async fn post_each(client: reqwest::Client, url: Url, mut state: State) -> anyhow::Result<Infallible> {
+    // A receiver may still act on a request that was given up, and after the one that replaced it. So that one is sent once more.
+    let mut has_given_up = false;
+    loop {
+        let body = state.borrow_and_update().clone();
+        let request = client.post(url.clone()).header(CONTENT_TYPE, "application/json").body(body).send();
+        let outdated = async {
+            sleep(2 * RETRY).await;
+            state.changed().await
+        };
+        tokio::select! {
+            reply = request => {
+                // The URL may hold a password.
+                let status = reply.map_err(reqwest::Error::without_url)?.status();
+                ensure!(status.is_success(), "it answered {status}");
+            }
+            changed = outdated => {
+                changed?;
+                has_given_up = true;
+                continue;
+            }
+        }
+        tokio::select! {
+            changed = state.changed() => changed?,
+            () = sleep(TIMEOUT), if has_given_up => has_given_up = false,
+        }
+    }
+}

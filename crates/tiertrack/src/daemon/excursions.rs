@@ -1,0 +1,229 @@
+//! Excursions in the API, as roots and depots both give them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::notes::{Acknowledgement, LONGEST_NOTE};
+use tiertrack_query::{Extent, Limit, RuleCaption};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::http::ApiError;
+
+/// About 350 kB of JSON.
+const MOST_LISTED: usize = 1000;
+/// A reply ends early once its notes come to this. A thousand excursions with one note each always fit.
+const MOST_NOTE_BYTES: usize = 4 * LONGEST_NOTE * MOST_LISTED;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Filter {
+    /// Only those that had not ended before this time.
+    from: Option<i64>,
+    /// Only those that had started by this time.
+    pub to: Option<i64>,
+    /// Only those that are open, or with `false`, those that have ended.
+    pub open: Option<bool>,
+    /// Only those that have been acknowledged, or with `false`, the others.
+    pub acknowledged: Option<bool>,
+    /// Only those that are explained, or with `false`, the others.
+    pub explained: Option<bool>,
+    /// Only the one with this id.
+    pub id: Option<String>,
+    sensor: Option<String>,
+    depot: Option<String>,
+    rule: Option<String>,
+    /// The `next` of an earlier reply.
+    pub after: Option<String>,
+    /// How many to list, up to 1,000, which is the default.
+    limit: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct ExcursionList {
+    /// Newest first, by their starts.
+    pub excursions: Vec<ListedExcursion>,
+    /// If there are more, the value for `after`.
+    pub next: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct ListedExcursion {
+    /// Never changes.
+    pub id: String,
+    pub rule: String,
+    pub sensor: String,
+    pub depot: String,
+    /// The time of its first reading.
+    pub start: i64,
+    /// The time of the first reading that fails the rule, or of whatever cut it.
+    pub end: Option<i64>,
+    /// It was ended by a lost disk, or by a change to the fleet or the rule.
+    pub cut: bool,
+    /// Values that it has had. They are its extremes once it has ended uncut, and at most 30 s behind before.
+    pub min: f64,
+    pub max: f64,
+    /// The last of `acknowledgements`.
+    pub acknowledged: Option<Acknowledgement>,
+    /// Every note, oldest first.
+    pub acknowledgements: Vec<Acknowledgement>,
+    /// It lies within a spell of its rule's `unless`, or the grace after that, and so does not page.
+    pub explained: bool,
+    /// When that ends or ended, as far as is known, if it began within one.
+    pub explained_until: Option<i64>,
+    /// Its rule's.
+    pub severity: String,
+    /// The limit that it is above, or below, if its rule is of that form.
+    pub above: Option<f64>,
+    pub below: Option<f64>,
+    /// Its rule's unit of measure.
+    pub unit: Option<String>,
+    /// The sensor's and its depot's.
+    pub labels: BTreeMap<String, String>,
+    /// When the roots learned of it, or at a depot, when it was confirmed.
+    pub listed_at: i64,
+}
+
+impl ListedExcursion {
+    /// With no labels, and no `listed_at`.
+    pub(super) fn of<'a>(
+        id: String,
+        Subject { depot, sensor, rule, extent, is_explained, .. }: Subject,
+        limit: Option<Limit>,
+        notes: impl Iterator<Item = &'a Acknowledgement>,
+    ) -> ListedExcursion {
+        let limit = |is_upper| limit.filter(|limit| limit.is_upper == is_upper).map(|limit| units(limit.value));
+        let acknowledgements = Vec::from_iter(notes.cloned());
+        ListedExcursion {
+            id,
+            rule: rule.name.clone(),
+            sensor: sensor.into(),
+            depot: depot.into(),
+            start: extent.start,
+            end: extent.end,
+            cut: extent.is_cut,
+            min: units(extent.extremes.min),
+            max: units(extent.extremes.max),
+            acknowledged: acknowledgements.last().cloned(),
+            acknowledgements,
+            explained: is_explained,
+            explained_until: extent.explained_until,
+            severity: rule.severity().into(),
+            above: limit(true),
+            below: limit(false),
+            unit: rule.unit.clone(),
+            labels: BTreeMap::new(),
+            listed_at: 0,
+        }
+    }
+
+    /// The value that is furthest past its limit. If there is no limit, or it has been on both sides of it, either extreme may be
+    /// the worse, so it is both.
+    pub fn worst(&self) -> String {
+        match (self.above, self.below) {
+            (Some(limit), _) if self.min >= limit => self.max.to_string(),
+            (_, Some(limit)) if self.max <= limit => self.min.to_string(),
+            _ if self.min == self.max => self.max.to_string(),
+            _ => format!("{} to {}", self.min, self.max),
+        }
+    }
+
+    /// Such as `11.4 °C`.
+    pub fn with_unit(&self, value: impl std::fmt::Display) -> String {
+        self.unit.as_ref().map_or_else(|| value.to_string(), |unit| format!("{value} {unit}"))
+    }
+}
+
+pub(super) fn units(thousandths: i64) -> f64 {
+    thousandths as f64 / 1000.0
+}
+
+/// What filters and counts look at.
+#[derive(Clone, Copy)]
+pub(super) struct Subject<'a> {
+    pub depot: &'a str,
+    pub sensor: &'a str,
+    pub rule: &'a RuleCaption,
+    pub extent: Extent,
+    pub is_explained: bool,
+    pub is_acknowledged: bool,
+}
+
+impl Filter {
+    /// By all but `id` and `after`.
+    pub fn admits(&self, it: Subject) -> bool {
+        let is_named = |wanted: &Option<String>, name: &str| wanted.as_ref().is_none_or(|wanted| wanted == name);
+        it.extent.end.zip(self.from).is_none_or(|(end, from)| end >= from)
+            && self.to.is_none_or(|to| it.extent.start <= to)
+            && self.open.is_none_or(|open| open == it.extent.end.is_none())
+            && self.acknowledged.is_none_or(|wanted| wanted == it.is_acknowledged)
+            && self.explained.is_none_or(|wanted| wanted == it.is_explained)
+            && is_named(&self.depot, it.depot)
+            && is_named(&self.sensor, it.sensor)
+            && is_named(&self.rule, &it.rule.name)
+    }
+
+    pub fn first_page(&self, mut found: impl Iterator<Item = ListedExcursion>) -> ExcursionList {
+        let (mut excursions, mut note_bytes) = (Vec::new(), 0);
+        for it in found.by_ref().take(self.limit.unwrap_or(MOST_LISTED).clamp(1, MOST_LISTED)) {
+            note_bytes += it.acknowledgements.iter().map(|it| it.note.len()).sum::<usize>();
+            excursions.push(it);
+            if note_bytes >= MOST_NOTE_BYTES {
+                break;
+            }
+        }
+        let next = found.next().and(excursions.last()).map(|last| last.id.clone());
+        ExcursionList { excursions, next }
+    }
+}
+
+/// One that is explained needs no acknowledgement.
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct ExcursionCounts {
+    open: usize,
+    open_explained: usize,
+    pub open_unacknowledged: usize,
+    pub ended_unacknowledged: usize,
+    /// How many are open under each rule that has any.
+    open_by_rule: BTreeMap<String, usize>,
+}
+
+impl<'a> FromIterator<Subject<'a>> for ExcursionCounts {
+    fn from_iter<I: IntoIterator<Item = Subject<'a>>>(all: I) -> ExcursionCounts {
+        let (mut counts, mut by_rule) = (ExcursionCounts::default(), BTreeMap::<&str, usize>::new());
+        for it in all {
+            let waiting = usize::from(!it.is_acknowledged && !it.is_explained);
+            if it.extent.end.is_some() {
+                counts.ended_unacknowledged += waiting;
+                continue;
+            }
+            counts.open += 1;
+            counts.open_explained += usize::from(it.is_explained);
+            counts.open_unacknowledged += waiting;
+            *by_rule.entry(&it.rule.name).or_default() += 1;
+        }
+        let open_by_rule = by_rule.into_iter().map(|(name, count)| (name.to_owned(), count)).collect();
+        ExcursionCounts { open_by_rule, ..counts }
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct Note {
+    /// What was found, and what was done. Up to 1,000 characters.
+    pub note: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct NoteForMany {
+    /// Up to 1,000.
+    pub ids: Vec<String>,
+    pub note: String,
+}
+
+impl NoteForMany {
+    pub fn check(&self) -> Result<(), ApiError> {
+        if !(1..=MOST_LISTED).contains(&self.ids.len()) {
+            return Err(ApiError::bad_request(format!("give 1 to {MOST_LISTED} ids")));
+        }
+        Acknowledgement::check_words(&self.note).map_err(ApiError::bad_request)
+    }
+}
