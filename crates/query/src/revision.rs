@@ -20,8 +20,8 @@ use crate::{
 /// What a change of queries does to one layout, beside deleting some.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates. It has labels only
-    /// if the columns have changed.
+    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates. Its site has only
+    /// what has changed.
     added: Layout,
     has_labels: bool,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
@@ -116,10 +116,7 @@ impl<'a> Reviser<'a> {
             lists,
         };
         (added.sensors, added.lineage) = Default::default();
-        let has_labels = self.before.schema != self.after.schema;
-        if !has_labels {
-            added.site.labels = Default::default();
-        }
+        let has_labels = added.site.leave_out_known(self.before, self.after);
         Some(Revised { outline, amendment: Amendment { added, has_labels, tightest }, kept })
     }
 }
@@ -141,9 +138,7 @@ impl Layout {
         let Amendment { mut added, has_labels, tightest } = amendment;
         added.sensors.clone_from(&self.sensors);
         added.lineage.clone_from(&self.lineage);
-        if !has_labels {
-            added.site.labels = self.site.labels.clone();
-        }
+        added.site.fill_in_from(&self.site, &added.monitors, has_labels);
         if !added.is_sound() || !self.is_sound() {
             return None;
         }

@@ -30,6 +30,34 @@ impl Site {
     pub fn rule(&self, id: RuleId) -> Option<&Arc<RuleCaption>> {
         self.rules.binary_search_by_key(&id, |it| it.0).ok().map(|place| &self.rules[place].1)
     }
+
+    /// Drops all that a depot with the same sensors had `before`. Returns whether its labels are left.
+    pub(crate) fn leave_out_known(&mut self, before: &Catalog, after: &Catalog) -> bool {
+        let is_news = |id| {
+            let [old, new] = [before, after].map(|it| it.rules.get(id).map(|rule| (&rule.text, &rule.unless)));
+            old != new
+        };
+        self.rules.retain(|it| is_news(it.0));
+        self.unless.retain(|it| is_news(it.rule));
+        if before.schema == after.schema {
+            self.labels = Arc::default();
+        }
+        before.schema != after.schema
+    }
+
+    /// Undoes that.
+    pub(crate) fn fill_in_from(&mut self, old: &Site, monitors: &[Monitor], has_labels: bool) {
+        let (mut rules, mut unless) = (Vec::new(), Vec::new());
+        for rule in monitors.chunk_by(|a, b| a.rule == b.rule).map(|own| own[0].rule) {
+            let source = if self.rule(rule).is_some() { &*self } else { old };
+            rules.extend(source.rule(rule).map(|caption| (rule, caption.clone())));
+            unless.extend(source.unless.iter().filter(|it| it.rule == rule).cloned());
+        }
+        (self.rules, self.unless) = (rules, unless);
+        if !has_labels {
+            self.labels = old.labels.clone();
+        }
+    }
 }
 
 /// What is shown of a rule, for as long as its excursions are.

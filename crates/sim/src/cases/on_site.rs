@@ -1,6 +1,7 @@
 //! A depot's own list of excursions, and the notes that are made on it.
 
 use tiertrack_depot::LocalExcursion;
+use tiertrack_query::Reading;
 use tiertrack_root::Acknowledgement;
 
 use super::fixtures::{BACKUP, COLD, CUT, MEND, RESTORE, START, WARM, WIPE, hushed, now, plan, play, put_rule, read};
@@ -94,7 +95,8 @@ fn a_late_reading_widens_an_excursion_at_its_depot_and_leaves_its_id_and_its_not
     warm_up(&mut world);
     let id = write(&mut world, "a");
     let start = now(&world) - 9000;
-    [(-9000, WARM), (0, COLD)].into_iter().for_each(|(ahead, value)| read(&mut world, ahead, value, 2000));
+    world.send(1, &[Reading { sensor: 0, time: start, value: WARM }]).and_then(|()| world.run_for(2000)).unwrap();
+    read(&mut world, 0, COLD, 2000);
     let [it] = &at_depot(&world)[..] else { panic!() };
     assert_eq!((&it.id, it.extent.start, it.extent.end), (&id, start, Some(start + 11_000)));
     play(&mut world, &[(MEND, 20_000)]);
