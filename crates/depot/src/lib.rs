@@ -312,7 +312,9 @@ impl<L: Log> Depot<L> {
             hub: self.parents.active_hub().map(str::to_owned),
             log_time: self.clock.at(now),
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
-            is_heard: self.session.is_some() && self.clock.at(now) <= self.confirmed + STALE_AFTER,
+            // A quiet depot may learn that one report has counted only when it makes the next.
+            is_heard: self.session.is_some()
+                && self.clock.at(now) <= self.confirmed + 2 * self.numbering.layout.stale_after.leeway() + STALE_AFTER,
             totals_saved_to: self.snapshots.saved_to(),
             fault: self.fault.clone(),
             has_no_room: self.has_no_room || self.unsaved != Unsaved::Nothing,

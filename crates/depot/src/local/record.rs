@@ -230,8 +230,8 @@ impl Record {
         }
     }
 
-    /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it at the roots. That takes
-    /// them to have had it already, for otherwise they hear first of it under the new rule.
+    /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it at the roots. It has not
+    /// if they hear of it first under the new rule, as they may after an outage.
     fn drop_repeat<L: Log>(&mut self, depot: &Depot<L>, key: Key) {
         let Some(mut new) = self.0.remove(&key) else { return };
         let is_twin = |(other, it): &(&Key, &LocalExcursion)| {
@@ -239,7 +239,7 @@ impl Record {
         };
         match self.of_stay(&depot.numbering, &key.0).filter(is_twin).max_by_key(|it| it.0.1) {
             Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
-            Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at => {
+            Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
                 (new.id, new.ordinal, new.listed_at) = (old.id.clone(), old.ordinal, old.listed_at);
                 self.0.remove(&other);
             }

@@ -107,11 +107,13 @@ fn a_late_reading_widens_an_excursion_at_its_depot_and_leaves_its_id_and_its_not
 fn a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink() {
     for (link, listed) in [(MEND, 2), (CUT, 1)] {
         let mut world = staffed();
-        play(&mut world, &[(link, 1000)]);
+        put_rule(&mut world, 10_000);
+        play(&mut world, &[(MEND, 10_000), (link, 1000)]);
+        warm_up(&mut world);
         warm_up(&mut world);
         let id = write(&mut world, "a");
         read(&mut world, 0, WARM, 5000);
-        put_rule(&mut world, 6000);
+        put_rule(&mut world, 5000);
         read(&mut world, 0, WARM, 5000);
         play(&mut world, &[(MEND, 20_000), (REBOOT, 10_000)]);
         let at_root = at_root(world);
