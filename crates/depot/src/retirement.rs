@@ -28,6 +28,8 @@ impl<L: Log> Depot<L> {
             }
             self.seek_again(mono, own);
         }
+        // Its session would open under the config that this is about to empty, and no later welcome would bring another.
+        self.held_welcome.take().into_iter().for_each(|held| self.seek_again(mono, held.conn));
         if let Some(time) = self.log.tip().last.iter().flatten().map(|last| last.logged_at).max() {
             self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
         }

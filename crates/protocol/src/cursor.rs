@@ -168,7 +168,9 @@ impl Cursor {
             && self.has_faults_in_its_past()
             && self.archival.to >= earlier.archival.to
             && self.archival.fits(self.time)
- && self.mark().is_possible()
+            && self.mark().is_possible()
+            // No hub would take a request for a log that ends there, so the true depot could never get past it.
+            && self.mark().count < crate::validate::MOST_RECORDS
             && self.mark.is_some()
     }
 }

@@ -17,6 +17,7 @@ use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, T
 
 pub use self::downward::from_hub_to_depot;
 pub use self::fetch::{check_answer, check_ask, check_totals};
+pub(crate) use self::records::MOST_RECORDS;
 pub use self::records::check_extract;
 pub use self::upward::from_hub_to_root;
 use crate::cursor::END_OF_TIME;

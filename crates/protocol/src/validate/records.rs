@@ -5,7 +5,7 @@ use tiertrack_query::{Batch, Extract, MAX_VALUE, Reading, Record, Stretch};
 use super::{Fault, is_time, require};
 
 /// No log has as many records, and sums of such counts cannot overflow.
-pub(super) const MOST_RECORDS: u64 = 1 << 56;
+pub(crate) const MOST_RECORDS: u64 = 1 << 56;
 
 /// Whether a log could have given this. Its sensors' numbers are the log's own, so no layout bounds them.
 pub fn check_extract(extract: &Extract) -> Result<(), Fault> {
