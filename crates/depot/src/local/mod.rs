@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Now;
 use tiertrack_protocol::notes::{Acknowledgement, DepotNote};
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{Floor, Follower, Log, Mark, Millis, RuleId, Time, is_gone};
+use tiertrack_query::{Floor, Follower, Log, Millis, RuleId, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::listing::Listing;
@@ -52,13 +52,19 @@ pub trait SideFiles {
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     record: Arc<Record>,
-    /// `None` until it has begun.
-    place: Option<(Time, Mark)>,
+    /// A log time, and the [`readings_digest`] there. `None` until it has begun.
+    place: Option<(Time, u64)>,
     /// Those that it has all the events of.
     rules: BTreeSet<RuleId>,
     broke_at: Time,
     /// The end of the log's last gap when it began. What that held may add to the list, if it is fetched.
     began_after: Time,
+}
+
+/// Tells one log's readings from another's. A mark would not do, since news of the catalog is logged at the first log time that is not sealed,
+/// which the list may have passed.
+fn readings_digest(tip: &Tip) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&(tip.readings(), &tip.last, &tip.facts.late)).expect("a tip can be serialised"))
 }
 
 pub struct LocalExcursions {
@@ -148,10 +154,10 @@ impl LocalExcursions {
         let floor = Floor { logged_at: log.tip().facts.broke.map_or(-1, |it| it.logged_at), time: -1 };
         let last_gap = log.gaps().last().map_or(-1, |gap| gap.to);
         let (earliest, progress) = (last_gap.max(floor.logged_at).max(to - LOOK_BACK), &mut self.progress);
-        let is_on_line = |&(time, mark): &(Time, Mark)| {
+        let is_on_line = |&(time, digest): &(Time, u64)| {
             let is_filled = last_gap.max(to - 2 * LOOK_BACK) < progress.began_after;
             (last_gap <= time && !is_filled && progress.broke_at == floor.logged_at)
-                && log.tip_at(time).is_ok_and(|tip| tip.mark == mark)
+                && log.tip_at(time).is_ok_and(|tip| readings_digest(&tip) == digest)
         };
         let mut follower = match (self.follower.take(), progress.place.filter(is_on_line)) {
             (Some(follower), Some(_)) if follower.is_of(layout) => follower,
@@ -166,7 +172,7 @@ impl LocalExcursions {
         };
         let (events, read) = follower.advance(log, to, SLICE)?;
         let (time, rules) = (follower.time(), follower.rules());
-        let mark = log.tip_at(time)?.mark;
+        let digest = readings_digest(&log.tip_at(time)?);
         let has_more = time < to || follower.has_newcomers();
         for event in events {
             Arc::make_mut(&mut progress.record).take((&self.name, depot), event, !progress.rules.contains(&event.rule));
@@ -177,7 +183,7 @@ impl LocalExcursions {
                 Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), event);
             }
         }
-        (progress.place, progress.rules, self.follower) = (Some((time, mark)), rules, Some(follower));
+        (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));
         self.saved.2 += read;
         Ok(has_more)
     }

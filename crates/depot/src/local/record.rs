@@ -240,7 +240,7 @@ impl Record {
         match self.of_stay(&depot.numbering, &key.0).filter(is_twin).max_by_key(|it| it.0.1) {
             Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
             Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
-                (new.id, new.ordinal, new.listed_at) = (old.id.clone(), old.ordinal, old.listed_at);
+                (new.ordinal, new.id) = (old.ordinal, old.id.clone()).min((new.ordinal, new.id));
                 self.0.remove(&other);
             }
             _ => {}
