@@ -30,6 +30,7 @@ mod rebase;
 mod rejected;
 mod rejection_log;
 mod reporting;
+mod rest;
 mod retirement;
 mod sealing;
 mod sequel;
@@ -167,6 +168,7 @@ pub struct Depot<L> {
     suspicion: Suspicion,
     parents: Parents,
     session: Option<Session>,
+    rest: rest::Rest,
     snapshots: Snapshots,
     looking_back: LookingBack,
     rejections: RejectionLog,
@@ -234,6 +236,7 @@ impl<L: Log> Depot<L> {
             suspicion: Suspicion::new(now, log.last_time()),
             parents,
             session: None,
+            rest: Default::default(),
             snapshots: Snapshots::load(&log),
             looking_back: LookingBack::new(config.look_back),
             rejections: RejectionLog::default(),
@@ -325,6 +328,7 @@ impl<L: Log> Depot<L> {
         self.follow_cuts(now);
         let outcome = self.handle(now, event);
         self.tend_gaps(now);
+        self.look_out(now);
         let mut offer_at = Mono::NEVER;
         let outcome = outcome.and_then(|()| {
             self.answer_welcome_if_able(now)?;
@@ -356,6 +360,7 @@ impl<L: Log> Depot<L> {
         }
         self.trim_if_due(now);
         let config = self.digest();
+        self.parents.leeway = self.leeway();
         let dial_at = self.parents.tend(now.mono, config, &mut self.out);
         self.follow_active_link();
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));

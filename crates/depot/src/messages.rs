@@ -51,6 +51,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn hear(&mut self, now: Now, conn: Conn, message: HubToDepot) -> io::Result<()> {
+        self.wake_for(now.mono, &message);
         match message {
             HubToDepot::Welcome(welcome) => {
                 let doubted_since = self.parents.doubted_since(now.mono, conn);
@@ -63,6 +64,7 @@ impl<L: Log> Depot<L> {
                     session.borrow(number, &slices);
                 }
             }
+            HubToDepot::Hurry if self.is_quiet() => {}
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Relayed(message) => self.hear_relayed(now, conn, message),
             HubToDepot::Ask { id, question: Question::Pending(action, chosen) } => {

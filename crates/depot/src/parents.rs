@@ -3,6 +3,8 @@
 //! The depot does not choose among them. The root does, and the depot follows whichever hub welcomes it. All that it
 //! does here is keep links in place for the root to use, and say on them when it has no hub that works.
 
+mod quiet;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,6 +18,8 @@ use tiertrack_protocol::timing::{
 };
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_protocol::{Conn, DepotConfig, Digest, Route, Tuning};
+
+pub(super) use self::quiet::Leeway;
 
 /// Idle links that a depot keeps. The second spares it a dial when its first fallback fails with its hub, or soon after.
 const STANDBYS: usize = 2;
@@ -97,6 +101,11 @@ pub(super) struct Parents {
     came_through: Option<String>,
     /// It has yet to answer its last welcome, as while it fetches. It says often that it is alive, so that it is left where it is.
     owes_answer: bool,
+    pub leeway: Leeway,
+    /// When it last began to seek a hub, and when it was last doing so.
+    sought: Option<(Mono, Mono)>,
+    /// The root would like it to have a link to its home.
+    is_wanted_home: bool,
 }
 
 impl Parents {
@@ -116,6 +125,9 @@ impl Parents {
             fetches_until: Mono::LONG_AGO,
             came_through: None,
             owes_answer: false,
+            leeway: Leeway::default(),
+            sought: None,
+            is_wanted_home: false,
         }
     }
 
@@ -375,6 +387,7 @@ impl Parents {
     pub fn check_links(&mut self, mono: Mono, conn: Conn, home: Option<&Home>, out: &mut Outbox) {
         home.into_iter().for_each(|home| self.learn_home(home, Some(conn)));
         self.turn_at = self.turn_at.min(mono);
+        self.is_wanted_home |= home.is_some();
         for (conn, need) in self.idle().map(|(conn, link)| (conn, link.told)).collect::<Vec<_>>() {
             self.ping(mono, conn, need, out);
         }
@@ -403,9 +416,10 @@ impl Parents {
                 _ if !is_active && is_seeking != was_seeking => mono,
                 Some(_) => continue,
                 None if is_active && self.owes_answer => link.heard_at + ANSWER,
-                None if is_active => link.heard_at + self.tuning.heartbeat() + self.tuning.beat / 2,
+                None if is_active => link.heard_at + self.tuning.heartbeat() + self.tuning.beat / 2 + self.leeway.rest,
                 None if !is_seeking => late_at.filter(|&at| link.heard_at < at).unwrap_or(link.heard_at + KEEPALIVE),
-                None => link.heard_at + if link.has_no_root { 2 * REDIAL_EVERY } else { ANSWER },
+                None if link.has_no_root => link.heard_at + 2 * REDIAL_EVERY + self.leeway.spare() / 10,
+                None => link.heard_at + ANSWER,
             };
             if ask_at <= mono { due.push(conn) } else { wake_at = wake_at.min(ask_at) }
         }
@@ -416,7 +430,11 @@ impl Parents {
             }
         }
 
-        let dial_at = if is_seeking { self.seek(mono, out) } else { self.keep_standbys(mono, out) };
+        let dial_at = match (is_seeking, self.leeway.is_quiet()) {
+            (true, _) => self.seek(mono, out),
+            (false, false) => self.keep_standbys(mono, out),
+            (false, true) => self.keep_no_standbys(mono, out),
+        };
         let deadlines = self.links.values().flat_map(|link| {
             [
                 link.expires_at(),
@@ -436,7 +454,8 @@ impl Parents {
             );
             (self.turn, self.turn_at) = (Some(1), mono);
         }
-        if self.may_dial(mono, 0) && mono >= self.hubs[0].dialled_at + DIAL_EVERY {
+        let (falls_back_at, dial_every) = (self.falls_back_at(mono), self.leeway.dial_every());
+        if self.may_dial(mono, 0) && mono >= self.hubs[0].dialled_at + dial_every {
             self.dial(mono, 0, out);
         }
         let is_hoped_for = |link: &&HubLink| match link.stage {
@@ -444,7 +463,7 @@ impl Parents {
             _ => link.works(mono),
         };
         let working = self.links.values().filter(is_hoped_for).count();
-        let is_due = mono >= self.turn_at && working < STANDBYS;
+        let is_due = mono >= self.turn_at.max(falls_back_at) && working < STANDBYS;
         for _ in (0..(self.hubs.len() - 1).div_ceil(TURNS_A_ROUND)).filter(|_| is_due) {
             let (turn, count) = (self.turn.unwrap_or(1), self.hubs.len());
             // A hub that has just failed to answer on its link is less likely to help than one that has not been tried.
@@ -453,9 +472,9 @@ impl Parents {
             if let Some(hub) = hubs.clone().find(|hub| !is_silent(hub)).or(hubs.clone().next()) {
                 self.dial(mono, hub, out);
                 // In a long outage the dials fall into step, so that home answers as soon as any other hub does.
-                let home_at = self.hubs[0].dialled_at + DIAL_EVERY;
+                let home_at = self.hubs[0].dialled_at + dial_every;
                 let is_in_step = home_at > mono && self.is_long_without_hub(mono);
-                (self.turn, self.turn_at) = (Some(hub + 1), if is_in_step { home_at } else { mono + DIAL_EVERY });
+                (self.turn, self.turn_at) = (Some(hub + 1), if is_in_step { home_at } else { mono + dial_every });
             }
         }
         let mut reserve: Vec<_> = self.idle().filter(|(_, link)| link.has_no_root).map(|it| (it.1.hub, it.0)).collect();
@@ -463,7 +482,7 @@ impl Parents {
         for (_, conn) in reserve.into_iter().skip(MOST_IN_RESERVE) {
             self.hang_up(mono, conn, out);
         }
-        let due = [self.hubs[0].dialled_at + DIAL_EVERY, self.turn_at];
+        let due = [self.hubs[0].dialled_at + dial_every, self.turn_at, falls_back_at];
         due.into_iter().filter(|&at| at > mono).fold(mono + DIAL_EVERY, Mono::min)
     }
 

@@ -20,6 +20,10 @@ impl<L: Log> Depot<L> {
         else {
             return Ok(());
         };
+        if self.is_resting(now) {
+            self.session.iter_mut().for_each(|session| session.await_beat(now.mono));
+            return Ok(());
+        }
         // The lease of a restart is waited out. Covering it early would put the next restart's further ahead.
         let clock = self.clock.at(now);
         let to = session.next_time(if self.sealed > clock + SEAL_LEASE { self.sealed } else { clock });
@@ -83,6 +87,7 @@ impl<L: Log> Depot<L> {
         self.snapshots.keep(&session.evaluator, session.cursor);
         self.previewed.append(&mut session.previewed);
         self.previewed.truncate(super::local::MOST_KEPT);
+        self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {

@@ -137,6 +137,10 @@ impl Session {
         self.numbering.period_changes == numbering.period_changes
     }
 
+    pub fn tuning(&self) -> Tuning {
+        self.tuning
+    }
+
     pub fn hub_clock(&self) -> PeerClock {
         self.hub
     }
@@ -220,8 +224,9 @@ impl Session {
 
     /// The log time to seal and report next. A step of just one beat is the cheapest to send, so it is rounded back to
     /// that, or to leave room for that next time. The first report ends an outage and is off the beat, so it covers all it can.
+    /// So does a quiet depot's, or it might just miss what woke it.
     pub fn next_time(&self, log_time: Time) -> Time {
-        if !self.has_reported {
+        if !self.has_reported || self.numbering.layout.stale_after.is_quiet() {
             return log_time.max(self.cursor.time + 1);
         }
         let regular = self.cursor.time + self.tuning.beat;

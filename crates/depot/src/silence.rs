@@ -5,7 +5,7 @@ use tiertrack_query::{Evaluator, Log, Logged, SensorNo, Version};
 use super::Depot;
 use super::numbering::Numbering;
 use tiertrack_protocol::time::Duration;
-use tiertrack_protocol::timing::{LOG_TIME_ERROR, SENSOR_QUIET, STALE_AFTER};
+use tiertrack_protocol::timing::{LOG_TIME_ERROR, SENSOR_QUIET};
 use tiertrack_protocol::{FreshnessLimit, Now, Silence, Silent};
 
 struct Quiet {
@@ -55,7 +55,10 @@ impl<L: Log> Depot<L> {
         let working = (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors).filter(|it| it.1.retired.is_none());
         let lasts = working.map(|(sensor, entry)| {
             let reading = self.numbering.relabels.newest(sensor, &self.log.tip().last).map(|it| it.logged);
-            let is_overdue = |it: Logged| self.clock.at(now) > it.logged_at + entry.profile().grace() + STALE_AFTER;
+            let is_overdue = |it: Logged| {
+                self.clock.at(now)
+                    > it.logged_at + entry.profile().grace() + self.numbering.layout.stale_after.as_millis()
+            };
             LastReading { sensor, reading, is_silent: reading.is_none_or(is_overdue) }
         });
         lasts.collect()

@@ -81,6 +81,11 @@ impl Supplier {
         self.wants_totals = Some((conn, rest.filter(|_| self.totals.is_some()).map_or(0, |rest| rest.1)));
     }
 
+    /// Whether so many records should go now. At the usual 4 bytes each, twice as many would be too many for a report to carry.
+    pub fn fills_a_report(&self, records: u64) -> bool {
+        records as usize * MOST_READING_BYTES >= 2 * PIECES_IN_A_REPORT * self.pace.proven
+    }
+
     /// What the report from one cursor to another carries. The first of a session may end an outage.
     pub fn for_report(
         &mut self,

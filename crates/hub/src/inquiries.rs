@@ -100,7 +100,8 @@ impl Hub {
                 continue;
             };
             // What is known of a depot that has fallen behind proves nothing.
-            let is_current = self.clock - member.reported_at() <= LEAST_FRESHNESS && !member.is_behind();
+            let is_current =
+                self.clock - member.reported_at() <= LEAST_FRESHNESS + member.rest(self.tuning) && !member.is_behind();
             match part_in(member, question) {
                 // A count that is exactly zero needs no question, which spares most cellular links.
                 Some((Fold::Count, None | Some(Span::ZERO))) => {}

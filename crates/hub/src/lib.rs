@@ -407,6 +407,9 @@ impl Hub {
             .then(|| ClockOffset::new(heartbeat.wall + self.root_delay, self.clock));
         self.show_own_clock(offset);
         if let Some(offset) = offset {
+            if self.wall_offset.is_some_and(|old| offset - old > CLOCK_TOLERANCE) {
+                self.wake_quiet_depots();
+            }
             // Left alone while it is close, since a number that does not change costs nothing to send.
             self.wall_offset = self.wall_offset.filter(|&old| (old - offset).abs() <= CLOCK_GRAIN).or(Some(offset));
         }
@@ -414,7 +417,7 @@ impl Hub {
         for (depot, time) in
             self.stream.as_mut().map(|stream| stream.acknowledged(heartbeat.applied)).unwrap_or_default()
         {
-            self.members.entry(depot).and_modify(|member| member.acknowledge(time));
+            self.members.entry(depot).and_modify(|member| member.note_applied(time));
         }
         if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders < heartbeat.leaders) {
             self.hurry_depots();
@@ -477,7 +480,7 @@ impl Hub {
         }
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
-        let (mut gone, mut brought_back) = (Vec::new(), Vec::new());
+        let (mut gone, mut brought_back, mut leaving) = (Vec::new(), Vec::new(), Vec::new());
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
         let mut has_news = answered;
         for (&depot, member) in &mut self.members {
@@ -485,6 +488,7 @@ impl Hub {
                 if !member.is_adopted() {
                     self.announcer.forget(Some(member.name()));
                 }
+                leaving.extend((membership.evicted && member.is_quiet() && !member.is_leaving()).then_some(depot));
                 has_news |= member.sync(membership, is_first);
                 brought_back.extend(member.until.take_if(|_| !sync.retired.contains(&depot)).map(|_| depot));
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
@@ -494,6 +498,7 @@ impl Hub {
         sync.holders.into_iter().for_each(|(depot, process)| self.follow_holder(depot, process));
         has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
         brought_back.into_iter().for_each(|depot| self.invite(depot));
+        leaving.into_iter().for_each(|depot| self.ask_for_last_report(depot));
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 
         let in_flight = self.members.values().any(Member::is_adoption_sent);

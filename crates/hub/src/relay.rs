@@ -77,7 +77,10 @@ impl Hub {
             asked.truncate(MOST_WAITING);
             asked.push_back((clock, to, message.id));
         }
-        let is_heard = self.members.get(&to).is_some_and(|it| self.clock - it.heard_at() < self.tuning.depot_overdue());
+        let is_heard = self
+            .members
+            .get(&to)
+            .is_some_and(|it| self.clock - it.silent_from(self.tuning) < self.tuning.depot_overdue());
         if let Some(conn) = self.reporting_link(to).filter(|_| is_heard) {
             self.send(conn, &HubToDepot::Relayed(message));
         } else if let Some(lookup) = log.and_then(|log| self.start_lookup(to, &message, &log)) {

@@ -54,6 +54,7 @@ pub struct LogClock {
     steered_at: Mono,
     /// What it has to lose from then on. That goes evenly, since a step back would make a quiet sensor seem recent.
     excess: Duration,
+    rest: Duration,
     /// Since when the root has disagreed, with no support from our own wall clock.
     doubt_since: Option<Mono>,
     is_set: bool,
@@ -84,6 +85,7 @@ impl LogClock {
             offset: ClockOffset::new(start, now.mono),
             steered_at: now.mono,
             excess: Duration::ZERO,
+            rest: Duration::ZERO,
             doubt_since: None,
             is_set,
             is_confirmed: false,
@@ -195,6 +197,16 @@ impl LogClock {
         }
     }
 
+    /// Whether it has begun to doubt itself, and needs more word from the root to decide.
+    pub fn is_undecided(self) -> bool {
+        self.doubt_since.is_some_and(|since| self.steered_at - since < DEPOT_CLOCK_WAIT)
+    }
+
+    /// A quiet depot hears the root's time this much less often, so each time it must be allowed to lose more.
+    pub fn set_rest(&mut self, rest: Duration) {
+        self.rest = rest;
+    }
+
     /// `root` is the root's wall time, less however long it took to arrive.
     pub fn steer(&mut self, now: Now, root: Time) {
         let (log, wall) = (self.at(now), now.wall.to_time());
@@ -216,7 +228,7 @@ impl LogClock {
         // It is the log that is behind if the wall clock is about where the root is, though too far off to spare it the wait.
         let is_seconded = lead.abs() < ROOT_TIME_DELAY;
         if log > latest {
-            self.excess = Duration::between(latest, log).min(DEPOT_CLOCK_WAIT / Self::SLEW);
+            self.excess = Duration::between(latest, log).min((DEPOT_CLOCK_WAIT + self.rest) / Self::SLEW);
         } else if supported || is_seconded || !self.wall_was_right || earliest <= log + LONGEST_LEAP {
             self.offset += Duration::between(log, earliest).max(Duration::ZERO);
         } else {

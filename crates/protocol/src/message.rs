@@ -174,7 +174,7 @@ pub enum HubToDepot {
         number: u32,
         slices: Vec<(MeasureNo, Allowance)>,
     },
-    /// Report without waiting for the beat.
+    /// Report without waiting for the beat. A quiet depot reports at the next beat.
     Hurry,
     /// The root would move the depot to this hub, if the link works. Answered with a ping.
     Call,
@@ -476,7 +476,7 @@ pub struct MemberReport {
     pub depot: DepotId,
     pub cursor: Cursor,
     /// It confirmed in no more than this many [`AGE_UNIT`]s before the report's stamp.
-    pub age: u8,
+    pub age: u16,
     /// Its maxima and minima over `latest`, where those are kept per depot.
     pub per_depot: Changes<MeasureNo>,
     /// What has happened between the cursor that the root holds and this one.
@@ -658,6 +658,8 @@ pub struct Place {
     pub cohort: Option<CohortId>,
     /// How many depots are in that cohort, or with no cohort, have the same home. They may be about to arrive too.
     pub peers: u32,
+    /// How many of that cohort are quiet. They come in their own time, and are not waited for.
+    pub quiet_peers: u32,
     pub cursor: Cursor,
     pub per_depot: Spans<MeasureNo>,
     pub home: Home,

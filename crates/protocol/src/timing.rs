@@ -16,7 +16,7 @@
 //!  | depots report | hub reports ... silence ... | root moves the hub's depots | they are current again
 //! ```
 
-use tiertrack_query::Millis;
+use tiertrack_query::{Millis, StaleAfter};
 
 use crate::Tuning;
 use crate::clock::LogClock;
@@ -190,6 +190,31 @@ pub const RULE_NOTICE: Duration = millis(1500);
 pub const MOVE_NOTICE: Duration = RULE_NOTICE;
 /// How long a hub's report waits for a depot that is past that time to report under the rule: two round trips, each with a lost packet.
 pub const RULE_REPORT_WAIT: Duration = GATHER.times(2);
+
+// ---- Quiet depots ----
+
+/// The longest between a quiet depot's reports. Only what has been covered is archived, so each report leaves the archive this far
+/// behind. A beat, an acknowledgement and [`Tuning::gather_pieces`] take the rest of promise 8's two minutes.
+pub const LONGEST_PACE: Duration = secs(104);
+/// The longest that a quiet depot with nothing urgent waits for its own hub before it tries another. That outlasts an election, a
+/// hub's restart, and the move of its neighbours.
+pub const LONGEST_WAIT_FOR_HOME: Duration = secs(15);
+/// Its slowest pace of dials, which it has from a `stale_after` of about 6 minutes.
+pub const SLOWEST_DIALS: Duration = secs(5);
+
+impl Tuning {
+    /// The time between a depot's routine reports, in whole beats. A hub may fall silent just after taking a report, and the depot
+    /// finds that out only with the next. So two must fit in its leeway, with a quarter of that left to move in.
+    pub fn pace(self, stale_after: StaleAfter) -> Duration {
+        let pace = (self.beat + millis(stale_after.leeway() * 3 / 8)).min(LONGEST_PACE);
+        (pace / self.beat).max(1) * self.beat
+    }
+
+    /// How much longer than a beat that is.
+    pub fn rest(self, stale_after: StaleAfter) -> Duration {
+        self.pace(stale_after) - self.beat
+    }
+}
 
 // ---- A depot's start and its disk ----
 

@@ -242,6 +242,10 @@ pub enum Action {
         sensor: usize,
         seed: usize,
     },
+    SetStaleAfter {
+        depot: usize,
+        millis: Millis,
+    },
     /// Add a label column that no query uses, or drop it.
     ToggleColumn,
     AddDepot {
@@ -478,6 +482,9 @@ fn refleet(mut roster: Roster, action: Action) -> Option<Roster> {
         Action::AddSensor { depot } if has_depot(depot) => roster.add_sensor(depot),
         Action::RetireSensor { depot, sensor } => roster.depots[depot].sensors.get_mut(sensor)?.retired = true,
         Action::AddDepot { hub } if has_hub(hub) => roster.add_depot(hub, 2),
+        Action::SetStaleAfter { depot, millis } if has_depot(depot) => {
+            roster.depots[depot].stale_after = millis.try_into().ok()?
+        }
         Action::AddHub => roster.hubs.push(true),
         Action::Retire { node: Node::Depot(depot @ 1..) } => roster.depots[depot].retired = true,
         Action::Retire { node: Node::Hub(hub @ 1..) } if has_hub(hub) => {

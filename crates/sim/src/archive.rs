@@ -283,7 +283,8 @@ impl World {
             shelf.follow(source, truth, had_room, found, excused).with_context(|| format!("{source:?}"))?;
 
             let lag = source.covered_to.unwrap_or(EPOCH) - source.archived_to.unwrap_or(EPOCH);
-            let leaps = source.covered_to > shelf.covered_to.map(|before| before + 10_000);
+            let leaps = source.covered_to
+                > shelf.covered_to.map(|before| before + 10_000 + self.plan.tuning.rest(source.stale_after));
             if leaps || source.stale || demands.fresh >> depot & 1 == 0 || self.now <= *down_until + RETRY {
                 shelf.backlog_until = shelf.backlog_until.max(self.now + lag / CATCH_UP);
             }

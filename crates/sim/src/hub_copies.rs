@@ -237,13 +237,16 @@ impl World {
             let reported = self.hub_copies.depots.entry(depot).or_default();
             let (covered_to, readings) = std::mem::replace(&mut reported.covered, (source.covered_to, source.readings));
             if source.stale
-                || source.covered_to > covered_to.map(|to| to + BACKLOG.0)
+                || source.covered_to > covered_to.map(|to| to + BACKLOG.0 + self.plan.tuning.rest(source.stale_after))
                 || source.readings > readings + BACKLOG.1
             {
                 reported.backlog_at = self.now;
             }
             let is_current =
                 is_well && self.now > reported.backlog_at + CAUGHT_UP_WITHIN && demands.fresh >> depot & 1 == 1;
+            // What a quiet depot's report went without is a whole rest, and it reports again as soon as that is copied.
+            let is_recent = source.covered_to > Some(answers.time - leeway) && leeway > 0;
+            let leeway = if is_recent { leeway + self.plan.tuning.rest(source.stale_after) } else { leeway };
             ensure!(copied_to <= source.covered_to, "copied_to has passed covered_to: {source:?}");
             ensure!(
                 !is_current || copied_to >= source.covered_to.map(|to| to - leeway),

@@ -39,6 +39,7 @@ mod overloads;
 mod plan;
 mod progress;
 mod question;
+mod quiet;
 mod receipts;
 mod resets;
 mod rewinds;
@@ -103,12 +104,23 @@ pub struct Args {
     /// Leave these families of faults out of every world.
     #[arg(long, value_name = "FAMILY", value_delimiter = ',')]
     pub without: Vec<Family>,
+    // Meets about eight times as many such worlds in the same time. Off because it tests less. Turn it on after a change to what
+    // quiet depots do. See journal/quiet-depots.md.
+    /// Run only the worlds in which some depot has a `stale_after`.
+    #[arg(long)]
+    pub only_quiet: bool,
     /// Fix a protocol setting that seeds would otherwise draw.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
     /// How many cores to use. By default, all.
     #[arg(long)]
     pub cores: Option<usize>,
+}
+
+impl Args {
+    fn has_every_world(&self) -> bool {
+        self.without.is_empty() && !self.only_quiet
+    }
 }
 
 /// Returns whether every seed passed.
@@ -135,7 +147,7 @@ pub fn run(args: Args) -> Result<bool> {
         println!("{} of \"{kind}\", first in seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
     }
     let first = outcome.violations.first().map(|violation| violation.0);
-    let never_met = trial::never_met(args.seeds, &outcome.exercised).filter(|_| args.without.is_empty());
+    let never_met = trial::never_met(args.seeds, &outcome.exercised).filter(|_| args.has_every_world());
     never_met.iter().for_each(|name| println!("faults had no effect: no seed met {name}"));
     let violations = outcome.violations.len() + never_met.iter().count();
     let Outcome { exercised, excused, expected_failures, .. } = outcome;
@@ -182,18 +194,20 @@ fn run_seed(args: &Args, seed: u64) -> Outcome {
     let others = others.chain(plan.with_everything()).chain(plan.with_root_clock_steps());
     let others = others.chain(plan.with_overload());
     let plans = Vec::from_iter([plan].into_iter().chain(others));
-    let plans = Plan::with_look_backs(&plans).into_iter().chain(plans);
+    let mut plans = Vec::from_iter(Plan::with_look_backs(&plans).into_iter().chain(plans));
+    plans.extend(Plan::with_quiet_depots(&plans));
+    plans.retain(|plan| !args.only_quiet || plan.roster.most_leeway() > 0);
     let mut outcome = Outcome::default();
     for plan in plans {
         let next = run_plan(args, plan.without(&args.without), &outcome.violations);
         outcome = outcome.and(next);
     }
-    if args.without.is_empty() {
+    if args.has_every_world() {
         outcome = outcome.and(rewind(args, seed));
     }
     outcome.excused.values_mut().for_each(|plans| *plans = 1);
     // Other settings make another world of a seed.
-    if args.tune.is_empty() && args.forbid.is_empty() && args.without.is_empty() {
+    if args.tune.is_empty() && args.forbid.is_empty() && args.has_every_world() {
         let issues = expected::set_aside(expected::EXPECTED_FAILURES, seed, &mut outcome.violations);
         outcome.expected_failures = issues.into_iter().map(|issue| (issue.to_owned(), 1)).collect();
     }
@@ -244,8 +258,9 @@ mod tests {
     use super::*;
 
     fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, without, tune, cores) = Default::default();
-        let outcome = run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, tune, cores }, first);
+        let (trace, shrink, forbid, without, only_quiet, tune, cores) = Default::default();
+        let outcome =
+            run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, only_quiet, tune, cores }, first);
         let is_met =
             |it: &&expected::ExpectedFailure| it.seed == first && outcome.expected_failures.contains_key(it.issue);
         let set_aside = expected::EXPECTED_FAILURES.iter().filter(is_met).map(|it| it.kind.to_owned());

@@ -19,6 +19,8 @@ const DIAL_RETRY: Millis = 1000;
 /// A link that adds this much each way is still a path, in the sense of promise 6.
 const SLIGHT_DELAY: Millis = 600;
 const LONGEST_RETRY: Millis = 120_000;
+/// A carrier forgets a connection that has been idle for this long, and tells neither end.
+const CARRIER_FORGETS: Millis = 300_000;
 /// How long the kernel keeps trying for a socket that its process has closed.
 const LINGER: Millis = 50_000;
 
@@ -96,11 +98,22 @@ struct End {
     sent: VecDeque<(Instant, Segment)>,
     scheduled: bool,
     unacknowledged_since: Option<Instant>,
+    /// When something that it sent last arrived.
+    carried_at: Option<Instant>,
 }
 
 impl End {
     fn new(node: Node, conn: Conn, known: bool) -> End {
-        End { node, conn, open: known, known, sent: VecDeque::new(), scheduled: false, unacknowledged_since: None }
+        End {
+            node,
+            conn,
+            open: known,
+            known,
+            sent: VecDeque::new(),
+            scheduled: false,
+            unacknowledged_since: None,
+            carried_at: None,
+        }
     }
 }
 
@@ -117,12 +130,24 @@ pub struct Weather {
     pub loss_percent: u32,
 }
 
+/// What has gone over one depot's links, both ways.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    pub dials: u64,
+    pub writes: u64,
+    pub bytes: u64,
+}
+
 pub struct Net {
     rng: Rng,
     weather: Weather,
     pub troubles: Vec<Trouble>,
     /// The bytes a second that some nodes can send on each link. A write arrives whole, as a TLS record does.
     pub speeds: BTreeMap<Node, i64>,
+    /// Whether depots' links are behind a carrier that forgets them.
+    pub drops_idle_links: bool,
+    /// Of the nodes that have an entry.
+    pub usage: BTreeMap<Node, Usage>,
     hosts: BTreeMap<Node, Host>,
     links: BTreeMap<u64, [End; 2]>,
     sides: BTreeMap<(Node, Conn), Side>,
@@ -132,8 +157,8 @@ pub struct Net {
 
 impl Net {
     pub fn new(rng: Rng, weather: Weather) -> Net {
-        let (troubles, speeds, hosts, links, sides, due) = Default::default();
-        Net { rng, weather, troubles, speeds, hosts, links, sides, due, dialled: 0 }
+        let (troubles, speeds, drops_idle_links, usage, hosts, links, sides, due) = Default::default();
+        Net { rng, weather, troubles, speeds, drops_idle_links, usage, hosts, links, sides, due, dialled: 0 }
     }
 
     pub fn host(&self, node: Node) -> Host {
@@ -231,7 +256,11 @@ impl Net {
         let other = (side.0, 1 - side.1);
         let (from, to) = (self.end(side).node, self.end(other).node);
         let is_dial = self.end(side).sent.front()?.1 == Segment::Dial;
-        let (is_lost, is_unheard) = (self.is_lost(from, to), self.is_lost(to, from));
+        let carried_at = self.end(side).carried_at.max(self.end(other).carried_at);
+        let is_forgotten = self.drops_idle_links
+            && from.depot().or(to.depot()).is_some()
+            && carried_at.is_some_and(|at| now - at >= CARRIER_FORGETS);
+        let (is_lost, is_unheard) = (is_forgotten || self.is_lost(from, to), self.is_lost(to, from));
         let times_out = self.weather.user_timeout && self.host(from) == Host::Up;
         let is_data = matches!(self.end(side).sent.front(), Some((_, Segment::Data(_) | Segment::Repeat)));
 
@@ -257,6 +286,7 @@ impl Net {
         }
         let (_, segment) = self.end(side).sent.pop_front()?;
         let end = self.end(side);
+        end.carried_at = Some(now);
         if is_unheard && is_data && end.open && end.sent.is_empty() {
             end.sent.push_back((now + waited.clamp(FIRST_RETRY, DIAL_RETRY), Segment::Repeat));
         }
@@ -319,6 +349,12 @@ impl Net {
 
     fn push(&mut self, now: Instant, side: Side, segment: Segment) {
         let (from, to) = (self.end(side).node, self.end((side.0, 1 - side.1)).node);
+        for (_, usage) in self.usage.iter_mut().filter(|(node, _)| [from, to].contains(node)) {
+            usage.dials += u64::from(segment == Segment::Dial);
+            if let Segment::Data(bytes) = &segment {
+                (usage.writes, usage.bytes) = (usage.writes + 1, usage.bytes + bytes.len() as u64);
+            }
+        }
         let slowest = self.troubles.iter().filter(|t| t.applies(from, to)).filter_map(|t| t.delay).max();
         let mut delay = self.rng.i64(self.weather.latency / 2..=self.weather.latency);
         delay += slowest.map_or(0, |slowest| self.rng.i64(slowest / 2..=slowest));

@@ -32,6 +32,8 @@ pub struct Demands {
     pub slow_to_look_back: u64,
     /// The root knows enough to say who is stale: it would not answer 503.
     pub can_judge: bool,
+    /// A root has no proof of a confirmation from before its start, until a hub repeats that.
+    pub root_started_at: Instant,
     /// No link has been made slow.
     pub is_prompt: bool,
     /// No row with an absolute bound may be held.
@@ -117,7 +119,9 @@ impl Oracle {
             "a depot is not listed once: {listed:?}"
         );
         for &(depot, source) in &listed {
-            let is_retired = self.at_roots.depots[depot].retired;
+            let (is_retired, stale_after) =
+                (self.at_roots.depots[depot].retired, self.at_roots.depots[depot].stale_after);
+            ensure!(source.stale_after == stale_after, "a source has the wrong stale_after: {source:?}");
             // What a retired depot has logged after its last cursor is no part of what is covered.
             let is_beyond =
                 |range: &(Time, Time)| released >> depot & 1 == 1 && range.0 > source.covered_to.unwrap_or(-1);
@@ -137,8 +141,11 @@ impl Oracle {
                 // "It may turn true from 6 s."
                 let truth = &self.truths[depot];
                 // Coverage from the future says nothing of how recent it is, and nothing is fresh without proof.
-                let is_covered = (-1000..6000).contains(&(answers.time - truth.covered_to));
-                let too_soon = source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - 6000);
+                let least =
+                    6000 + if truth.confirmed_at > Some(demands.root_started_at) { stale_after.leeway() } else { 0 };
+                let is_covered = (-1000..least).contains(&(answers.time - truth.covered_to));
+                let too_soon =
+                    source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - least);
                 ensure!(!(too_soon && demands.is_prompt), "a depot is stale too soon: {source:?}");
                 self.gaps.extend(too_soon.then_some(Gap::StaleEarlyOnSlowLink));
                 ensure!(!is_retired || !demands.current_rows, "a retired depot is still waited for: {source:?}");
@@ -190,13 +197,13 @@ impl Oracle {
 
     /// Promise 4, both by the times that are shown and by the time that has really passed.
     fn check_staleness(&mut self, depot: usize, source: &Source, now: Instant, time: Time) -> Result<()> {
-        let truth = &self.truths[depot];
+        let (truth, limit) = (&self.truths[depot], source.stale_after.as_millis());
         if source.stale {
             return Ok(());
         }
-        ensure!(time - truth.covered_to <= 10_000, "an old coverage is not stale: at {time}");
+        ensure!(time - truth.covered_to <= limit, "an old coverage is not stale: at {time}");
         let (confirmed_at, is_retired) = (truth.confirmed_at, self.at_roots.depots[depot].retired);
-        ensure!(confirmed_at >= Some(now - 10_000), "a depot is not stale: it last confirmed in at {confirmed_at:?}");
+        ensure!(confirmed_at >= Some(now - limit), "a depot is not stale: it last confirmed in at {confirmed_at:?}");
         let entry = &self.at_roots.depots[depot];
         let shown = || entry.sensors.iter().enumerate().filter(|&(no, _)| entry.shows(no, source.fleet));
         for (number, sensor) in shown().filter(|_| !is_retired) {
@@ -214,11 +221,12 @@ impl Oracle {
                 }
                 None => {
                     // Log time is slowed by up to a twentieth while it is ahead.
-                    let is_really_recent = |last: Logged| now - last.at <= most * 20 / 19 + 10_000;
+                    let is_really_recent =
+                        |last: Logged| now - last.at <= (most + source.stale_after.leeway()) * 20 / 19 + 10_000;
                     let is_recent = |last: Logged| {
                         // A period is promised by `logged_at`, and a log that is ahead leaves out the depot's downtime.
                         let is_dated_ahead = most > 0 && last.logged_at > time;
-                        time - last.logged_at <= most + 10_000 && (is_dated_ahead || is_really_recent(last))
+                        time - last.logged_at <= most + limit && (is_dated_ahead || is_really_recent(last))
                     };
                     ensure!(last.is_some_and(is_recent), "a quiet sensor is not silent: {name} last sent {last:?}");
                     self.slow_sensors_not_silent += u64::from(last.is_some_and(|last| time - last.logged_at > 10_000));

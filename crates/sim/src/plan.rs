@@ -309,6 +309,13 @@ impl fmt::Display for Plan {
         let Plan { seed, roots, ending, true_clocks, commit_delay, retention, .. } = self;
         let homes: Vec<_> = self.roster.depots.iter().map(|depot| depot.home).collect();
         writeln!(f, "seed {seed}: {ending:?}, {roots} roots, {} hubs, homes {homes:?}", self.roster.hubs.len())?;
+        if self.roster.most_leeway() > 0 {
+            writeln!(
+                f,
+                "stale after {:?}",
+                Vec::from_iter(self.roster.depots.iter().map(|it| it.stale_after.as_millis()))
+            )?;
+        }
         writeln!(f, "{:?}\n{:?}", self.tuning, self.weather)?;
         writeln!(f, "true clocks: {true_clocks}, commits within {commit_delay} ms, logs kept for {retention} ms")?;
         writeln!(f, "archive: {}, unruly sensors: {}", self.has_archive, self.unruly_sensors)?;

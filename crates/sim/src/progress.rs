@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use tiertrack_depot::Pace;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::message::ProcessId;
-use tiertrack_query::{DepotId, Log, Millis};
+use tiertrack_query::{DepotId, Log, Millis, StaleAfter};
 
 use super::clock::Instant;
 use super::gap::Gap;
@@ -46,6 +46,9 @@ pub struct Progress {
     changed_hands_at: BTreeMap<usize, Instant>,
     /// Bits by depot: those that have been looking back ever since they had a rule to do that for.
     looking_back: u64,
+    /// By depot, as it was last shown.
+    stale_after: BTreeMap<usize, StaleAfter>,
+    pub root_started_at: Instant,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -157,8 +160,17 @@ impl World {
                 self.progress.changed_hands_at.insert(depot, self.now);
             }
         }
+        let leeway = |depot: usize| self.oracle.roster.depots[depot].stale_after.leeway();
+        for source in &answers.sources {
+            // A depot whose `stale_after` is shortened has yet to hear of that.
+            if let Ok(Node::Depot(depot)) = source.depot.parse()
+                && self.progress.stale_after.insert(depot, source.stale_after) > Some(source.stale_after)
+            {
+                self.progress.interrupt(self.now, |other| other == depot);
+            }
+        }
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
-            self.now - since >= PATIENCE && self.sites[depot].hubs.contains(&hub)
+            self.now - since >= PATIENCE + leeway(depot) && self.sites[depot].hubs.contains(&hub)
         };
         let connected = self.progress.paths.iter().filter(is_lasting).fold(0, |bits, (path, _)| bits | 1 << path.0);
         let bits = |test: &dyn Fn(usize) -> bool| {
@@ -205,7 +217,7 @@ impl World {
             fresh &= !in_double_fault;
         }
         let current_rows = (fresh | has_changed_hands & !was_stuck & !has_waited) & !was_full == working
-            && self.now - self.progress.disturbed_at >= PATIENCE;
+            && self.now - self.progress.disturbed_at >= PATIENCE + self.oracle.roster.most_leeway();
         // Lost packets are a fault too, if enough come together to make depots move.
         let has_just_moved = self.plan.weather.loss_percent > 0 && self.progress.moved_at > Some(self.now - AFTER_MOVE);
         Demands {
@@ -214,6 +226,7 @@ impl World {
             changing_hands: has_changed_hands,
             slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
+            root_started_at: self.progress.root_started_at,
             is_prompt: !self.plan.slows_a_link(),
             no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
         }

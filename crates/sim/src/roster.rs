@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use tiertrack_protocol::Route;
-use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, Time, Version};
+use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, Profile, StaleAfter, Time, Version};
 
 pub const REGIONS: [&str; 3] = ["north", "south", ""];
 /// Each sensor's own limit. One is no number.
@@ -113,6 +113,7 @@ impl Sensor {
 pub struct Depot {
     pub home: usize,
     pub region: &'static str,
+    pub stale_after: StaleAfter,
     pub sensors: Vec<Sensor>,
     pub retired: bool,
 }
@@ -174,7 +175,7 @@ impl Roster {
 
     pub fn add_depot(&mut self, home: usize, sensors: usize) {
         let (number, region) = (self.depots.len(), REGIONS[(home + self.depots.len() / 4) % REGIONS.len()]);
-        self.depots.push(Depot { home, region, sensors: Vec::new(), retired: false });
+        self.depots.push(Depot { home, region, stale_after: StaleAfter::DEFAULT, sensors: Vec::new(), retired: false });
         (0..sensors).for_each(|_| self.add_sensor(number));
     }
 
@@ -218,10 +219,15 @@ impl Roster {
 
     pub fn fleet(&self) -> Fleet {
         let hub = |hub| FleetHub { name: Node::Hub(hub).to_string(), address: Some(Node::Hub(hub).to_string()) };
+        let depot_columns = &["region", "stale_after"][..1 + usize::from(self.most_leeway() > 0)];
         let depot = |number: usize| FleetDepot {
             name: Node::Depot(number).to_string(),
             hub: Node::Hub(self.depots[number].home).to_string(),
-            labels: vec![self.depots[number].region.to_owned()],
+            labels: Vec::from_iter(
+                [self.depots[number].region.to_owned(), format!("{}ms", self.depots[number].stale_after.as_millis())]
+                    .into_iter()
+                    .take(depot_columns.len()),
+            ),
         };
         let sensors = self.working_depots().flat_map(|depot| &self.depots[depot].sensors).filter(|s| !s.retired);
         let columns = ["spare", "kind", "max_c", "period", "uploads_every", "valid_min", "valid_max"]
@@ -245,7 +251,7 @@ impl Roster {
         };
         Fleet {
             hubs: self.working_hubs().map(hub).collect(),
-            depot_labels: vec!["region".to_owned()],
+            depot_labels: depot_columns.iter().map(|&name| name.into()).collect(),
             depots: self.working_depots().map(depot).collect(),
             sensor_labels: columns.map(String::from).collect(),
             sensors: sensors.map(sensor).collect(),

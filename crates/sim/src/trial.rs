@@ -92,12 +92,14 @@ pub(super) fn play(world: &mut World) -> Result<()> {
         world.run_for(at - std::mem::replace(&mut elapsed, at))?;
         world.act(action)?;
     }
+    let leeway = world.oracle.roster.most_leeway();
     match world.plan.ending {
-        Ending::Unhealed => world.run_for(2 * AFTERMATH)?,
-        Ending::Calm => world.run_for(3 * AFTERMATH).and_then(|()| come_to_rest(world))?,
-        Ending::Healed => {
-            world.act(Action::Heal).and_then(|()| world.run_for(AFTERMATH)).and_then(|()| come_to_rest(world))?
-        }
+        Ending::Unhealed => world.run_for(2 * AFTERMATH + leeway)?,
+        Ending::Calm => world.run_for(3 * AFTERMATH + leeway).and_then(|()| come_to_rest(world))?,
+        Ending::Healed => world
+            .act(Action::Heal)
+            .and_then(|()| world.run_for(AFTERMATH + leeway))
+            .and_then(|()| come_to_rest(world))?,
     }
     if let Some(depot) = world.plan.rebuilt_at_rest.filter(|_| world.plan.ending != Ending::Unhealed) {
         rebuild(world, depot).context("after a rebuild at rest")?;

@@ -113,9 +113,11 @@ impl World {
         let catalog = Box::new(Catalog::found(&plan.roster.fleet(), &queries)?.with_rules(&rules)?);
         let founding = Command::Found { catalog, tuning: plan.tuning, admin: [255; 32], time: EPOCH };
         let roots = (0..plan.roots).map(|_| Root::off(Clock::new(&mut rng, plan.true_clocks))).collect();
+        let mut net = Net::new(rng.fork(), plan.weather);
+        net.drops_idle_links = plan.roster.most_leeway() > 0;
         let mut world = World {
             now: 0,
-            net: Net::new(rng.fork(), plan.weather),
+            net,
             control: ControlRoom::new(rng.fork(), roots, founding, plan.commit_delay),
             relays: Vec::new(),
             sites: Vec::new(),
@@ -211,6 +213,9 @@ impl World {
         self.net.set_host(now, node, Host::Up);
         if let Node::Root(root) = node {
             self.control.roots[root].is_paused = false;
+            if matches!(was, Host::Dead | Host::Off) {
+                self.progress.root_started_at = now;
+            }
         }
         match node {
             _ if was == Host::Up => {}

@@ -25,6 +25,12 @@ pub struct Answering {
     asked: u64,
 }
 
+impl Answering {
+    pub fn awaits_the_root(&self) -> bool {
+        !self.unconfirmed.is_empty()
+    }
+}
+
 struct Check {
     question: Relayed,
     came_at: Mono,

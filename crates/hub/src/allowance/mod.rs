@@ -72,7 +72,7 @@ impl Loan {
 
 struct Account {
     rule: Rule,
-    /// How many members have a part in it.
+    /// How many members have a part in it, and are not quiet.
     borrowers: u64,
     /// Their reserves: the sum if they share one width, or else the greatest.
     lent: Allowance,
@@ -160,7 +160,8 @@ impl Allowances {
                 for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
                     let new = Account { rule: measure.rule, borrowers: 0, lent: 0 };
                     let account = self.accounts.entry(feed.cell).or_insert(new);
-                    (account.borrowers, account.lent) = (account.borrowers + 1, account.with(0, reserve));
+                    (account.borrowers, account.lent) =
+                        (account.borrowers + u64::from(!member.is_quiet()), account.with(0, reserve));
                 }
             }
         }

@@ -65,7 +65,7 @@ impl Planner {
         self.due_at = clock + REBALANCE_EVERY;
         // Only places are listed for all cells at once, since a crowded hub has a hundred thousand borrowers.
         let mut cells: BTreeMap<Cell, (Rule, Vec<(DepotId, MeasureNo)>)> = BTreeMap::new();
-        for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted()) {
+        for (&depot, member) in members.iter_mut().filter(|(_, member)| member.is_adopted() && !member.is_quiet()) {
             member.loan.age();
             for (no, measure) in (0..).zip(&member.config().layout.measures) {
                 for feed in measure.feeds.iter().filter(|_| tuning.lends_grants(measure.rule)) {

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_protocol::Conn;
 use tiertrack_protocol::archival::{Legend, SensorKeys, Times};
 use tiertrack_protocol::message::{Drain, HubToDepot};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::GATHER_BACKLOG;
+use tiertrack_protocol::timing::{ARCHIVE_EVERY, GATHER_BACKLOG};
 use tiertrack_protocol::validate::Fault;
+use tiertrack_protocol::{Archival, Conn, Cursor};
 use tiertrack_query::{Batch, DepotId, Layout, Sensor, SensorNo};
 use tiertrack_series::{MOST_STRETCHES, PIECE_RECORDS, Piece, Upload};
 use tiertrack_store::RequestId;
@@ -85,7 +85,7 @@ impl Hub {
         };
         let (layout, process) = (member.config().layout.clone(), member.process());
         let mut source = Source::new(depot, member.cursor(), member.acknowledged(), layout, self.clock);
-        source.legend = legend;
+        (source.legend, source.is_seldom) = (legend, member.rest(self.tuning) >= ARCHIVE_EVERY / 4);
         self.open_source(name, source, process, vec![conn]);
     }
 
@@ -182,14 +182,14 @@ impl Hub {
         let before = progress.fleet_at(piece.after);
         let piece = with_fleets(piece, legend, source.legend_after(), before);
         let piece = Piece { destroyed: destroyed_in(&piece, legend), ..piece };
-        let (outcome, reported) = (Outcome::of(&piece, is_supplied), cursor.time);
+        let (outcome, reported, is_seldom) = (Outcome::of(&piece, is_supplied), cursor.time, source.is_seldom);
         let upload = Upload { depot: name.into(), sensors: names_in_log(layout, &legend.keys), piece };
         pieces.last_number += 1;
         progress.step = Step::Storing(pieces.last_number);
         // No other depot's piece ends at a time that is not round.
-        let is_backlog = upload.piece.to < progress.goal(tuning.archive_every, clock)
-            || upload.piece.to % tuning.archive_every.as_millis() != 0
+        let is_odd = upload.piece.to % tuning.archive_every.as_millis() != 0
             || reported.saturating_sub(upload.piece.after) > tuning.archive_every.as_millis() * 3 / 2;
+        let is_backlog = upload.piece.to < progress.goal(tuning.archive_every, clock) || (is_odd && !is_seldom);
         let due = clock + if is_backlog { GATHER_BACKLOG } else { tuning.gather_pieces() };
         pieces.store_at = Some(pieces.store_at.map_or(due, |at| at.min(due)));
         pieces.gathered_records += upload.piece.batches.iter().map(Batch::len).sum::<usize>();
@@ -220,7 +220,20 @@ impl Hub {
         let (archived, conns) = (progress.archived(), progress.conns.clone());
         let drained = progress.source.as_ref().filter(|it| it.is_retired).map(|it| (it.depot, archived));
         self.archive.iter_mut().for_each(|archive| archive.drained.extend(drained));
-        conns.into_iter().for_each(|conn| self.send(conn, &HubToDepot::Archived(archived)));
+        for conn in conns {
+            let can_wait = drained.is_none() && self.links.get(&conn).is_some_and(|link| link.is_quiet());
+            self.post(conn, &HubToDepot::Archived(archived), can_wait);
+            self.show_archived_to(conn, archived.to);
+        }
+    }
+
+    /// A quiet depot hears how far it is archived only with the answer to its next report, so its hub puts that in the report.
+    pub(crate) fn fill_in_archival(&mut self, conn: Conn, cursor: &mut Cursor) {
+        let member = self.links[&conn].depot().and_then(|depot| self.members.get(&depot));
+        let Some(member) = member.filter(|member| member.is_quiet() && cursor.time >= 0) else { return };
+        let name = member.name().to_owned();
+        cursor.archival = Archival { is_on: cursor.archival.is_on, ..member.latest().cursor().archival };
+        self.progress(&name).into_iter().for_each(|progress| cursor.archival.hear(progress.archived(), cursor.time));
     }
 }
 

@@ -49,6 +49,8 @@ pub(super) struct Source {
     pub legend: Option<Legend>,
     pub layout: Arc<Layout>,
     pub is_retired: bool,
+    /// It reports so seldom that the next report would leave a piece that ends at a round time too far behind.
+    pub is_seldom: bool,
 }
 
 #[derive(PartialEq)]
@@ -108,7 +110,16 @@ impl Outcome {
 
 impl Source {
     pub fn new(depot: DepotId, cursor: Cursor, confirmed: Time, layout: Arc<Layout>, clock: Mono) -> Source {
-        Source { depot, cursor, confirmed, confirmed_at: clock, legend: None, layout, is_retired: false }
+        Source {
+            depot,
+            cursor,
+            confirmed,
+            confirmed_at: clock,
+            legend: None,
+            layout,
+            is_retired: false,
+            is_seldom: false,
+        }
     }
 
     /// The legend speaks only for later log times than this.
@@ -194,7 +205,7 @@ impl Progress {
     /// Pieces end at round times, so that a hub stores all its depots' together. But a log that has stopped may never get there.
     pub fn goal(&self, every: Duration, clock: Mono) -> Time {
         let round = |time: Time| time.div_euclid(every.as_millis()) * every.as_millis();
-        let has_stopped = |it: &Source| it.is_retired || clock - it.confirmed_at >= every;
+        let has_stopped = |it: &Source| it.is_retired || it.is_seldom || clock - it.confirmed_at >= every;
         self.source.as_ref().map_or(-1, |it| if has_stopped(it) { it.confirmed } else { round(it.confirmed) })
     }
 

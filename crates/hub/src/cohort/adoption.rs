@@ -16,6 +16,8 @@ pub(crate) struct Arrivals {
     pub burst: Burst,
     /// How many depots are thought to be left in each cohort that some have come from.
     pub peers: BTreeMap<Option<CohortId>, u32>,
+    /// And how many of those are not quiet.
+    pub prompt_peers: BTreeMap<Option<CohortId>, u32>,
 }
 
 impl Hub {
@@ -25,15 +27,20 @@ impl Hub {
             return Mono::NEVER;
         }
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
-        let mut are_newcomers = true;
-        for (cohort, time) in self.members.values().filter_map(|member| member.adopting_from()) {
+        let (mut prompt, mut can_wait) = (groups.clone(), true);
+        for member in self.members.values() {
+            let Some((cohort, time)) = member.adopting_from() else { continue };
             *groups.entry(cohort).or_default() += 1;
-            are_newcomers &= time < 0;
+            *prompt.entry(cohort).or_default() += u32::from(!member.is_quiet());
+            can_wait &= time < 0 || member.is_quiet();
         }
         // A whole cohort moves without values, which costs next to nothing, so a large part of one waits for the rest.
-        let is_whole = |(from, count): (&Option<CohortId>, &u32)| self.arrivals.peers.get(from) == Some(count);
+        let is_whole = |(from, count): (&Option<CohortId>, &u32)| {
+            self.arrivals.peers.get(from) == Some(count)
+                || (prompt[from] > 0 && self.arrivals.prompt_peers.get(from) == prompt.get(from))
+        };
         let is_part = |group @ (_, &count)| count > 1 && !is_whole(group);
-        let is_patient = are_newcomers && !groups.iter().all(is_whole);
+        let is_patient = can_wait && !groups.iter().all(is_whole);
         let is_complete = !self.is_expecting() && (is_patient || !groups.iter().any(is_part));
         let due = self.arrivals.burst.due_at(is_complete, is_patient).unwrap_or(Mono::NEVER);
         if due > self.clock {
@@ -68,6 +75,8 @@ impl Hub {
             let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else { continue };
 
             depots.push((depot, time));
+            let prompt = self.arrivals.prompt_peers.entry(from).or_default();
+            *prompt = prompt.saturating_sub((!member.is_quiet()).into());
             let spans = member.send_adoption();
             for (key, rule, span) in spans.filter(|(_, rule, _)| needs_values && !self.tuning.is_per_depot(*rule)) {
                 if span != Span::ZERO || rule.fold.is_extreme() {

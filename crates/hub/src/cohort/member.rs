@@ -21,7 +21,7 @@ use tiertrack_protocol::message::{
     AGE_UNIT, BacklogId, CohortId, DepotReport, Home, MemberReport, MemberRevision, Membership, Place, ProcessId,
     ReportedState,
 };
-use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::validate::{
     Fault, MOST_STAGED, are_sane_events, are_sane_losses, has_few_windows, most_staged,
 };
@@ -85,6 +85,8 @@ pub(crate) struct Member {
     /// What the root will hold once it has applied everything sent in this generation.
     told: ReportedState,
     told_confirmed: Option<Mono>,
+    /// That is to be told again under a new leader, which has yet to acknowledge it.
+    is_retelling: bool,
     acknowledged: Time,
     /// Oldest first.
     earlier: VecDeque<Earlier>,
@@ -97,6 +99,8 @@ pub(crate) struct Member {
     behind: bool,
     /// It must break, or has left the fleet, so it is parked at the first chance.
     leaving: bool,
+    /// When it was asked for a last report before that.
+    last_asked_at: Option<Mono>,
     /// A report that parks it is in flight.
     parking: bool,
 }
@@ -128,6 +132,7 @@ impl Member {
             loan: Loan::none(&config.layout, tuning),
             told: ReportedState::at(place.cursor),
             told_confirmed: None,
+            is_retelling: false,
             acknowledged: place.cursor.time,
             earlier: VecDeque::new(),
             awaited_since: None,
@@ -135,6 +140,7 @@ impl Member {
             reported_at: clock,
             behind: false,
             leaving: false,
+            last_asked_at: None,
             parking: false,
             config,
         }
@@ -206,8 +212,18 @@ impl Member {
         self.heard = clock;
     }
 
-    pub fn heard_at(&self) -> Mono {
-        self.heard
+    pub fn is_quiet(&self) -> bool {
+        self.config.layout.stale_after.is_quiet()
+    }
+
+    /// How much longer than a beat it goes between reports.
+    pub fn rest(&self, tuning: Tuning) -> Duration {
+        tuning.rest(self.config.layout.stale_after)
+    }
+
+    /// From when its silence counts: when it last showed life, and the rest that it may take after that.
+    pub fn silent_from(&self, tuning: Tuning) -> Mono {
+        self.heard + self.rest(tuning)
     }
 
     /// When it last confirmed in, if it has since it came to this hub.
@@ -582,6 +598,16 @@ impl Member {
         self.leaving
     }
 
+    pub fn await_last_report(&mut self, clock: Mono) {
+        self.last_asked_at = Some(clock);
+    }
+
+    /// Whether it is leaving, and has made any last report or has had the time to.
+    pub fn is_ready_to_leave(&self, clock: Mono, tuning: Tuning) -> bool {
+        self.leaving
+            && self.last_asked_at.is_none_or(|at| self.reported_at > at || clock - at >= tuning.depot_overdue())
+    }
+
     pub fn start_parking(&mut self) {
         self.parking = true;
     }
@@ -608,6 +634,19 @@ impl Member {
         self.told_confirmed
     }
 
+    /// A confirmation is kept by one leader's clock, which a root that restarts later will not know. Other members soon make new ones.
+    pub fn retell_if_quiet(&mut self) {
+        if self.is_quiet() {
+            (self.told_confirmed, self.is_retelling) = (None, true);
+        }
+    }
+
+    /// The root has applied a report that named it.
+    pub fn note_applied(&mut self, time: Time) {
+        self.is_retelling &= self.told_confirmed.is_none();
+        self.acknowledge(time);
+    }
+
     /// Whether the hub still has every entry that came after a cursor at this time.
     pub fn can_carry_on_from(&self, time: Time) -> bool {
         (self.acknowledged..=self.cursor.time).contains(&time)
@@ -621,7 +660,8 @@ impl Member {
         let is_as_told = self.told.cursor == reported.cursor && !is_new_link;
         self.earlier.retain(|it| it.time == reported.cursor.time);
         self.told = reported;
-        self.told_confirmed = self.told_confirmed.filter(|_| is_as_told);
+        self.is_retelling |= is_new_link && self.is_quiet();
+        self.told_confirmed = self.told_confirmed.filter(|_| is_as_told && !self.is_retelling);
         self.pending_adoption = None;
         self.wanted = config;
         self.is_fetching = false;
@@ -644,7 +684,7 @@ impl Member {
         Some(MemberReport {
             depot,
             cursor: self.cursor,
-            age: age.try_into().unwrap_or(u8::MAX),
+            age: age.try_into().unwrap_or(u16::MAX),
             per_depot,
             excursions,
             lost: self.untold_losses().collect(),

@@ -95,7 +95,11 @@ impl Hub {
         self.allowances.tally(&self.members, self.tuning);
         // Members that all went together will most likely come back together. They can then resume without the root, but
         // one that has been parked costs it a whole move. So parking waits until some have been back for a while.
-        if self.members.values().all(|member| self.clock - member.heard_at() >= self.tuning.depot_overdue()) {
+        if self
+            .members
+            .values()
+            .all(|member| self.clock - member.silent_from(self.tuning) >= self.tuning.depot_overdue())
+        {
             self.parked_at = self.clock;
         }
         let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
@@ -181,15 +185,20 @@ impl Hub {
     /// The members to park with the next report.
     fn leavers(&self) -> Vec<DepotId> {
         let adopted = || self.members.iter().filter(|(_, member)| member.is_adopted());
-        let mut depots: Vec<DepotId> =
-            adopted().filter(|(_, member)| member.is_leaving()).map(|(&depot, _)| depot).collect();
+        let mut depots: Vec<DepotId> = adopted()
+            .filter(|(_, member)| member.is_ready_to_leave(self.clock, self.tuning))
+            .map(|(&depot, _)| depot)
+            .collect();
         if depots.is_empty() && self.clock - self.parked_at >= PARK_EVERY {
             let patience = if self.has_spare_budget() { PARK_AFTER } else { PARK_AFTER_WHEN_SHORT };
             // Staging needs nothing more of the depot, so it will end. Parking would stop it until the depot was back.
-            let longest_away =
-                adopted().filter(|(_, member)| !member.is_staging()).min_by_key(|(_, member)| member.heard_at());
+            let longest_away = adopted()
+                .filter(|(_, member)| !member.is_staging())
+                .min_by_key(|(_, member)| member.silent_from(self.tuning));
             depots.extend(
-                longest_away.filter(|(_, member)| self.clock - member.heard_at() >= patience).map(|(&depot, _)| depot),
+                longest_away
+                    .filter(|(_, member)| self.clock - member.silent_from(self.tuning) >= patience)
+                    .map(|(&depot, _)| depot),
             );
         }
         depots

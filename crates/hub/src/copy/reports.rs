@@ -146,6 +146,7 @@ impl Hub {
         awaited.push((None, self.copy.is_prompt(clock)));
         let gathered_at = Some(self.gathered_at()).filter(|&at| at > clock);
         let held_until = gathered_at.map_or(clock + COPY_WAIT, |at| at.max(clock + LEAST_WAIT));
+        let held_until = if self.links[&conn].is_quiet() { clock + QUIET_WAIT } else { held_until };
         let pending = Pending { conn, session, came_at: clock, part: Some(part), awaited, copies: 0, held_until };
         self.copy.deadlines.extend(self.next_review(&pending).map(|at| (at, id)));
         self.copy.pending.insert(id, pending);
@@ -211,6 +212,10 @@ impl Hub {
         if let Some(part) = pending.part.take_if(|_| is_kept || is_overdue || pending.awaited.is_empty()) {
             pending.part = (!is_kept).then(|| part.overdue());
             self.session(conn).filter(|it| it.number == number).into_iter().for_each(|it| it.end(clock, part, is_kept));
+            if self.copy.turns.get(&conn).is_some_and(|turn| turn.held.is_none()) {
+                let copied_to = self.session(conn).and_then(|session| session.copied_to());
+                self.show_copied_to(conn, copied_to);
+            }
         }
         let is_held = self.holds_up_report(&pending);
         if !pending.awaited.is_empty() {
@@ -286,3 +291,6 @@ impl Hub {
         }
     }
 }
+
+/// Nobody gathers a quiet depot's report, and to go without its records would cost it another. It doubts its hub after twice this.
+const QUIET_WAIT: Duration = Duration::from_secs(1);

@@ -22,6 +22,8 @@ const ARCHIVED_APART: i64 = 6;
 const SMALL: u32 = 16 << 10;
 /// Larger ones wait for so many records for each of their bytes, so that they cost less than the log which they stand for.
 const RECORDS_A_BYTE: u64 = 4;
+/// So do a quiet depot's, for up to a day. Each hour, they would be a third of its traffic.
+const QUIET_APART: i64 = 24;
 /// So a stolen key can put 90 MB a day in the archive in this way.
 const MOST_BYTES_A_SECOND: u32 = 1000;
 /// A depot answers at its next cursor that the root confirms, unless its link is busy with records.
@@ -65,8 +67,9 @@ impl Hub {
             Own::Sought => false,
             Own::Known(Some(last)) if last.time <= cursor.time && cursor.broke_at.is_none_or(|at| at < last.time) => {
                 let records = mark.count.saturating_sub(last.mark.count);
-                cursor.time >= last.time + every
-                    && (last.size <= SMALL || records >= RECORDS_A_BYTE * u64::from(last.size))
+                let is_cheap =
+                    last.size <= SMALL && (!link.is_quiet() || cursor.time >= last.time + QUIET_APART * every);
+                cursor.time >= last.time + every && (is_cheap || records >= RECORDS_A_BYTE * u64::from(last.size))
             }
             Own::Known(_) => {
                 it.own = Own::Known(None);

@@ -58,7 +58,9 @@ impl Hub {
     /// hub can see that it came alone. Call once a beat.
     pub(crate) fn prompt_standbys(&mut self) {
         let arrived = Vec::from_iter(
-            self.links.iter_mut().filter_map(|(&conn, link)| link.application.take_arrival().then_some(conn)),
+            self.links
+                .iter_mut()
+                .filter_map(|(&conn, link)| (link.application.take_arrival() && !link.is_quiet()).then_some(conn)),
         );
         for &conn in arrived.iter().filter(|_| arrived.len() <= FEW_ARRIVALS) {
             self.send(conn, &HubToDepot::CheckLinks(None));

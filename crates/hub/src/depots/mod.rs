@@ -13,6 +13,7 @@ mod homes;
 mod liveness;
 mod messages;
 pub mod presence;
+mod quiet;
 mod reports;
 pub mod rivals;
 mod session;
@@ -207,7 +208,7 @@ impl Hub {
         self.post(conn, message, false);
     }
 
-    fn post(&mut self, conn: Conn, message: &HubToDepot, can_wait: bool) {
+    pub(super) fn post(&mut self, conn: Conn, message: &HubToDepot, can_wait: bool) {
         let Some(link) = self.links.get_mut(&conn) else { return };
         let (bytes, is_loan) = (link.channel.queue(message), matches!(message, HubToDepot::Lend { .. }));
         *(if is_loan { &mut self.traffic.rebalance } else { &mut self.traffic.other }) += bytes as u64;

@@ -244,6 +244,7 @@ impl Hub {
             return self.announcer.requests.note(self.clock);
         }
         self.arrivals.peers.insert(place.cohort, place.peers);
+        self.arrivals.prompt_peers.insert(place.cohort, place.peers.saturating_sub(place.quiet_peers));
         link.session.set_place(place);
         self.welcome(conn, None);
         self.hang_up_on(|_, link| is_named(link) && link.hello.process != process && link.stage() != Stage::Idle);

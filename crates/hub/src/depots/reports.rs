@@ -2,6 +2,7 @@
 
 use super::Stage;
 use crate::Hub;
+use crate::cohort::member::Member;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{DepotReport, HubToDepot};
@@ -12,6 +13,7 @@ use tiertrack_protocol::validate::Fault;
 impl Hub {
     pub(super) fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
         let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
+        self.fill_in_archival(conn, &mut report.cursor);
         let pieces = self.links[&conn].depot().and_then(|depot| self.take_pieces(depot));
         let is_overdrawn = pieces.is_none() && self.links[&conn].depot().is_some_and(|it| !self.charge(it, &report));
         let pieces = if is_overdrawn { Some(Items::take_from(&mut report)) } else { pieces };
@@ -21,16 +23,19 @@ impl Hub {
         let member = link.depot().and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
+        let is_quiet = member.is_quiet();
+        let has_excursion = report.excursions.iter().any(|it| it.stage != tiertrack_query::Stage::Continuing);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
         let missed_beat = |at: Mono| clock - at >= self.tuning.beat + GATHER / 2;
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
         // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
         let is_hurried = link.session.has_reported_in(beat) && clock - link.session.prompted_at() < self.tuning.beat;
-        if link.stage() == Stage::Opened || is_hurried || was_behind || (is_straggler && has_spare) {
+        let is_awaited = link.stage() == Stage::Opened || is_hurried || (is_straggler && has_spare);
+        if was_behind || if is_quiet { has_excursion } else { is_awaited } {
             self.arrivals.burst.note(clock);
         }
-        link.session.note_report(beat);
+        link.session.note_report((!is_quiet).then_some(beat));
         if is_holding {
             link.heartbeats.note_holding();
             self.post(conn, &HubToDepot::Taken(time), true);
@@ -41,11 +46,12 @@ impl Hub {
     /// Has depots report out of turn when the leader is lost, unless they are about to report anyway. What they
     /// said last is from before the old leader failed, so waiting for the beat would be most of the recovery.
     pub(crate) fn hurry_depots(&mut self) {
+        self.members.values_mut().for_each(Member::retell_if_quiet);
         let (beat, into_beat) = (self.tuning.beat, self.clock - self.clock.round_down(self.tuning.beat));
         if into_beat >= beat - GATHER / 4 || self.uplink.is_blocked() {
             return;
         }
-        for conn in self.conns(|link| link.stage() == Stage::Flowing && !link.heartbeats.is_holding()) {
+        for conn in self.conns(|link| link.is_flowing() && !link.is_quiet() && !link.heartbeats.is_holding()) {
             self.links.entry(conn).and_modify(|link| link.session.hurry(self.clock));
             self.send(conn, &HubToDepot::Hurry);
         }
@@ -60,7 +66,7 @@ impl Hub {
     pub(crate) fn lend(&mut self) {
         self.allowances.review_if_due(self.clock, self.tuning, &mut self.members);
         let mut messages = Vec::new();
-        for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting()) {
+        for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting() && !link.is_quiet()) {
             let Some(depot) = link.depot() else { continue };
             let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
             // The reports that are held back carry their own copy of the loan.

@@ -105,8 +105,9 @@ impl Session {
         (self.stage, self.prompted_at) = (Stage::Opened, clock);
     }
 
-    pub fn note_report(&mut self, beat: i64) {
-        (self.stage, self.beat) = (Stage::Flowing, Some(beat));
+    /// With its beat, if another is to be expected in the next.
+    pub fn note_report(&mut self, beat: Option<i64>) {
+        (self.stage, self.beat) = (Stage::Flowing, beat);
     }
 
     pub fn note_loan(&mut self, clock: Mono) {

@@ -32,7 +32,8 @@ impl Hub {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let has = link.has();
         // One that has never had a config, or only needs a new one, is not recovering from anything.
-        if has.is_some() && (depot.is_none() || link.application.is_seeking()) {
+        let is_quiet = depot.and_then(|it| self.members.get(&it)).map_or(link.is_quiet(), Member::is_quiet);
+        if has.is_some() && !is_quiet && (depot.is_none() || link.application.is_seeking()) {
             self.out.send_tail_probe(conn);
         }
         link.session.welcome(self.clock, depot);
@@ -178,7 +179,8 @@ impl Hub {
 
     /// Whether depots have been welcomed or hurried, and may yet report in time to go with the others.
     pub(crate) fn is_expecting(&self) -> bool {
-        let is_recent = |link: &DepotLink| self.clock - link.session.prompted_at() < BURST_WAIT + GATHER / 4;
+        let is_recent =
+            |link: &DepotLink| !link.is_quiet() && self.clock - link.session.prompted_at() < BURST_WAIT + GATHER / 4;
         self.links.values().any(|link| matches!(link.stage(), Stage::Welcomed | Stage::Opened) && is_recent(link))
     }
 

@@ -109,7 +109,7 @@ impl Hub {
         let outrunners = self.members.iter_mut().filter(|(_, it)| it.has_latest_config() && it.outruns_a_rule());
         for (&depot, member) in outrunners.filter(|_| self.stream.is_some()) {
             let until = member.awaited_since(clock) + RULE_REPORT_WAIT;
-            let is_away = clock - member.reported_at() >= self.tuning.beat + GATHER;
+            let is_away = member.is_quiet() || clock - member.reported_at() >= self.tuning.beat + GATHER;
             if clock < until && !is_away {
                 next = next.min(until);
             } else if member.go_back() {

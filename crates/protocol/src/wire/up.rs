@@ -150,7 +150,7 @@ impl FromDepot {
 #[derive(Clone)]
 struct Member {
     cursors: Cursors,
-    age: u8,
+    age: u16,
     per_depot: Table<MeasureNo>,
     /// The last report that it was in.
     seen_in: u64,
@@ -158,7 +158,7 @@ struct Member {
 
 impl Member {
     /// One that starts as the member with these cursors and this age ended.
-    fn new(depot: DepotId, like: &Cursors, age: u8) -> Member {
+    fn new(depot: DepotId, like: &Cursors, age: u16) -> Member {
         Member { cursors: Cursors::like(like), age, per_depot: Table::new(Sort::Direct, depot), seen_in: 0 }
     }
 }
@@ -340,7 +340,7 @@ impl FromHub {
         &mut self,
         coder: &mut Coder,
         beats: u32,
-        previous: &mut (DepotId, Cursors, u8),
+        previous: &mut (DepotId, Cursors, u16),
         report: &mut MemberReport,
     ) {
         let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lost } = report;

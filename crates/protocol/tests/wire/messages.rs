@@ -193,7 +193,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
 }
 
 pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
-    let member = (number!(u32), cursor(), number!(u8), changes(number!(u32)), silences(), events()).prop_map(
+    let member = (number!(u32), cursor(), number!(u16), changes(number!(u32)), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lost: Vec::from_iter(cursor.hole),
             depot,
@@ -386,7 +386,7 @@ pub fn sync() -> impl Strategy<Value = Sync> {
 pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let measure = || (0..4_u32).boxed();
     let cell = || (0..4_u32).prop_map(|group| Cell { query: 1, group }).boxed();
-    let member = (0..3_u32, cursor(), number!(u8), changes(measure()), silences(), events()).prop_map(
+    let member = (0..3_u32, cursor(), number!(u16), changes(measure()), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lost: Vec::from_iter(cursor.hole),
             depot,

@@ -9,6 +9,7 @@ mod chains;
 mod excursions;
 mod latest;
 mod look_back;
+mod lookout;
 mod plan;
 mod saved;
 mod series;
@@ -27,6 +28,7 @@ pub use self::excursions::{
 };
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
+pub use self::lookout::Lookout;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
 pub use self::series::Numbered;

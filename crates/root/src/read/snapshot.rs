@@ -147,7 +147,7 @@ impl State {
         };
         let view_of = |(id, depot): (DepotId, &Depot)| DepotView {
             cursor: depot.reported.cursor,
-            silent: self.silent_at(id, time),
+            silent: self.silent_at(id, time, leaders),
             stale: depot.released || !is_fresh(id, depot),
             via: depot.via,
             resumed_at: depot.losses.resumed_at,
@@ -190,9 +190,11 @@ impl State {
     }
 
     /// The sensors that are shown as silent. A quiet depot lists them as soon as any other, and they have its leeway from then.
-    fn silent_at(&self, id: DepotId, time: Time) -> Silent {
+    /// But not if its log is ahead, since they would then seem more recent than they are.
+    fn silent_at(&self, id: DepotId, time: Time, leaders: &[LeaderClock]) -> Silent {
         let (mut silent, entry) = (self.depots[id as usize].reported.silent.clone(), &self.catalog.depots[id as usize]);
-        if entry.stale_after.is_quiet() {
+        let is_ahead = |age| self.cursor(id).time + age > time + 3 * COVERAGE_SKEW;
+        if entry.stale_after.is_quiet() && !self.depots[id as usize].liveness.age(leaders).is_some_and(is_ahead) {
             silent.0.retain(|&no, silence| {
                 let patience = entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
                 silence.since.is_none_or(|since| time - since > patience)

@@ -36,6 +36,12 @@ impl Liveness {
         self.confirmed
     }
 
+    /// An upper bound on how long ago that was, given upper bounds on recent leaders' clocks.
+    pub fn age(&self, leaders: &[LeaderClock]) -> Option<Duration> {
+        let LeaderClock { epoch, mono: at } = self.confirmed?;
+        leaders.iter().find(|it| it.epoch == epoch).map(|it| it.mono.saturating_since(at))
+    }
+
     /// Whether its last confirmation is older than this, even to a root that never knew that leader's clock.
     pub fn has_lapsed(&self, now: Mono, age: Duration) -> bool {
         now - self.confirmed_at > age
@@ -74,6 +80,19 @@ impl State {
     /// How much longer than others a depot may go unheard.
     pub(crate) fn leeway(&self, depot: DepotId) -> Duration {
         Duration::from_millis(self.catalog.depots[depot as usize].stale_after.leeway())
+    }
+
+    pub(super) fn is_quiet(&self, depot: DepotId) -> bool {
+        self.catalog.depots[depot as usize].stale_after.is_quiet()
+    }
+
+    /// How much longer than a beat it goes between reports.
+    pub(super) fn rest(&self, depot: DepotId) -> Duration {
+        self.tuning.rest(self.catalog.depots[depot as usize].stale_after)
+    }
+
+    pub(super) fn overdue_after(&self, depot: DepotId) -> Duration {
+        self.tuning.depot_overdue() + self.rest(depot)
     }
 
     /// Whether a depot has not confirmed in for long enough to be stale.

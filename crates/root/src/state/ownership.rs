@@ -49,6 +49,8 @@ pub(crate) struct Ownership {
     rivals: Vec<Rival>,
     /// When two processes were last known to be running at once.
     copied_at: Option<u64>,
+    /// A quiet holder was resting when a rival came, so its silence counts only from this.
+    rested_to: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -179,11 +181,19 @@ impl Ownership {
         self.rivals.iter_mut().for_each(|rival| _ = rival.refused_at.remove(&hub));
     }
 
+    /// Call when a rival asks. A holder that may `rest` for so long is kept awake from the first such request on.
+    fn rouse(&mut self, rest: Duration, now: u64) {
+        if self.rivals.iter().all(|rival| now - rival.last_asked >= ticks(COPY_GONE)) {
+            self.rested_to = now.min(self.alive_at + ticks(rest));
+        }
+    }
+
     /// Judges a request that has come through `hub`.
     fn judge(&mut self, hub: HubId, request: Request, holder: WordOfHolder, now: u64) -> Verdict {
         let Applicant { process, has_waiting, .. } = request.applicant;
         let is_copy = self.rivals.iter().any(|rival| rival.process == process && rival.is_running);
-        let is_vacant = (holder.has_hung_up && !is_copy) || holder.heard_to >= self.alive_at + ticks(OWNER_HOLD);
+        let is_vacant = (holder.has_hung_up && !is_copy)
+            || holder.heard_to >= self.alive_at.max(self.rested_to) + ticks(OWNER_HOLD);
         if is_vacant || self.holder.is_none_or(|holder| holder == process) {
             return Verdict::Admitted;
         }
@@ -228,7 +238,7 @@ impl Ownership {
     /// Its request may have been its last word, so it keeps the place only for as long as an answer to its welcome can take.
     fn hand_to(&mut self, process: ProcessId, now: u64) {
         self.turn = Turn { taken_at: self.holder.replace(process).map(|_| now), ..Turn::default() };
-        self.alive_at = now.saturating_sub(ticks(OWNER_HOLD - GIVE_UP));
+        (self.alive_at, self.rested_to) = (now.saturating_sub(ticks(OWNER_HOLD - GIVE_UP)), 0);
         self.placed_at.clear();
         self.rivals.retain(|rival| rival.process != process);
     }
@@ -276,9 +286,15 @@ impl State {
         let is_contested = ownership.holder.is_some_and(|holder| holder != request.applicant.process);
         let heard_to = if is_contested { self.all_heard_to(own) } else { self.ticks };
         let holder = WordOfHolder { hub: own, has_hung_up, heard_to };
+        let (is_quiet, rest) = (self.is_quiet(depot), self.rest(depot));
+        if is_quiet && is_contested {
+            self.depots[depot as usize].ownership.rouse(rest, self.ticks);
+        }
         let verdict = self.depots[depot as usize].ownership.judge(hub, request, holder, self.ticks);
         // The holder's hub is asked only once. Its check would make it give up on a holder that is merely cut off.
-        if let Some(own) = own.filter(|&own| verdict == Verdict::Wait && is_new && own != hub) {
+        // But each check keeps a quiet holder awake.
+        let is_checked = if is_quiet { verdict != Verdict::Admitted } else { verdict == Verdict::Wait && is_new };
+        if let Some(own) = own.filter(|&own| is_checked && (own != hub || !is_new)) {
             self.tell(own, RootToHub::CheckLinks(vec![depot], None));
         }
         verdict
@@ -339,9 +355,9 @@ impl State {
     pub(super) fn hear_gone(&mut self, hub: HubId, mut depots: Vec<DepotId>) {
         depots.retain(|&depot| (depot as usize) < self.depots.len() && self.hub_of(depot) == Some(hub));
         for &depot in &depots {
-            let Ownership { alive_at, rivals, placed_at, .. } = &mut self.depots[depot as usize].ownership;
+            let Ownership { alive_at, rested_to, rivals, placed_at, .. } = &mut self.depots[depot as usize].ownership;
             if placed_at.is_empty() && rivals.last().is_some_and(|it| self.ticks - it.first_asked <= ticks(ANSWER)) {
-                *alive_at = self.ticks.saturating_sub(ticks(OWNER_HOLD)).min(*alive_at);
+                (*alive_at, *rested_to) = (self.ticks.saturating_sub(ticks(OWNER_HOLD)).min(*alive_at), 0);
             }
         }
         self.place(depots);

@@ -297,7 +297,8 @@ impl State {
         let moving = members.clone().filter_map(|id| self.placement.moves.get(id));
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
         for &id in members {
-            self.depots[id as usize].liveness.judge(now, self.tuning.depot_overdue());
+            let overdue_after = self.overdue_after(id);
+            self.depots[id as usize].liveness.judge(now, overdue_after);
             let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
             let is_away = entry.home != hub;
             if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) || self.is_busy(id) {
@@ -357,7 +358,7 @@ impl State {
                 continue;
             };
             let is_stranded = |&id: &DepotId| {
-                !self.depots[id as usize].liveness.is_older(self.now, STEADY)
+                !self.depots[id as usize].liveness.is_older(self.now, STEADY + self.leeway(id))
                     && self.placement.of(id).all(|(other, _)| !self.hubs[other as usize].is_up())
                     && self.placement.called.get(&id).is_none_or(|&at| self.now - at >= GIVE_UP)
             };
@@ -387,7 +388,7 @@ impl State {
             return self.declare_down(hub, "its link was closed, and a depot has lost it too");
         }
         let waiting = depots.into_iter().filter(|depot| !self.placement.moves.contains_key(depot));
-        let queue: BTreeSet<_> = waiting.map(|depot| (self.cursor(depot).time, depot)).collect();
+        let queue: BTreeSet<_> = waiting.map(|depot| (self.cursor(depot).time + self.leeway(depot), depot)).collect();
         if queue.is_empty() {
             return;
         }
@@ -475,6 +476,8 @@ impl State {
                         // Its own hub passes on the holder's request only if it takes another process for the holder.
                         || (self.hub_of(id) == Some(hub) && is_holder(link))
                         || (has_waited && !(is_served && depot.ownership.is_held_by(applicant.process)))
+                        // A quiet depot knows of its hub's failure long before it is overdue.
+                        || (has_waited && self.is_quiet(id) && own.is_some_and(|record| record.is_up()))
                 }
             };
             self.hubs[hub as usize].is_up() && is_due

@@ -72,6 +72,7 @@ impl State {
             if member.cursor.released > before.released {
                 self.record_release(member.depot);
             }
+            let overdue_after = self.overdue_after(member.depot);
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);
@@ -79,8 +80,8 @@ impl State {
             depot.via = Some(hub);
             depot.is_unheard &= !has_moved;
             depot.is_held &= !has_moved;
-            depot.liveness.hear(self.now, age, self.tuning.depot_overdue());
-            if member.age < u8::MAX {
+            depot.liveness.hear(self.now, age, overdue_after);
+            if member.age < u16::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
                 depot.liveness.confirm(self.now, clock, age);
             }

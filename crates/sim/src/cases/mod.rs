@@ -38,6 +38,7 @@ mod old_labels;
 mod on_site;
 mod overloads;
 mod pending;
+mod quiet;
 mod rebuilds;
 mod releases;
 mod resets;

@@ -20,7 +20,8 @@ impl Watch {
         let group = number.map_or(&self.whole, |number| &self.groups[number]);
         let members = &group.members;
         seen.settled &= seen.coverage.len() == members.len();
-        let (mut least, mut stale) = (None, 0);
+        // `trails` is the most that a depot may be behind, and `is_late` whether any is further behind than it may be.
+        let (mut least, mut stale, mut trails, mut is_late) = (None, 0, 10_000, false);
         for (index, (depot, sensors)) in members.iter().enumerate() {
             let source = scene.sources[*depot];
             let time = row.coverage.get(source.depot.as_str()).copied().unwrap_or(source.covered_to).unwrap_or(-1);
@@ -36,7 +37,9 @@ impl Watch {
                 let entry = &scene.roster.depots[*depot];
                 let is_silent =
                     |&no: &usize| source.silent.contains_key(&entry.sensors[no].name) && entry.shows(no, source.fleet);
-                stale += u32::from(source.stale || scene.time - time > 10_000 || sensors.iter().any(is_silent));
+                let is_behind = scene.time - time > entry.stale_after.as_millis();
+                (trails, is_late) = (entry.stale_after.as_millis().max(trails), is_late || is_behind);
+                stale += u32::from(source.stale || is_behind || sensors.iter().any(is_silent));
                 least = Some(time.min(least.unwrap_or(Time::MAX)));
             }
         }
@@ -60,13 +63,13 @@ impl Watch {
         if must_be_current && self.question.held_for.is_some() && seen.coverage.iter().any(is_awaited) {
             self.gaps.insert(Gap::RowAwaitsLookBack);
         } else if must_be_current && !self.is_unknowable(group, row, scene) && !is_outgrown() {
-            ensure!(least.is_none_or(|least| scene.time - least <= 10_000), "a row is not current: at {}", scene.time);
-            if !row.settled && !row.superseded && !has_broken && end.is_some_and(|end| scene.time - end > 10_000) {
+            ensure!(!is_late, "a row is not current: at {}", scene.time);
+            if !row.settled && !row.superseded && !has_broken && end.is_some_and(|end| scene.time - end > trails) {
                 let has_bound = !matches!(self.question.bound, Bound::Absolute(0.0) | Bound::Percent(0.0));
                 ensure!(was_retired && has_bound, "an ended window has not settled: at {}", scene.time);
                 self.gaps.insert(Gap::UnsettledAfterRetirement);
             }
-        } else if must_be_current && least.is_some_and(|least| scene.time - least > 10_000) {
+        } else if must_be_current && is_late {
             self.gaps.insert(Gap::HeldForGood);
         }
         self.seen.insert((number, row.window), seen.clone());
