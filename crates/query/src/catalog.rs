@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use tiertrack_mapping::Definition;
 
 use crate::condition::Label;
-use crate::matcher::Matcher;
 use crate::query::Flaw;
 use crate::retirements::Retirements;
 use crate::sql::Schema;
@@ -45,7 +44,7 @@ pub struct Catalog {
     pub depots: Shared<Vec<Shared<DepotEntry>>>,
     pub queries: BTreeMap<QueryId, Query>,
     next_query: QueryId,
-    pub rules: RuleSet,
+    pub rules: Shared<RuleSet>,
     pub(crate) schema: Schema,
     /// The different rows of sensor labels, of which a fleet has far fewer than it has sensors.
     pub(crate) label_sets: Vec<Vec<String>>,
@@ -175,7 +174,7 @@ impl Catalog {
         for part in &mut parts {
             (part.born, part.since) = (self.version + 1, part.rule.every.map(|every| every.end_of(now)));
         }
-        let found = Matcher::new(self, &parts).new_groups(&self.depots);
+        let found = self.new_groups(&Vec::from_iter(&parts), &self.depot_ids());
         for (part, groups) in parts.iter_mut().zip(found) {
             part.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
         }
@@ -213,6 +212,11 @@ impl Catalog {
             old.is_shared_with(new)
                 || (old.sensors == new.sensors && old.retired_at == new.retired_at && old.revived == new.revived)
         })
+    }
+
+    /// Retired depots included.
+    pub fn depot_ids(&self) -> Vec<DepotId> {
+        (0..self.depots.len() as DepotId).collect()
     }
 
     /// Every depot's layout, by depot id, retired depots included.
@@ -276,8 +280,9 @@ impl Catalog {
     /// Appends to each query the groups that it lacks, and returns the queries that would have too many. It had all
     /// those of the depots in `before`.
     pub(crate) fn find_groups(&mut self, before: &Catalog) -> Vec<QueryId> {
-        let changed = (0..).zip(&self.depots).filter(|&(depot, _)| !self.has_same_sensors(before, depot));
-        let found = Matcher::new(self, self.queries.values()).new_groups(changed.map(|(_, entry)| entry));
+        let changed =
+            Vec::from_iter(self.depot_ids().into_iter().filter(|&depot| !self.has_same_sensors(before, depot)));
+        let found = self.new_groups(&Vec::from_iter(self.queries.values()), &changed);
         let mut overfull = Vec::new();
         for ((&id, query), groups) in self.queries.iter_mut().zip(found) {
             match groups {

@@ -6,101 +6,169 @@
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashMapExt};
 use indexmap::IndexSet;
+use smallvec::SmallVec;
 
-use crate::matcher::Matcher;
+use crate::classes::{ClassNo, Classes};
+use crate::matcher::{Match, Matcher};
 use crate::rules::MonitorCompiler;
-use crate::{Catalog, Cell, DepotId, Feed, Layout, Measure, PredicateNo, QueryId, Recipe, SensorNo, Version};
+use crate::{
+    Catalog, Cell, DepotId, Feed, Layout, Measure, PredicateNo, Query, QueryId, Recipe, SensorNo, SiteCompiler,
+};
 
 /// Makes layouts, remembering what it worked out for one depot's labels in order to be quicker with the next.
 pub struct Compiler<'a> {
     catalog: &'a Catalog,
-    first: QueryId,
+    queries: Vec<Source<'a>>,
     matcher: Matcher<'a>,
     rules: MonitorCompiler<'a>,
-    sites: crate::SiteCompiler<'a>,
-    recipes: HashMap<Recipe, Arc<Recipe>>,
+    sites: SiteCompiler<'a>,
+    members: Members,
 }
 
-/// What two cells must agree on to be twins.
-#[derive(PartialEq, Eq, Hash)]
-struct Identity {
-    recipe: Recipe,
-    /// Only for windows, whose entries a depot sends from the version that they were born in.
-    born: Option<Version>,
-    members: Vec<(SensorNo, u32)>,
+/// What a query gives to each of its measures.
+struct Source<'a> {
+    id: QueryId,
+    query: &'a Query,
+    recipe: Arc<Recipe>,
+    /// Twins have the same. It stands for the recipe, and for windows the version too, since a depot sends their entries from then.
+    kind: u32,
+}
+
+/// Numbers the different lists of sensors, and of their predicates, at one depot.
+#[derive(Default)]
+struct Members {
+    lists: IndexSet<Arc<[SensorNo]>, RandomState>,
+    /// By how many classes the depot was sorted into, and then those that make up the list.
+    by_classes: HashMap<SmallVec<[ClassNo; 8]>, u32>,
+    /// Those that are not the same for every sensor.
+    filters: IndexSet<Vec<u32>, RandomState>,
+    key: Vec<ClassNo>,
+}
+
+/// The matcher's numbers for a measure's predicates.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Filter {
+    ForAll(u32),
+    /// An index into [`Members::filters`].
+    ForEach(u32),
 }
 
 impl<'a> Compiler<'a> {
     /// Leaves out the queries before `first`.
     pub(crate) fn new(catalog: &'a Catalog, first: QueryId) -> Compiler<'a> {
+        let mut kinds = HashMap::new();
+        let queries = Vec::from_iter(catalog.queries.range(first..).map(|(&id, query)| {
+            let (recipe, next) =
+                (Recipe { rule: query.rule, since: query.since, held_for: query.held_for }, kinds.len() as u32);
+            let kind = kinds.entry((recipe, query.rule.every.and(Some(query.born))));
+            let (recipe, kind) = kind.or_insert_with(|| (Arc::new(recipe), next)).clone();
+            Source { id, query, recipe, kind }
+        }));
         Compiler {
             catalog,
-            first,
-            matcher: Matcher::new(catalog, catalog.queries.range(first..).map(|(_, query)| query)),
+            matcher: Matcher::new(catalog, queries.iter().map(|source| source.query)),
+            queries,
             rules: MonitorCompiler::new(catalog),
-            sites: crate::SiteCompiler::new(catalog),
-            recipes: HashMap::new(),
+            sites: SiteCompiler::new(catalog),
+            members: Members::default(),
         }
     }
 
     /// The layout of one of the catalog's depots.
-    pub fn layout(&mut self, depot: DepotId) -> Layout {
-        let monitors = self.rules.monitors(depot);
-        let (site, depot) = (self.sites.site(depot, &monitors), &self.catalog.depots[depot as usize]);
-        let mut measures = Vec::<Measure>::new();
-        let mut twins = HashMap::with_capacity(self.matcher.queries());
-        let mut sets = HashSet::<Arc<[SensorNo]>>::default();
-        let mut used = IndexSet::<_, RandomState>::default();
-        let mut queries = self.catalog.queries.range(self.first..);
-        self.matcher.scan(depot, |matches| {
-            let (&id, query) = queries.next().expect("the matcher has the catalog's queries");
-            let (recipe, born) =
-                (Recipe { rule: query.rule, since: query.since, held_for: query.held_for }, query.born);
-            matches.sort_by_key(|found| found.group);
+    pub fn layout(&mut self, id: DepotId) -> Layout {
+        let (Layout { version, fleet, branches, measures, predicates, .. }, catalog) = (self.scan(id), self.catalog);
+        let (depot, classes) = (&catalog.depots[id as usize], self.matcher.classes());
+        let monitors = self.rules.monitors(id, classes);
+        let layout = Layout {
+            version,
+            fleet,
+            branches,
+            measures,
+            predicates,
+            site: self.sites.site(id, classes, &monitors),
+            monitors,
+            mappings: catalog.mappings_of(depot),
+            sensors: depot.sensors.clone(),
+            lineage: depot.lineage.clone(),
+            ended: depot.ended.clone(),
+            revived: depot.revived.clone(),
+            stays: depot.stays.clone(),
+            stale_after: depot.stale_after,
+        };
+        Layout { version: version.max(layout.head_version()), ..layout }
+    }
+
+    /// A layout with nothing but a depot's measures and predicates, their version, and the fleet's.
+    pub(crate) fn measures(&mut self, depot: DepotId) -> Layout {
+        if self.matcher.queries() == 0 { self.blank() } else { self.scan(depot) }
+    }
+
+    fn blank(&self) -> Layout {
+        Layout { fleet: self.catalog.fleet_version, branches: self.catalog.branches.clone(), ..Layout::default() }
+    }
+
+    fn scan(&mut self, depot: DepotId) -> Layout {
+        let (mut measures, mut version) = (Vec::<Measure>::with_capacity(self.queries.len()), 0);
+        let (mut twins, mut used) = (HashMap::with_capacity(self.queries.len()), IndexSet::<_, RandomState>::default());
+        let (mut sources, members) = (self.queries.iter(), &mut self.members);
+        self.matcher.scan(&self.catalog.depots[depot as usize], |classes, matches| {
+            let Source { id, query, recipe, kind } = sources.next().expect("the matcher has as many queries");
             for cell in matches.chunk_by(|a, b| a.group == b.group) {
-                let members = cell.iter().map(|found| (found.sensor, found.predicate)).collect();
-                let identity = Identity { recipe, born: query.rule.every.map(|_| born), members };
-                let number = *twins.entry(identity).or_insert_with(|| {
-                    let shared = cell.iter().all(|found| found.predicate == cell[0].predicate);
-                    let filter = cell.iter().take(if shared { 1 } else { cell.len() });
-                    let set: Arc<[_]> = cell.iter().map(|found| found.sensor).collect();
-                    let sensors = sets.get(&set).cloned().unwrap_or(set);
-                    sets.insert(sensors.clone());
+                let list = members.list_of(classes, cell);
+                let filter = members.filter_of(classes, cell, list);
+                let number = *twins.entry((*kind, list, filter)).or_insert_with(|| {
+                    let predicates = match &filter {
+                        Filter::ForAll(predicate) => std::slice::from_ref(predicate),
+                        Filter::ForEach(number) => &members.filters[*number as usize],
+                    };
                     measures.push(Measure {
-                        recipe: self.recipes.entry(recipe).or_insert_with(|| Arc::new(recipe)).clone(),
+                        recipe: recipe.clone(),
                         tightest: query.allowance,
                         feeds: Default::default(),
-                        sensors,
-                        filter: filter.map(|found| used.insert_full(found.predicate).0 as PredicateNo).collect(),
+                        sensors: members.lists[list as usize].clone(),
+                        filter: predicates.iter().map(|&it| used.insert_full(it).0 as PredicateNo).collect(),
                     });
-                    measures.len() - 1
+                    measures.len() as u32 - 1
                 });
-                let measure = &mut measures[number];
+                let measure = &mut measures[number as usize];
                 measure.tightest = measure.tightest.min(query.allowance);
-                measure.feeds.push(Feed { cell: Cell { query: id, group: cell[0].group }, born });
+                measure.feeds.push(Feed { cell: Cell { query: *id, group: cell[0].group }, born: query.born });
+                version = query.born.max(version);
             }
         });
+        self.members.clear();
         measures.shrink_to_fit();
         let predicates = used.iter().map(|&number| self.matcher.predicates[number as usize].clone()).collect();
-        let (fleet, mappings) = (self.catalog.fleet_version, self.catalog.mappings_of(depot));
-        let (ended, revived) = (depot.ended.clone(), depot.revived.clone());
-        let stays = depot.stays.clone();
-        let layout = Layout::new(depot.sensors.clone(), measures, predicates, monitors);
-        let layout = Layout {
-            lineage: depot.lineage.clone(),
-            branches: self.catalog.branches.clone(),
-            fleet,
-            mappings,
-            ended,
-            revived,
-            stays,
-            stale_after: depot.stale_after,
-            site,
-            ..layout
-        };
-        let version = layout.departures().map(|it| it.closed.unwrap_or(it.version)).fold(layout.version, Version::max);
-        Layout { version, ..layout }
+        Layout { version, measures, predicates, ..self.blank() }
+    }
+}
+
+impl Members {
+    fn list_of(&mut self, classes: &Classes, cell: &[Match]) -> u32 {
+        self.key.clear();
+        self.key.push(classes.firsts.len() as ClassNo);
+        self.key.extend(cell.iter().map(|found| found.class));
+        self.by_classes.get(&self.key[..]).copied().unwrap_or_else(|| {
+            let list = self.lists.insert_full(classes.sensors(cell.iter().map(|found| found.class)).into()).0 as u32;
+            self.by_classes.insert(self.key[..].into(), list);
+            list
+        })
+    }
+
+    fn filter_of(&mut self, classes: &Classes, cell: &[Match], list: u32) -> Filter {
+        if cell.iter().all(|found| found.predicate == cell[0].predicate) {
+            return Filter::ForAll(cell[0].predicate);
+        }
+        let of_class = |class| cell[cell.partition_point(|found| found.class < class)].predicate;
+        let each = self.lists[list as usize].iter().map(|&no| of_class(classes.of_sensor[usize::from(no)]));
+        Filter::ForEach(self.filters.insert_full(each.collect()).0 as u32)
+    }
+
+    fn clear(&mut self) {
+        self.lists.clear();
+        self.by_classes.clear();
+        self.filters.clear();
     }
 }

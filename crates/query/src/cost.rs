@@ -85,12 +85,11 @@ impl Catalog {
         let mut parts: Vec<HashMap<(u32, HubId), Part>> = queries.iter().map(|_| HashMap::default()).collect();
         for depot in self.depots.iter().filter(|depot| depot.retired_at.is_none()) {
             let mut of_query = parts.iter_mut();
-            matcher.scan(depot, |matches| {
+            matcher.scan(depot, |classes, matches| {
                 let parts = of_query.next().expect("the matcher has as many queries");
-                matches.sort_unstable_by_key(|found| found.group);
                 for cell in matches.chunk_by(|a, b| a.group == b.group) {
                     let part = parts.entry((cell[0].group, depot.home)).or_default();
-                    part.sensors += cell.len() as f64;
+                    part.sensors += cell.iter().flat_map(|found| classes.members(found.class)).count() as f64;
                     part.depots += 1.0;
                 }
             });

@@ -4,21 +4,32 @@
 //! by the terms that come and go, though it keeps only an [`crate::Outline`]. A sum says nothing of order, but a sound
 //! layout's order follows from what is in it.
 
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashMapExt};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Allowance, Feed, Layout};
+use crate::{Allowance, Feed, Layout, SensorNo, Version};
+
+/// Hashes of all that twins agree on.
+#[derive(Clone, Copy)]
+pub(crate) struct Identity {
+    /// Of the recipe and the predicates, which many measures of a depot have alike.
+    pub form: u64,
+    pub sensors: u64,
+}
 
 impl Layout {
     pub fn digest(&self) -> u64 {
-        self.head_digest().wrapping_add(self.measures_digest(&self.identities()))
+        whole_digest((self.version, self.fleet), self.head_digest().0, self.measures_digest(&self.identities()))
     }
 
-    /// Of everything but the measures.
-    pub(crate) fn head_digest(&self) -> u64 {
+    /// Of everything but the measures and the two versions. Also returns how many bytes that takes.
+    pub(crate) fn head_digest(&self) -> (u64, usize) {
         let Layout {
-            version,
-            fleet,
+            version: _,
+            fleet: _,
             mappings,
             sensors,
             monitors,
@@ -32,44 +43,59 @@ impl Layout {
             stale_after,
             site,
         } = self;
-        let of_ended = if ended.is_empty() { 0 } else { hash(&mut Vec::new(), ended) };
-        let of_revived = if revived.is_empty() { 0 } else { hash(&mut Vec::new(), &(0, revived)) };
-        hash(&mut Vec::new(), &(version, fleet, mappings, sensors, lineage, monitors, stays, site))
-            .wrapping_add(of_ended)
-            .wrapping_add(of_revived)
-            .wrapping_add(if stale_after.is_quiet() { hash(&mut Vec::new(), stale_after) } else { 0 })
+        let mut bytes = Vec::new();
+        (
+            hash(&mut bytes, &(mappings, sensors, lineage, monitors, stays, ended, revived, stale_after, site)),
+            bytes.len(),
+        )
     }
 
-    pub(crate) fn measures_digest(&self, identities: &[u64]) -> u64 {
+    pub(crate) fn measures_digest(&self, identities: &[Identity]) -> u64 {
         let measures = self.measures.iter().zip(identities);
         let terms = measures.map(|(it, &identity)| measure_term(identity, it.tightest, it.feeds.iter().copied()));
         terms.fold(0, u64::wrapping_add)
     }
 
-    /// For each measure, a hash of all that twins agree on.
-    pub(crate) fn identities(&self) -> Vec<u64> {
-        let mut buffer = Vec::new();
-        let predicates: Vec<u64> = self.predicates.iter().map(|predicate| hash(&mut buffer, predicate)).collect();
-        let mut filter = Vec::new();
+    /// By measure. What measures share in memory is hashed once.
+    pub(crate) fn identities(&self) -> Vec<Identity> {
+        let (mut buffer, mut recipes, mut lists) =
+            (Vec::new(), HashMap::new(), HashMap::with_capacity(self.measures.len() / 4));
+        let predicates = Vec::from_iter(self.predicates.iter().map(|predicate| hash(&mut buffer, predicate)));
         let identities = self.measures.iter().map(|measure| {
-            filter.clear();
-            filter.extend(measure.filter.iter().map(|&no| predicates.get(no as usize).map(|it| it.to_le_bytes())));
-            let born = measure.rule.every.and(measure.feeds.first()).map(|feed| feed.born);
-            hash(&mut buffer, &(&measure.recipe, born, &measure.sensors, &filter))
+            let recipe =
+                *recipes.entry(Arc::as_ptr(&measure.recipe)).or_insert_with(|| hash(&mut buffer, &measure.recipe));
+            let born = measure.rule.every.and(measure.feeds.first()).map_or(0, |feed| feed.born);
+            let filter = measure.filter.iter().map(|&no| predicates.get(no as usize).copied().unwrap_or(0));
+            let sensors = *lists
+                .entry(Arc::as_ptr(&measure.sensors))
+                .or_insert_with(|| hash_of_list(&mut buffer, &measure.sensors));
+            Identity { form: filter.fold(recipe.wrapping_add(born.into()), |sum, it| mix([sum, it])), sensors }
         });
         identities.collect()
     }
 }
 
-/// What a measure with these feeds adds to the digest.
-pub(crate) fn measure_term(identity: u64, tightest: Allowance, feeds: impl Iterator<Item = Feed>) -> u64 {
-    let term = |words: &[u64]| words.iter().fold(identity, |sum, word| mix(sum, *word));
-    let of_feed = |Feed { cell, born }| term(&[cell.query.into(), cell.group.into(), born.into()]);
-    feeds.map(of_feed).fold(term(&[tightest]), u64::wrapping_add)
+pub(crate) fn whole_digest((version, fleet): (Version, Version), head: u64, measures: u64) -> u64 {
+    mix([version.into(), fleet.into(), head]).wrapping_add(measures)
 }
 
-fn mix(a: u64, b: u64) -> u64 {
-    xxh3_64([a.to_le_bytes(), b.to_le_bytes()].as_flattened())
+/// What a measure with these feeds adds to the digest.
+pub(crate) fn measure_term(identity: Identity, tightest: Allowance, feeds: impl Iterator<Item = Feed>) -> u64 {
+    let identity = mix([identity.form, identity.sensors]);
+    let of_feed = |Feed { cell, born }| {
+        mix([identity.wrapping_add(born.into()), u64::from(cell.query) << 32 | u64::from(cell.group)])
+    };
+    feeds.map(of_feed).fold(mix([tightest, identity]), u64::wrapping_add)
+}
+
+pub(crate) fn hash_of_list(buffer: &mut Vec<u8>, sensors: &[SensorNo]) -> u64 {
+    buffer.clear();
+    buffer.extend(sensors.iter().flat_map(|no| no.to_le_bytes()));
+    xxh3_64(buffer)
+}
+
+fn mix<const N: usize>(words: [u64; N]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }
 
 fn hash(buffer: &mut Vec<u8>, value: &impl Serialize) -> u64 {

@@ -100,10 +100,19 @@ impl Layout {
         predicates: Vec<Predicate>,
         monitors: Vec<Monitor>,
     ) -> Layout {
-        let of_sensors = sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added));
-        let of_feeds = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born);
-        let version = of_sensors.chain(of_feeds).chain(monitors.iter().map(|it| it.terms.version())).max().unwrap_or(0);
-        Layout { version, sensors, measures, predicates, monitors, ..Layout::default() }
+        let born = measures.iter().flat_map(|measure| &measure.feeds).map(|feed| feed.born).max().unwrap_or(0);
+        let layout = Layout { sensors, measures, predicates, monitors, ..Layout::default() };
+        Layout { version: born.max(layout.head_version()), ..layout }
+    }
+
+    /// The greatest version that anything but its measures mentions.
+    pub(crate) fn head_version(&self) -> Version {
+        let of_stays = self.departures().map(|it| it.closed.unwrap_or(it.version));
+        of_stays.chain(self.monitors.iter().map(|it| it.terms.version())).fold(self.sensors_version(), Version::max)
+    }
+
+    pub(crate) fn sensors_version(&self) -> Version {
+        self.sensors.iter().map(|sensor| sensor.retired.unwrap_or(sensor.added)).max().unwrap_or(0)
     }
 
     /// The last version whose place in a log matters. A query covers the same readings wherever it was heard of.

@@ -6,6 +6,7 @@
 mod aggregate;
 mod bounds;
 mod catalog;
+mod classes;
 mod columns;
 mod compiler;
 mod compound;
@@ -32,6 +33,7 @@ mod lineage;
 mod matcher;
 mod memory;
 mod name_index;
+mod new_groups;
 mod one_off;
 mod outline;
 mod parts;

@@ -1,92 +1,247 @@
 //! What the root keeps of a layout: which cells each measure feeds, and over which sensors.
 //!
-//! It has no predicates and no pointers, so it is a fifth of the size, and copying one is a `memcpy`. The layout itself
-//! is compiled again whenever a hub needs the whole of it.
+//! A national fleet's depots have parts in 40 million cells, so those are packed. The layout itself is compiled again whenever a hub
+//! needs the whole of it.
+//!
+//! ```text
+//! a measure, in varints   | where its list of sensors is | its form | for each cell: its query, less the last cell's | its group |
+//! ```
 
-use foldhash::HashMap;
+use std::sync::Arc;
 
+use foldhash::fast::RandomState;
+use foldhash::{HashMap, HashMapExt};
+use indexmap::IndexSet;
+
+use crate::digest::{Identity, hash_of_list, whole_digest};
 use crate::{Cell, Layout, Measure, MeasureNo, Predicate, SensorNo, Version};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outline {
     /// The layout's own.
     pub version: Version,
-    /// No less than its predicates take, and those of its monitors. A deleted query's may still be counted, so roots can differ.
-    pub predicate_bytes: (usize, usize),
-    /// The two parts of [`Layout::digest`].
-    pub(crate) head_digest: u64,
-    pub(crate) measures_digest: u64,
-    pub(crate) measures: Vec<Brief>,
-    /// Every measure's cells, one measure after another.
-    pub(crate) cells: Vec<Cell>,
-    /// The different lists of sensors, each after its length.
-    pub(crate) lists: Vec<SensorNo>,
+    pub(crate) fleet: Version,
+    pub head: OutlineHead,
+    pub(crate) body: Arc<Body>,
 }
 
-/// One measure of an [`Outline`].
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Brief {
-    /// Twins have the same.
-    pub identity: u64,
-    /// Where its sensors start in `lists`, and where its cells end in `cells`.
-    pub list: u32,
-    pub end: u32,
+/// Sums up everything in a layout but its measures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutlineHead {
+    pub working_sensors: usize,
+    /// The last version that added or retired a sensor.
+    pub sensors_version: Version,
+    pub(crate) version: Version,
+    digest: u64,
+    bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Body {
+    /// The measures' part of [`Layout::digest`].
+    pub digest: u64,
+    /// That of the newest query that it feeds.
+    pub born: Version,
+    /// No less than its predicates and filters take, and than its measures have sensors. A deleted query's may still be counted, so roots can differ.
+    pub weight: (usize, usize),
+    /// The different lists of sensors, each after its length.
+    pub lists: Vec<SensorNo>,
+    /// The different [`Identity::form`]s.
+    pub forms: Vec<u64>,
+    pub measures: Packed,
+}
+
+/// Measures, one after another.
+#[derive(Debug, Default)]
+pub(crate) struct Packed {
+    bytes: Vec<u8>,
+    ends: Vec<u32>,
+    cells: usize,
+}
+
+/// Where a measure's list and form are in a [`Body`]. Twins have the same.
+pub(crate) type Places = [u32; 2];
+
+/// The cells that one measure feeds, in order.
+#[derive(Clone, Debug)]
+pub struct Feeds<'a> {
+    rest: &'a [u8],
+    query: u32,
+}
+
+impl Iterator for Feeds<'_> {
+    type Item = Cell;
+
+    #[inline]
+    fn next(&mut self) -> Option<Cell> {
+        self.query += take_varint(&mut self.rest)?;
+        Some(Cell { query: self.query, group: take_varint(&mut self.rest)? })
+    }
+
+    fn count(self) -> usize {
+        self.rest.iter().filter(|&&byte| byte < 0x80).count() / 2
+    }
 }
 
 impl Outline {
     pub fn of(layout: &Layout) -> Outline {
-        let (identities, (lists, places)) = (layout.identities(), with_lists(&[], &layout.measures));
-        let mut cells = Vec::with_capacity(layout.measures.iter().map(|measure| measure.feeds.len()).sum());
-        let briefs = layout.measures.iter().zip(&identities).zip(places).map(|((measure, &identity), list)| {
-            cells.extend(measure.feeds.iter().map(|feed| feed.cell));
-            Brief { identity, list, end: cells.len() as u32 }
-        });
-        let measures = briefs.collect();
-        let (head_digest, measures_digest) = (layout.head_digest(), layout.measures_digest(&identities));
-        let predicate_bytes = predicate_bytes(layout);
-        Outline { version: layout.version, predicate_bytes, head_digest, measures_digest, measures, cells, lists }
+        let identities = layout.identities();
+        let (mut body, places) = Body::default().with_room_for(layout, &identities);
+        for (measure, places) in layout.measures.iter().zip(places) {
+            body.measures.push(places, measure.feeds.iter().map(|feed| feed.cell));
+        }
+        body.digest = layout.measures_digest(&identities);
+        Outline { version: layout.version, fleet: layout.fleet, head: OutlineHead::of(layout), body: body.finish() }
     }
 
     /// That of its layout.
     pub fn digest(&self) -> u64 {
-        self.head_digest.wrapping_add(self.measures_digest)
+        whole_digest((self.version, self.fleet), self.head.digest, self.body.digest)
     }
 
     pub fn measures(&self) -> std::ops::Range<MeasureNo> {
-        0..self.measures.len() as MeasureNo
+        self.body.measures.numbers()
     }
 
-    /// The cells that a measure feeds, in order. There are none only if there is no such measure.
-    pub fn feeds(&self, measure: MeasureNo) -> &[Cell] {
-        let Some(brief) = self.measures.get(measure as usize) else { return &[] };
-        let start = measure.checked_sub(1).map_or(0, |before| self.measures[before as usize].end);
-        &self.cells[start as usize..brief.end as usize]
+    /// The cells that a measure feeds. There are none only if there is no such measure.
+    #[inline]
+    pub fn feeds(&self, measure: MeasureNo) -> Feeds<'_> {
+        self.body.measures.get(measure).1
     }
 
     /// Every cell that the depot has a part in, once.
-    pub fn cells(&self) -> &[Cell] {
-        &self.cells
+    pub fn cells(&self) -> impl Iterator<Item = Cell> + Clone {
+        self.measures().flat_map(|measure| self.feeds(measure))
+    }
+
+    pub fn cell_count(&self) -> usize {
+        self.body.measures.cells
     }
 
     /// The sensors that can contribute to one of its measures.
     pub fn sensors(&self, measure: MeasureNo) -> &[SensorNo] {
-        list_at(&self.lists, self.measures[measure as usize].list as usize)
+        list_at(&self.body.lists, self.body.measures.get(measure).0[0] as usize)
+    }
+
+    /// No less than its layout takes when serialised.
+    pub fn most_bytes(&self) -> usize {
+        let Body { weight, lists, measures, .. } = &*self.body;
+        2 * self.head.bytes + weight.0 + 3 * lists.len() + 100 * measures.ends.len() + 15 * measures.cells
+    }
+
+    /// No less than the sensors of all its measures together.
+    pub fn most_members(&self) -> usize {
+        self.body.weight.1
     }
 
     /// For each of its measures, the measure of an earlier outline that fed any of the same cells. Measures split when a
     /// sensor is added but never join, so there is only one.
     pub fn ancestors(&self, old: &Outline) -> impl Iterator<Item = Option<MeasureNo>> {
-        let fed_by: HashMap<Cell, MeasureNo> =
-            old.measures().flat_map(|no| old.feeds(no).iter().map(move |&cell| (cell, no))).collect();
-        self.measures().map(move |no| self.feeds(no).iter().find_map(|cell| fed_by.get(cell).copied()))
+        let mut fed_by = HashMap::with_capacity(old.cell_count());
+        old.measures().for_each(|no| fed_by.extend(old.feeds(no).map(|cell| (cell, no))));
+        self.measures().map(move |no| self.feeds(no).find_map(|cell| fed_by.get(&cell).copied()))
     }
 }
 
-pub(crate) fn predicate_bytes(layout: &Layout) -> (usize, usize) {
-    let of_monitors = layout.monitors.iter().map(|monitor| 40 + monitor.predicate.most_bytes());
-    let of_causes = layout.site.unless.iter().flat_map(|it| &it.causes).map(|cause| 20 + cause.1.most_bytes());
-    let of_monitors = of_monitors.chain(of_causes).sum();
-    (layout.predicates.iter().map(Predicate::most_bytes).sum(), of_monitors)
+impl OutlineHead {
+    pub(crate) fn of(layout: &Layout) -> OutlineHead {
+        let ((digest, bytes), version) = (layout.head_digest(), layout.head_version());
+        let working_sensors = layout.sensors.iter().filter(|sensor| sensor.retired.is_none()).count();
+        OutlineHead { working_sensors, sensors_version: layout.sensors_version(), version, digest, bytes }
+    }
+}
+
+impl Body {
+    /// One with no measures yet, that has the lists and forms of a layout too. Also returns the places of that layout's measures.
+    pub fn with_room_for(&self, layout: &Layout, identities: &[Identity]) -> (Body, Vec<Places>) {
+        let (lists, at) = with_lists(&self.lists, &layout.measures, identities);
+        let mut forms = IndexSet::<u64, RandomState>::from_iter(self.forms.iter().copied());
+        let places =
+            at.into_iter().zip(identities).map(|(list, it)| [list, forms.insert_full(it.form).0 as u32]).collect();
+        let (mut born, mut weight) = (self.born, self.weight);
+        weight.0 += layout.predicates.iter().map(Predicate::most_bytes).sum::<usize>();
+        for Measure { feeds, sensors, filter, .. } in &layout.measures {
+            born = feeds.iter().fold(born, |born, feed| born.max(feed.born));
+            weight = (weight.0 + 5 * filter.len(), weight.1 + sensors.len());
+        }
+        let (old, more) = (&self.measures, layout.measures.len());
+        let (bytes, ends) =
+            (Vec::with_capacity(old.bytes.len() + 12 * more), Vec::with_capacity(old.ends.len() + more));
+        let (forms, measures) = (forms.into_iter().collect(), Packed { bytes, ends, cells: 0 });
+        (Body { digest: self.digest, born, weight, lists, forms, measures }, places)
+    }
+
+    pub fn identity(&self, [list, form]: Places) -> Identity {
+        let sensors = hash_of_list(&mut Vec::new(), list_at(&self.lists, list as usize));
+        Identity { form: self.forms[form as usize], sensors }
+    }
+
+    pub fn finish(mut self) -> Arc<Body> {
+        self.measures.bytes.shrink_to_fit();
+        self.measures.ends.shrink_to_fit();
+        self.forms.shrink_to_fit();
+        self.into()
+    }
+}
+
+impl Packed {
+    pub fn numbers(&self) -> std::ops::Range<MeasureNo> {
+        0..self.ends.len() as MeasureNo
+    }
+
+    #[inline]
+    pub fn get(&self, measure: MeasureNo) -> (Places, Feeds<'_>) {
+        let mut rest =
+            self.ends.get(measure as usize).map_or(&[][..], |&end| &self.bytes[self.start(measure)..end as usize]);
+        let places = [(); 2].map(|()| take_varint(&mut rest).unwrap_or(0));
+        (places, Feeds { rest, query: 0 })
+    }
+
+    #[inline]
+    fn start(&self, measure: MeasureNo) -> usize {
+        measure.checked_sub(1).map_or(0, |before| self.ends[before as usize] as usize)
+    }
+
+    pub fn push(&mut self, places: Places, cells: impl Iterator<Item = Cell>) {
+        places.into_iter().for_each(|place| self.push_varint(place));
+        let mut last = 0;
+        for Cell { query, group } in cells {
+            self.push_varint(query - std::mem::replace(&mut last, query));
+            self.push_varint(group);
+            self.cells += 1;
+        }
+        self.ends.push(self.bytes.len() as u32);
+    }
+
+    pub fn copy_from(&mut self, other: &Packed, measures: std::ops::Range<MeasureNo>) {
+        let (start, at) = (other.start(measures.start), self.bytes.len() as u32);
+        let bytes = &other.bytes[start..other.start(measures.end)];
+        self.cells += Feeds { rest: bytes, query: 0 }.count() - measures.len();
+        self.bytes.extend_from_slice(bytes);
+        let ends = &other.ends[measures.start as usize..measures.end as usize];
+        self.ends.extend(ends.iter().map(|end| end.wrapping_add(at.wrapping_sub(start as u32))));
+    }
+
+    fn push_varint(&mut self, mut number: u32) {
+        while number >= 0x80 {
+            self.bytes.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.bytes.push(number as u8);
+    }
+}
+
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
+    let mut number = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *bytes.split_off_first()?;
+        number |= u32::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            break;
+        }
+    }
+    Some(number)
 }
 
 fn list_at(lists: &[SensorNo], place: usize) -> &[SensorNo] {
@@ -94,16 +249,22 @@ fn list_at(lists: &[SensorNo], place: usize) -> &[SensorNo] {
 }
 
 /// Adds to `old` the lists that it lacks, and says where each measure's is.
-pub(crate) fn with_lists(old: &[SensorNo], measures: &[Measure]) -> (Vec<SensorNo>, Vec<u32>) {
-    let (mut lists, mut known, mut place) = (old.to_vec(), HashMap::default(), 0);
-    while place < old.len() && !measures.is_empty() {
-        known.insert(list_at(old, place), place as u32);
-        place += 1 + usize::from(old[place]);
+fn with_lists(old: &[SensorNo], measures: &[Measure], identities: &[Identity]) -> (Vec<SensorNo>, Vec<u32>) {
+    let (mut lists, mut known, mut place, mut buffer) = (old.to_vec(), HashMap::new(), 0, Vec::new());
+    let starts = foldhash::HashSet::from_iter(
+        measures.iter().filter(|_| !old.is_empty()).map(|it| (it.sensors.len(), it.sensors.first())),
+    );
+    while place < old.len() {
+        let list = list_at(old, place);
+        known.extend(
+            starts.contains(&(list.len(), list.first())).then(|| (hash_of_list(&mut buffer, list), place as u32)),
+        );
+        place += 1 + list.len();
     }
-    let places = measures.iter().map(|measure| {
-        *known.entry(&measure.sensors[..]).or_insert_with(|| {
+    let places = measures.iter().zip(identities).map(|(measure, identity)| {
+        *known.entry(identity.sensors).or_insert_with(|| {
             lists.push(measure.sensors.len() as SensorNo);
-            lists.extend(measure.sensors.iter());
+            lists.extend_from_slice(&measure.sensors);
             (lists.len() - measure.sensors.len() - 1) as u32
         })
     });

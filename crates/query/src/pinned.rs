@@ -44,6 +44,9 @@ impl Catalog {
     /// Call after a change of fleet, with the catalog as it was. A rule in force keeps its columns from being dropped.
     pub fn pin_ended_rules(&mut self, before: &Catalog) {
         let is_gone = |label| self.schema.name(label) != before.schema.name(label);
+        if self.schema == before.schema {
+            return;
+        }
         for rule in self.rules.by_id.values_mut() {
             // What it has yet to list is then not explained, which can only page too much.
             rule.unless.take_if(|unless| unless.labels().any(is_gone));

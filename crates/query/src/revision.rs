@@ -5,24 +5,28 @@
 //! that. They are, because a layout's order depends only on what is in it: measures go by their first feeds, and
 //! predicates by their first use.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
-use crate::digest::measure_term;
-use crate::outline::{Brief, predicate_bytes, with_lists};
+use crate::digest::{Identity, measure_term};
+use crate::outline::Body;
 use crate::{
-    Allowance, Catalog, Cell, Compiler, DepotId, Feed, Layout, Measure, MeasureNo, Outline, Predicate, PredicateNo,
-    QueryId,
+    Allowance, Catalog, Cell, Compiler, DepotId, Feed, Layout, Measure, MeasureNo, Outline, OutlineHead, Predicate,
+    PredicateNo, QueryId,
 };
 
-/// What a change of queries does to one layout, beside deleting some.
+/// What a change does to a layout whose sensors stay as they are, beside deleting some queries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    /// The new layout, but with no sensors or lineage, and only the new queries' measures and predicates. Its site has only
-    /// what has changed.
+    /// The new layout's versions and branches, with only the new queries' measures and predicates.
     added: Layout,
+    /// It also has the rest, but for the sensors, their lineage, and what has not changed in its site.
+    has_head: bool,
+    /// Its site has the labels, since the columns have changed.
     has_labels: bool,
     /// For each measure that loses some of its feeds and keeps others, in order, the least allowance among those.
     tightest: Vec<Allowance>,
@@ -32,8 +36,8 @@ pub struct Amendment {
 pub struct Revised {
     pub outline: Outline,
     pub amendment: Amendment,
-    /// The old numbers of its first measures. The rest are new.
-    pub kept: Vec<MeasureNo>,
+    /// The old numbers of its first measures. The rest are new. `None` if all keep theirs.
+    pub kept: Option<Vec<MeasureNo>>,
 }
 
 /// Revises the outlines of depots whose sensors are the same in two catalogs.
@@ -52,99 +56,110 @@ impl<'a> Reviser<'a> {
 
     /// `None` if nothing changes.
     pub fn revise(&mut self, depot: DepotId, old: &Outline) -> Option<Revised> {
-        let mut added = self.added.layout(depot);
-        let stays = |cell: &&Cell| !self.deleted.contains(&cell.query);
-        let newest = old.cells.iter().filter(stays).map(|cell| cell.query).max();
-        added.version = newest.map_or(0, |query| self.after.queries[&query].born).max(added.version);
-        let (head_digest, loses_any) = (added.head_digest(), !old.cells.iter().all(|cell| stays(&cell)));
-        if added.measures.is_empty() && !loses_any && head_digest == old.head_digest {
+        let (before, after) = (self.before, self.after);
+        let has_head = before.schema != after.schema
+            || !after.depots[depot as usize].is_shared_with(&before.depots[depot as usize])
+            || !after.rules.is_shared_with(&before.rules)
+            || after.mappings != before.mappings;
+        let mut added = if has_head { self.added.layout(depot) } else { self.added.measures(depot) };
+        let head = if has_head { OutlineHead::of(&added) } else { old.head };
+        let loses_any = !self.deleted.is_empty() && old.cells().any(|cell| self.deleted.contains(&cell.query));
+        if added.measures.is_empty() && !loses_any && (head, added.fleet) == (old.head, old.fleet) {
             return None;
         }
 
-        let (mut kept, mut tightest): (Vec<MeasureNo>, _) = (old.measures().collect(), Vec::new());
+        let (mut body, mut kept, mut tightest) = (old.body.clone(), None, Vec::new());
         if loses_any {
-            kept.retain(|&no| {
-                let (cells, left) = (old.feeds(no), old.feeds(no).iter().filter(stays).count());
-                if (1..cells.len()).contains(&left) {
-                    tightest.extend(least_allowance(self.after, cells.iter().filter(stays)));
-                }
-                left > 0
-            });
-            kept.sort_by_key(|&no| old.feeds(no).iter().find(stays));
+            body = self.without_deleted(&body, kept.insert(Vec::new()), &mut tightest);
         }
-
-        // The terms of the measures that change are taken out of the digest, and put in again as they come to be.
-        let changing = old.measures().filter(|&no| loses_any && !old.feeds(no).iter().all(|cell| stays(&cell)));
-        let gone = changing.map(|no| term(self.before, old.measures[no as usize].identity, old.feeds(no)));
-        let mut digest = gone.fold(old.measures_digest, u64::wrapping_sub);
-
-        let (identities, (lists, places)) = (added.identities(), with_lists(&old.lists, &added.measures));
-        let mut unmatched: HashMap<u64, &Measure> = identities.iter().copied().zip(&added.measures).collect();
-        let mut measures = Vec::with_capacity(kept.len() + added.measures.len());
-        let mut cells =
-            Vec::with_capacity(old.cells.len() + added.measures.iter().map(|it| it.feeds.len()).sum::<usize>());
-        for &no in &kept {
-            let (brief, start, was) = (old.measures[no as usize], cells.len(), old.feeds(no));
-            cells.extend(was.iter().filter(stays));
-            let (has_lost, twin) = (cells.len() - start < was.len(), unmatched.remove(&brief.identity));
-            cells.extend(twin.iter().flat_map(|twin| &twin.feeds).map(|feed| feed.cell));
-            if twin.is_some() && !has_lost {
-                digest = digest.wrapping_sub(term(self.before, brief.identity, was));
-            }
-            if twin.is_some() || has_lost {
-                digest = digest.wrapping_add(term(self.after, brief.identity, &cells[start..]));
-            }
-            measures.push(Brief { end: cells.len() as u32, ..brief });
+        if !added.measures.is_empty() {
+            body = self.with_measures(&body, &added);
         }
-        for ((measure, identity), list) in added.measures.iter().zip(identities).zip(places) {
-            if unmatched.contains_key(&identity) {
-                cells.extend(measure.feeds.iter().map(|feed| feed.cell));
-                digest = digest.wrapping_add(measure_term(identity, measure.tightest, measure.feeds.iter().copied()));
-                measures.push(Brief { identity, list, end: cells.len() as u32 });
-            }
-        }
-
-        let (of_added, of_monitors) = predicate_bytes(&added);
-        let predicate_bytes = (old.predicate_bytes.0 + of_added, of_monitors);
-        let outline = Outline {
-            version: added.version,
-            predicate_bytes,
-            head_digest,
-            measures_digest: digest,
-            measures,
-            cells,
-            lists,
-        };
+        added.version = head.version.max(body.born);
         (added.sensors, added.lineage) = Default::default();
-        let has_labels = added.site.leave_out_known(self.before, self.after);
-        Some(Revised { outline, amendment: Amendment { added, has_labels, tightest }, kept })
+        let has_labels = added.site.leave_out_known(before, after);
+        let outline = Outline { version: added.version, fleet: added.fleet, head, body };
+        Some(Revised { outline, amendment: Amendment { added, has_head, has_labels, tightest }, kept })
+    }
+
+    fn without_deleted(&self, old: &Body, kept: &mut Vec<MeasureNo>, tightest: &mut Vec<Allowance>) -> Arc<Body> {
+        let staying = |no| old.measures.get(no).1.filter(|cell| !self.deleted.contains(&cell.query));
+        let (mut body, mut order) = (old.with_room_for(&Layout::default(), &[]).0, Vec::new());
+        for no in old.measures.numbers() {
+            let (places, cells) = old.measures.get(no);
+            // The term of a measure that changes is taken out of the digest, and put in again as it comes to be.
+            if cells.clone().any(|cell| self.deleted.contains(&cell.query)) {
+                let identity = old.identity(places);
+                body.digest = body.digest.wrapping_sub(term(self.before, identity, cells));
+                body.digest = body.digest.wrapping_add(term(self.after, identity, staying(no)));
+                tightest.extend(least_allowance(self.after, staying(no)));
+            }
+            order.extend(staying(no).next().map(|first| (first, no)));
+        }
+        order.sort();
+        kept.extend(order.into_iter().map(|(_, no)| no));
+        let mut newest = None;
+        for &no in kept.iter() {
+            body.measures
+                .push(old.measures.get(no).0, staying(no).inspect(|cell| newest = newest.max(Some(cell.query))));
+        }
+        body.born = newest.map_or(0, |query| self.after.queries[&query].born);
+        body.finish()
+    }
+
+    fn with_measures(&self, old: &Body, added: &Layout) -> Arc<Body> {
+        let identities = added.identities();
+        let (mut body, places) = old.with_room_for(added, &identities);
+        let mut unmatched = HashMap::from_iter(places.iter().zip(added.measures.iter().zip(identities)));
+        let mut copied = 0;
+        for no in old.measures.numbers() {
+            let (places, cells) = old.measures.get(no);
+            let Some((twin, identity)) = unmatched.remove(&places) else { continue };
+            let both = cells.clone().chain(twin.feeds.iter().map(|feed| feed.cell));
+            body.digest = body.digest.wrapping_sub(term(self.after, identity, cells));
+            body.digest = body.digest.wrapping_add(term(self.after, identity, both.clone()));
+            body.measures.copy_from(&old.measures, std::mem::replace(&mut copied, no + 1)..no);
+            body.measures.push(places, both);
+        }
+        body.measures.copy_from(&old.measures, copied..old.measures.numbers().end);
+        for (&places, (measure, identity)) in places.iter().filter_map(|places| unmatched.remove_entry(places)) {
+            body.digest =
+                body.digest.wrapping_add(measure_term(identity, measure.tightest, measure.feeds.iter().copied()));
+            body.measures.push(places, measure.feeds.iter().map(|feed| feed.cell));
+        }
+        body.finish()
     }
 }
 
-fn least_allowance<'a>(catalog: &Catalog, cells: impl Iterator<Item = &'a Cell>) -> Option<Allowance> {
+fn least_allowance(catalog: &Catalog, cells: impl Iterator<Item = Cell>) -> Option<Allowance> {
     cells.map(|cell| catalog.queries[&cell.query].allowance).min()
 }
 
-/// What a measure that feeds these cells adds to its layout's digest.
-fn term(catalog: &Catalog, identity: u64, cells: &[Cell]) -> u64 {
-    let feeds = cells.iter().map(|&cell| Feed { cell, born: catalog.queries[&cell.query].born });
-    measure_term(identity, least_allowance(catalog, cells.iter()).unwrap_or(0), feeds)
+/// What a measure that feeds these cells adds to its layout's digest. Without any, there is no such measure.
+fn term(catalog: &Catalog, identity: Identity, cells: impl Iterator<Item = Cell> + Clone) -> u64 {
+    let feeds = cells.clone().map(|cell| Feed { cell, born: catalog.queries[&cell.query].born });
+    least_allowance(catalog, cells).map_or(0, |tightest| measure_term(identity, tightest, feeds))
 }
 
 impl Layout {
     /// This layout without the `deleted` queries, and with an amendment. `None` if that is malformed. Only the digest can
     /// show whether it was meant for this layout.
     pub fn amended(&self, deleted: &[QueryId], amendment: Amendment) -> Option<Layout> {
-        let Amendment { mut added, has_labels, tightest } = amendment;
-        added.sensors.clone_from(&self.sensors);
-        added.lineage.clone_from(&self.lineage);
-        added.site.fill_in_from(&self.site, &added.monitors, has_labels);
+        let Amendment { mut added, has_head, has_labels, tightest } = amendment;
+        let mut old = self.clone();
+        let mut measures = std::mem::take(&mut old.measures);
+        if has_head {
+            (added.sensors, added.lineage) = (old.sensors, old.lineage);
+            added.site.fill_in_from(&old.site, &added.monitors, has_labels);
+        } else {
+            let Layout { version, fleet, branches, measures, predicates, .. } = added;
+            added = Layout { version, fleet, branches, measures, predicates, ..old };
+        }
         if !added.is_sound() || !self.is_sound() {
             return None;
         }
         let (mut later, mut tightest) = (std::mem::take(&mut added.measures), tightest.into_iter());
-        let mut measures = Vec::with_capacity(self.measures.len() + later.len());
-        measures.extend_from_slice(&self.measures);
+        measures.reserve_exact(later.len());
         measures.retain_mut(|measure| {
             let feeds = measure.feeds.len();
             measure.feeds.retain(|feed| !deleted.contains(&feed.cell.query));

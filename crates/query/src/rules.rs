@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::classes::Classes;
 use crate::condition::{Condition, Label};
 use crate::pinned::Pinned;
 use crate::query::{Flaw, duration};
@@ -306,7 +307,7 @@ impl Catalog {
 
     /// The rules as they apply to one depot, in order of id.
     pub fn monitors(&self, depot: DepotId) -> Vec<Monitor> {
-        MonitorCompiler::new(self).monitors(depot)
+        MonitorCompiler::new(self).monitors(depot, &Classes::of(&self.depots[depot as usize]))
     }
 
     /// Whether a rule could find an excursion at a depot.
@@ -353,13 +354,22 @@ impl<'a> MonitorCompiler<'a> {
         MonitorCompiler { catalog, rules: rules.collect() }
     }
 
-    pub fn monitors(&mut self, id: DepotId) -> Vec<Monitor> {
+    pub fn monitors(&mut self, id: DepotId, classes: &Classes) -> Vec<Monitor> {
         let (depot, mut monitors) = (&self.catalog.depots[id as usize], Vec::<Monitor>::new());
         let relabels = Relabels::of(&depot.sensors);
         for &mut (rule, whole, ref mut residues) in self.rules.iter_mut().filter(|it| it.1.is_for(id)) {
             let (first, terms, pinned) = (monitors.len(), whole.terms_at(id), whole.pinned.as_deref());
-            let by_labels = pinned.is_none().then(|| residues.at(depot)).into_iter().flatten();
-            for (sensor, predicate) in by_labels.chain(pinned.into_iter().flat_map(|pinned| pinned.at(id))) {
+            let by_class = (pinned.is_none() && !residues.labels.contains(&Label::Sensor)).then_some(classes);
+            // Each is of a sensor, or else of a class.
+            let predicates = match (pinned, by_class) {
+                (Some(pinned), _) => Vec::from_iter(pinned.at(id)),
+                (_, Some(classes)) => residues.among(depot, classes.firsts.iter().copied()).collect(),
+                _ => residues.at(depot).collect(),
+            };
+            let owners = predicates.iter().map(|it| it.0);
+            for sensor in by_class.map_or_else(|| owners.clone().collect(), |classes| classes.sensors(owners.clone())) {
+                let owner = by_class.map_or(sensor, |classes| classes.of_sensor[usize::from(sensor)]);
+                let predicate = &predicates[predicates.partition_point(|it| it.0 < owner)].1;
                 let numbers = self.catalog.run_numbers(whole, (id, &relabels), &sensor);
                 let (last, stay) = (numbers[numbers.len() - 1], relabels.stay(&sensor));
                 let entry = &depot.sensors[usize::from(last)];
@@ -369,7 +379,7 @@ impl<'a> MonitorCompiler<'a> {
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
                 let before = stay.windows(2).find(|pair| pair[1] == sensor).map(|pair| pair[0]);
                 match monitors[first..].iter_mut().find(|it| {
-                    (&it.predicate, it.is_periodic, it.uploads_every) == (&predicate, is_periodic, uploads_every)
+                    (&it.predicate, it.is_periodic, it.uploads_every) == (predicate, is_periodic, uploads_every)
                         && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == numbers.contains(&no))
                 }) {
                     Some(monitor) => monitor.sensors.push(sensor),
@@ -378,7 +388,7 @@ impl<'a> MonitorCompiler<'a> {
                         monitors.push(Monitor {
                             rule,
                             terms,
-                            predicate,
+                            predicate: predicate.clone(),
                             is_periodic,
                             uploads_every,
                             sensors,
@@ -411,8 +421,17 @@ impl<'a> Residues<'a> {
 
     /// Each of a depot's sensors that could satisfy the condition.
     pub fn at(&mut self, depot: &'a DepotEntry) -> impl Iterator<Item = (SensorNo, Predicate)> {
+        self.among(depot, 0..depot.sensors.len() as SensorNo)
+    }
+
+    /// The same among some of them, each by its place there.
+    fn among(
+        &mut self,
+        depot: &'a DepotEntry,
+        sensors: impl Iterator<Item = SensorNo>,
+    ) -> impl Iterator<Item = (u16, Predicate)> {
         let Residues { catalog, condition, labels, by_texts, by_label_set } = self;
-        (0..depot.sensors.len()).filter_map(move |number| {
+        sensors.map(usize::from).enumerate().filter_map(move |(place, number)| {
             crate::effort::check();
             let text = |label| catalog.label(depot, number, label);
             let predicate = match by_label_set {
@@ -424,7 +443,7 @@ impl<'a> Residues<'a> {
                     .entry(labels.iter().copied().map(text).collect())
                     .or_insert_with(|| condition.residue(&text)),
             };
-            predicate.can_hold().then(|| (number as SensorNo, predicate.clone()))
+            predicate.can_hold().then(|| (place as u16, predicate.clone()))
         })
     }
 }

@@ -10,6 +10,7 @@ use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::classes::Classes;
 use crate::{Catalog, DepotId, ExcursionRule, Monitor, RuleId, Sensor, SensorNo, Unless, Version};
 
 /// That of a rule which states none.
@@ -89,18 +90,21 @@ pub struct SiteLabels {
     /// In bytes, of each text in turn.
     lengths: Vec<u32>,
     columns: u32,
-    /// A table of texts' numbers. Its first row has the columns' names, and each sensor has a row after that.
+    /// A table of texts' numbers. Its first row has the columns' names, and each class of sensors has a row after that.
     cells: Vec<u32>,
+    /// By sensor.
+    classes: Vec<u16>,
 }
 
 impl SiteLabels {
-    fn of(catalog: &Catalog, depot: DepotId) -> SiteLabels {
-        let sensors = (0..=SensorNo::MAX).take(catalog.depots[depot as usize].sensors.len());
+    fn of(catalog: &Catalog, depot: DepotId, classes: &Classes) -> SiteLabels {
+        let sensors = classes.firsts.iter().copied();
         let names = Vec::from_iter(sensors.clone().take(1).flat_map(|no| catalog.labels(depot, no)).map(|it| it.0));
         let values = sensors.flat_map(|no| catalog.labels(depot, no)).map(|it| it.1);
         let mut texts = IndexSet::<&str, RandomState>::default();
         SiteLabels {
             columns: names.len() as u32,
+            classes: classes.of_sensor.clone(),
             cells: names.into_iter().chain(values).map(|text| texts.insert_full(text).0 as u32).collect(),
             lengths: texts.iter().map(|text| text.len() as u32).collect(),
             texts: texts.into_iter().collect(),
@@ -118,6 +122,8 @@ impl SiteLabels {
         let text = |&cell: &u32| texts.get(cell as usize).copied().unwrap_or_default();
         let mut rows = self.cells.chunks(self.columns.max(1) as usize);
         let names = rows.next().unwrap_or_default();
+        let rows = Vec::from_iter(rows);
+        let rows = self.classes.iter().map_while(|&class| rows.get(usize::from(class)));
         rows.map(|row| names.iter().map(text).zip(row.iter().map(text)).collect()).collect()
     }
 }
@@ -186,14 +192,14 @@ impl<'a> SiteCompiler<'a> {
         SiteCompiler { catalog, captions: captions.collect() }
     }
 
-    pub fn site(&self, depot: DepotId, monitors: &[Monitor]) -> Site {
+    pub fn site(&self, depot: DepotId, classes: &Classes, monitors: &[Monitor]) -> Site {
         let by_rule = || monitors.chunk_by(|a, b| a.rule == b.rule);
         Site {
             depot,
             numbered_to: self.catalog.rules.ids.numbered_to,
             rules: by_rule().map(|own| (own[0].rule, self.captions[&own[0].rule].clone())).collect(),
             unless: by_rule().flat_map(|own| self.catalog.unless_at(depot, own)).collect(),
-            labels: SiteLabels::of(self.catalog, depot).into(),
+            labels: SiteLabels::of(self.catalog, depot, classes).into(),
         }
     }
 }

@@ -29,6 +29,7 @@ pub use self::excursions::{
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 pub use self::lookout::Lookout;
+pub use self::plan::MOST_MEMBERS;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
 pub use self::series::Numbered;

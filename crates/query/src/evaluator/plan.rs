@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// A plan has a list for each rhythm and sensor. This is 256 rhythms over as many sensors as a depot can have.
-const MOST_TAP_LISTS: usize = 1 << 24;
+const MOST_TAP_LISTS: usize = MOST_MEMBERS;
 /// Sensors times the rules that apply to them. Each takes about 100 bytes.
 const MOST_TRACKS: usize = 1 << 22;
 /// The sensors of all measures together. The finest percentile has 500 measures, and this allows it over 30,000 sensors.

@@ -53,10 +53,12 @@ impl Catalog {
         }
         let mut found = Vec::new();
         for (label, alike) in wanted {
-            for usage in self.usages(label, |text| alike.contains_key(&*likeness(text))) {
-                let by_reader = alike[&*likeness(usage.text)].chunk_by(|a, b| a.0 == b.0);
-                let missed = by_reader.filter(|constants| constants.iter().all(|it| it.1 != usage.text));
-                found.extend(missed.map(|constants| (constants[0].0, usage, constants[0].1)));
+            let missed = |text: &str| {
+                let by_reader = alike.get(&*likeness(text)).into_iter().flat_map(|it| it.chunk_by(|a, b| a.0 == b.0));
+                Vec::from_iter(by_reader.filter(|constants| constants.iter().all(|it| it.1 != text)).map(|it| it[0]))
+            };
+            for usage in self.usages(label, |text| !missed(text).is_empty()) {
+                found.extend(missed(usage.text).into_iter().map(|(reader, meant)| (reader, usage, meant)));
             }
         }
         found
@@ -80,6 +82,9 @@ impl Catalog {
 
     /// The wanted texts that working sensors or depots have in a column, in order of first use.
     fn usages(&self, label: Label, is_wanted: impl Fn(&str) -> bool) -> Vec<Usage<'_>> {
+        if matches!(label, Label::OfSensor(column) if !self.label_sets.iter().any(|set| is_wanted(&set[column]))) {
+            return Vec::new();
+        }
         let (mut usages, mut by_set) = (Vec::<Usage>::new(), vec![None; self.label_sets.len()]);
         let mut places = HashMap::default();
         // A text is looked up once for each different row of labels, of which there are far fewer than sensors.

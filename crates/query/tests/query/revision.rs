@@ -11,8 +11,10 @@ use crate::random;
 fn assert_outlines(outline: &Outline, layout: &Layout) {
     assert_eq!((outline.digest(), outline.version), (layout.digest(), layout.version));
     assert_eq!(outline.measures().len(), layout.measures.len());
+    assert_eq!(outline.cell_count(), outline.cells().count());
+    assert!(outline.most_bytes() >= postcard::to_stdvec(layout).unwrap().len());
     for (no, measure) in outline.measures().zip(&layout.measures) {
-        assert!(outline.feeds(no).iter().eq(measure.feeds.iter().map(|feed| &feed.cell)));
+        assert!(outline.feeds(no).eq(measure.feeds.iter().map(|feed| feed.cell)));
         assert_eq!(outline.sensors(no), &measure.sensors[..]);
     }
 }
@@ -44,7 +46,7 @@ proptest! {
                 prop_assert_eq!(revised.is_none(), *layout == compiled);
                 if let Some(revised) = revised {
                     let ancestors: Vec<_> = revised.outline.ancestors(outline).map_while(|it| it).collect();
-                    prop_assert_eq!(ancestors, revised.kept);
+                    prop_assert_eq!(ancestors, revised.kept.unwrap_or_else(|| outline.measures().collect()));
                     *layout = Arc::new(layout.amended(&deleted, revised.amendment).unwrap());
                     *outline = revised.outline;
                 }

@@ -236,7 +236,7 @@ impl<'a> View<'a> {
             if !quiet.is_empty() {
                 let outline = snapshot.index.outline(id);
                 for no in outline.measures().filter(|&no| outline.sensors(no).iter().any(|it| quiet.contains_key(it))) {
-                    for &Cell { query, group } in outline.feeds(no).iter().filter(|cell| shown.contains(&cell.query)) {
+                    for Cell { query, group } in outline.feeds(no).filter(|cell| shown.contains(&cell.query)) {
                         let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { group };
                         let depots = silent.entry(Cell { query, group }).or_default();
                         depots.extend((depots.last() != Some(&id)).then_some(id));

@@ -140,7 +140,9 @@ impl State {
             fleet: cursor.fleet,
             newest: cursor.newest.max(cursor.time),
         });
-        all.filter(|&coverage| self.catalog.is_news(coverage)).collect()
+        let has_retired =
+            |id| self.index.outline(id).head.working_sensors < self.catalog.depots[id as usize].sensors.len();
+        all.filter(|&coverage| has_retired(coverage.depot) && self.catalog.is_news(coverage)).collect()
     }
 
     /// Makes the part of a change that is not in the catalog, and says what the whole was.

@@ -138,7 +138,7 @@ impl State {
 
     /// A parked depot takes with it the allowance that its intervals use.
     pub(super) fn split_allowance(&mut self, from: CohortId, to: CohortId, depot: DepotId) {
-        for &cell in self.index.outline(depot).clone().cells() {
+        for cell in self.index.outline(depot).clone().cells() {
             let (used, is_shared) =
                 (widest(&self.cohorts[&to].intervals, cell), self.rule(cell).is_some_and(Rule::is_shared));
             let Some(account) = self.cohort(from).grants.accounts.get_mut(&cell) else { continue };

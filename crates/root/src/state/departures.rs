@@ -240,7 +240,7 @@ impl State {
     pub(super) fn hold_forgotten_windows(&mut self, depot: DepotId, born_from: Version) {
         for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
             let mut had_sensors = None;
-            for cell in self.index.outline(depot).cells().to_vec() {
+            for cell in Vec::from_iter(self.index.outline(depot).cells()) {
                 let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
                 if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
                     let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));

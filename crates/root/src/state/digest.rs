@@ -22,8 +22,9 @@ impl State {
             let digests = Vec::from_iter((0..index.outlines.len() as DepotId).map(|depot| index.digest(depot)));
             let first = xxh3_64(&saved.version.to_le_bytes()) as usize % OUTLINE_STRIDE;
             let sample = index.outlines.iter().skip(first).step_by(OUTLINE_STRIDE);
-            let read =
-                sample.map(|it| (it.version, Vec::from_iter(it.measures().map(|no| (it.feeds(no), it.sensors(no))))));
+            let read = sample.map(|it| {
+                (it.version, Vec::from_iter(it.measures().map(|no| (Vec::from_iter(it.feeds(no)), it.sensors(no)))))
+            });
             let sample = Vec::from_iter(read);
             // The state may be gigabytes, so it is hashed as it is encoded.
             let mut hasher = Xxh3Default::new();

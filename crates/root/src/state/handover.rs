@@ -195,8 +195,7 @@ impl State {
             !members.iter().any(|it| has_it(it, self.cursor(*it)))
         };
         let residue: Spans<Cell> = intervals.iter().filter(is_residue).collect();
-        let cells: foldhash::HashSet<Cell> =
-            members.iter().flat_map(|&it| self.index.outline(it).cells()).copied().collect();
+        let cells: foldhash::HashSet<Cell> = members.iter().flat_map(|&it| self.index.outline(it).cells()).collect();
         self.cohort(id).intervals.retain(|key| !residue.contains_key(&key));
         residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
         cells.into_iter().collect()

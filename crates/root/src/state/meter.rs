@@ -69,7 +69,7 @@ impl State {
         for member in &report.members {
             for (key, _) in &member.per_depot {
                 let feeds = self.index.outline(member.depot).feeds(key.id);
-                values.extend(feeds.iter().map(|cell| (cell.query, feeds.len() as u64)));
+                values.extend(feeds.clone().map(|cell| cell.query).zip(std::iter::repeat(feeds.count() as u64)));
                 count += 1;
             }
         }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, FleetDiff, HubId, Time, Version};
+use tiertrack_query::{DepotId, FleetDiff, HubId, SensorNo, Time, Version};
 
 use super::State;
 use tiertrack_protocol::message::{self, Arrival, MemberReport, RootToHub};
@@ -101,11 +101,14 @@ impl State {
     fn unstored_moves(&self) -> message::Moves {
         let (Moves { stored, restored_at, start, .. }, depots) = (self.registry.moves.clone(), &self.catalog.depots);
         let start = start.filter(|it| it.needs_homes).and_then(|it| it.time.zip(it.fleet));
-        let sensors = depots.iter().flat_map(|depot| &depot.sensors);
+        let changed = depots.iter().zip(&self.index.outlines).filter(|(_, it)| it.head.sensors_version > stored);
+        let sensors = changed.flat_map(|(depot, _)| &depot.sensors);
         let added = BTreeSet::from_iter(sensors.filter(|it| it.added > stored).map(|it| it.name.as_str()));
         let name = |depot: DepotId| depots[depot as usize].name.clone();
         let (mut arrivals, mut homes) = (Vec::new(), BTreeMap::<(Time, DepotId), Vec<String>>::new());
-        for (sensor, stays) in self.stays(|name| start.is_some() || added.contains(name)) {
+        let all =
+            (0..).zip(depots).flat_map(|(id, depot)| (0..depot.sensors.len() as SensorNo).map(move |no| (id, no)));
+        for (sensor, stays) in self.stays(if start.is_some() { all.collect() } else { self.catalog.places_of(added) }) {
             let news = stays[1..].iter().filter(|stay| stay.0 > stored);
             // Its first depot is news only once it has had another.
             let first = stays.first().filter(|_| stays.get(1).is_some_and(|second| second.0 > stored));
@@ -149,7 +152,7 @@ impl State {
 
     /// Whether the sensor was at another depot than its `present` one in this period, and that has not archived its part.
     pub(crate) fn has_unarchived_stay(&self, sensor: &str, present: DepotId, from: Time, to: Time) -> bool {
-        let (stays, moves) = (self.stays(|name| name == sensor), &self.registry.moves);
+        let (stays, moves) = (self.stays(self.catalog.places_of([sensor])), &self.registry.moves);
         // Restored roots have forgotten moves, and how far depots were archived. The archive knows both, and is asked.
         let is_stored = moves.start.is_none() && moves.stored >= self.catalog.fleet_version;
         let since = moves.restored_at.filter(|_| is_stored).unwrap_or(Time::MIN);
@@ -182,14 +185,13 @@ impl State {
         })
     }
 
-    /// Each one's stays, in order. A relabel does not begin another.
-    fn stays(&self, is_wanted: impl Fn(&str) -> bool) -> BTreeMap<&str, Vec<Stay>> {
+    /// The stays of the sensors that have had these numbers, in order. A relabel does not begin another.
+    fn stays(&self, places: Vec<(DepotId, SensorNo)>) -> BTreeMap<&str, Vec<Stay>> {
         let mut stays: BTreeMap<&str, Vec<Stay>> = BTreeMap::new();
-        for (id, depot) in (0..).zip(self.catalog.depots.iter()) {
-            for sensor in depot.sensors.iter().filter(|sensor| is_wanted(&sensor.name)) {
-                if let Some(time) = self.timeline.applied_at(sensor.added) {
-                    stays.entry(&sensor.name).or_default().push((sensor.added, time, id));
-                }
+        for (id, no) in places {
+            let sensor = &self.catalog.depots[id as usize].sensors[usize::from(no)];
+            if let Some(time) = self.timeline.applied_at(sensor.added) {
+                stays.entry(&sensor.name).or_default().push((sensor.added, time, id));
             }
         }
         for stays in stays.values_mut() {

@@ -118,14 +118,13 @@ impl State {
         let mut joining = Vec::new();
         if cursor.version > was.version || cursor.looking_back != was.looking_back {
             for (key, span) in reported.per_depot.iter() {
-                let is_new =
-                    |cell: &&Cell| self.index.is_in(**cell, cursor.covered()) && !self.index.is_in(**cell, was);
-                joining.extend(outline.feeds(key.id).iter().filter(is_new).map(|&id| (Key { id, window: None }, span)));
+                let is_new = |cell: &Cell| self.index.is_in(*cell, cursor.covered()) && !self.index.is_in(*cell, was);
+                joining.extend(outline.feeds(key.id).filter(is_new).map(|id| (Key { id, window: None }, span)));
             }
         }
         let had_all = old.looked_back() >= outline.version;
         for (key, old, new) in moves {
-            for &id in outline.feeds(key.id) {
+            for id in outline.feeds(key.id) {
                 if had_all || self.index.is_in(id, was) {
                     self.part_moved(Key { id, window: None }, old, new);
                 }
@@ -144,7 +143,7 @@ impl State {
         let passed = self.cursor(member.depot).time + 1..=new.time;
         let is_outrun = |(&id, query): (&QueryId, &Query)| {
             query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&every.end_of(since)))
-                && outline.cells().iter().any(|cell| cell.query == id)
+                && outline.cells().any(|cell| cell.query == id)
         };
         let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);
         new.version < outline.version && unheard.any(is_outrun)
@@ -234,7 +233,7 @@ impl State {
         // The first depot is nearly always enough.
         needed <= MOST_OPEN_WINDOWS
             || depots.into_iter().any(|depot| {
-                room += 3 * MOST_OPEN_WINDOWS * self.index.outline(depot).cells().len();
+                room += 3 * MOST_OPEN_WINDOWS * self.index.outline(depot).cell_count();
                 needed <= room
             })
     }

@@ -11,15 +11,18 @@
 //! A sync names every member's present config, and a hub reports nothing until it has them. So a new generation starts with no
 //! revision outstanding, and a hub that has missed some fetches whole configs.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Compiler, DepotId, Outline, QueryId, Reviser, Shared};
+use tiertrack_query::effort::in_shares;
+use tiertrack_query::{Catalog, DepotId, Outline, QueryId, Revised, Reviser, Shared};
 
 use super::cohort::Depot;
-use super::derived::index::DEPOTS_AT_ONCE;
 use super::hubs::HubRecord;
 use crate::State;
 use tiertrack_protocol::Renumbering;
@@ -63,7 +66,13 @@ impl State {
             } else if !deleted.is_empty() {
                 self.index.renumber(|depot| news[depot as usize].as_ref().and_then(|news: &News| news.1.as_ref()));
             }
-            self.index.follow_queries(&self.catalog, first);
+            let mut touched = self.catalog.depot_ids();
+            touched.retain(|&depot| {
+                !is_new_fleet
+                    || !self.catalog.has_same_sensors(before, depot)
+                    || self.index.outline(depot).head.sensors_version > before.fleet_version
+            });
+            self.index.follow_queries(&self.catalog, first, &touched);
             let cells = self.index.cells_from(first);
             self.unsettled.extend(cells.filter(|cell| counts.get(&cell.query).is_none_or(|&old| cell.group >= old)));
         }
@@ -97,25 +106,35 @@ impl State {
         self.depots.resize_with(catalog.depots.len(), Depot::default);
         self.hubs.resize(catalog.hubs.len(), HubRecord::new(self.now));
 
-        let depots = self.depots.par_iter_mut().zip(outlines).zip(news).enumerate().with_min_len(DEPOTS_AT_ONCE);
-        let tools = || (Reviser::new(before, catalog), None::<Compiler>);
-        depots.for_each_init(tools, |(reviser, compiler), (id, ((depot, old), news))| {
-            let (id, old_count) = (id as DepotId, old.measures().len());
-            let (new, change, renumbering) = if catalog.has_same_sensors(before, id) {
-                let Some(revised) = reviser.revise(id, old) else { return };
-                let renumbering = Renumbering::of(revised.kept.into_iter().map(Some), old_count);
-                (revised.outline, LayoutChange::Amended(revised.amendment.into()), renumbering)
-            } else {
-                let new = Outline::of(&compiler.get_or_insert_with(|| catalog.compiler()).layout(id));
-                let renumbering = Renumbering::of(new.ancestors(old), old_count);
-                (new, LayoutChange::Replaced(None), renumbering)
-            };
+        let (same, others): (Vec<_>, Vec<_>) =
+            catalog.depot_ids().into_iter().partition(|&depot| catalog.has_same_sensors(before, depot));
+        let amended = in_shares(&same, |share| {
+            let mut reviser = Reviser::new(before, catalog);
+            Vec::from_iter(share.iter().filter_map(|&id| {
+                let old = &outlines[id as usize];
+                let Revised { outline, amendment, kept } = reviser.revise(id, old)?;
+                let renumbering =
+                    kept.and_then(|kept| Renumbering::of(kept.into_iter().map(Some), old.measures().len()));
+                Some((id as usize, Arc::new(outline), LayoutChange::Amended(amendment.into()), renumbering))
+            }))
+        });
+        let replaced = in_shares(&others, |share| {
+            let mut compiler = catalog.compiler();
+            Vec::from_iter(share.iter().map(|&id| {
+                let (old, new) = (&outlines[id as usize], Outline::of(&compiler.layout(id)));
+                let count = Some(old.measures().len()).filter(|&count| count > 0);
+                let renumbering = count.and_then(|count| Renumbering::of(new.ancestors(old), count));
+                (id as usize, Arc::new(new), LayoutChange::Replaced(None), renumbering)
+            }))
+        });
+        for (at, outline, change, renumbering) in amended.into_iter().chain(replaced).flatten() {
             if let Some(renumbering) = &renumbering {
+                let depot = &mut self.depots[at];
                 depot.reported.per_depot.renumber(renumbering);
                 depot.last_values.iter_mut().for_each(|values| values.per_depot.renumber(renumbering));
             }
-            (*old, *news) = (Arc::new(new), Some((change, renumbering)));
-        });
+            (outlines[at], news[at]) = (outline, Some((change, renumbering)));
+        }
     }
 
     /// No surviving row's interval changes.

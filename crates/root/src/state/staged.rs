@@ -47,7 +47,7 @@ impl State {
                 let events: usize = kept(id).iter().flat_map(|staged| &staged.events).map(|piece| piece.len()).sum();
                 cohort.members.contains(&id.depot)
                     && self.horizon.for_hubs().admits_log_time(id.through)
-                    && size + report.entries.len() <= most_staged(self.index.outline(id.depot).cells().len())
+                    && size + report.entries.len() <= most_staged(self.index.outline(id.depot).cell_count())
                     && events + report.excursions.len() <= MOST_STAGED
             }
             Staging::Publish(id) => {

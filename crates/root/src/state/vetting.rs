@@ -3,23 +3,19 @@
 //! What is committed is applied by every root, and again at every replay. So a root first tries a change on a copy of its state,
 //! where a panic or a long wait harms nobody. Refusals that are made here are never replayed, so a release may add to them.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use tiertrack_query::{Catalog, DepotId, Layout, Problems, Version};
+use tiertrack_query::effort::in_shares;
+use tiertrack_query::{Catalog, DepotId, Layout, MOST_MEMBERS, Outline, Problems, Version};
 
 use super::State;
-use super::derived::index::Index;
 use crate::{Change, Command, Outcome};
 use tiertrack_protocol::TokenHash;
 
 /// A depot saves its layout in a note of at most 6 MiB, with its tokens and its own numbering of its sensors.
 const MOST_LAYOUT_BYTES: usize = 4 << 20;
-/// Compiling every layout would take longer than most changes do. These many of the heaviest are compiled, as many of those
-/// that the change touches, and all that weigh over [`HEAVY`].
-const ALWAYS_COMPILED: usize = 16;
-/// A unit of weight takes about three bytes, so this is a tenth of what a depot can take. What is counted in bytes needs less
-/// of a margin, and has 20 to the unit.
-const HEAVY: usize = MOST_LAYOUT_BYTES / 30;
+/// Beside those whose outlines leave a doubt, so many of the heaviest layouts are compiled, in case that meets a bug.
+const ALWAYS_COMPILED: usize = 1;
 
 impl State {
     /// Why a [`Command::Vetted`] is not to be made after all. A token's role never changes, and was checked with its request.
@@ -57,28 +53,27 @@ impl State {
 
     /// Whether every depot could take its part of a catalog that a network is to be founded with.
     pub fn check_founding(catalog: &Catalog) -> Result<(), Problems> {
-        let index = Index::new(catalog, &Default::default(), &Default::default()).into();
-        State { catalog: catalog.clone().into(), index, ..State::default() }.check_layouts(&Catalog::default())
+        let windows = kinds_of_window(catalog);
+        let weights = in_shares(&catalog.depot_ids(), |share| {
+            let mut compiler = catalog.compiler();
+            Vec::from_iter(share.iter().map(|&id| weigh(catalog, id, &Outline::of(&compiler.layout(id)), windows)))
+        });
+        State { catalog: catalog.clone().into(), ..State::default() }
+            .check_heaviest(&Catalog::default(), weights.concat())
+    }
+
+    fn check_layouts(&self, before: &Catalog) -> Result<(), Problems> {
+        let windows = kinds_of_window(&self.catalog);
+        let weights = (0..).zip(&self.index.outlines).map(|(id, outline)| weigh(&self.catalog, id, outline, windows));
+        self.check_heaviest(before, weights.collect())
     }
 
     /// A layout that was too large already may stay so, since otherwise no change at all could be made.
-    fn check_layouts(&self, before: &Catalog) -> Result<(), Problems> {
-        let rules = self.catalog.rules.terms().count();
-        let weight = |depot: DepotId| {
-            let (outline, entry) = (self.index.outline(depot), &self.catalog.depots[depot as usize]);
-            let names: usize = entry.sensors.iter().map(|sensor| sensor.name.len()).sum();
-            let mappings: usize = self.catalog.mappings_of(entry).iter().map(|text| text.len()).sum();
-            let bytes = outline.predicate_bytes.0 + outline.predicate_bytes.1 + names + mappings;
-            let members: usize = outline.measures().map(|no| outline.sensors(no).len()).sum();
-            members + 5 * outline.cells().len() + entry.sensors.len() * (rules + 10) + bytes / 20
-        };
-        let working = (0..).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_none());
-        let mut depots = Vec::from_iter(working.map(|(depot, _)| (weight(depot), depot)));
-        depots.sort_by_key(|&(weight, _)| Reverse(weight));
-        let lighter = depots.partition_point(|&(weight, _)| weight > HEAVY).max(ALWAYS_COMPILED).min(depots.len());
-        let is_touched = |&(_, depot): &(usize, DepotId)| self.index.outline(depot).version > before.version;
-        let touched = depots.split_off(lighter).into_iter().filter(is_touched);
-        depots.extend(touched.take(ALWAYS_COMPILED.saturating_sub(depots.iter().filter(|it| is_touched(it)).count())));
+    fn check_heaviest(&self, before: &Catalog, weights: Vec<f64>) -> Result<(), Problems> {
+        let mut depots = Vec::from_iter(weights.into_iter().zip(0..=DepotId::MAX));
+        depots.retain(|&(_, depot)| self.catalog.depots[depot as usize].retired_at.is_none());
+        depots.sort_by(|a, b| b.0.total_cmp(&a.0));
+        depots.truncate(depots.partition_point(|&(weight, _)| weight > 1.0).max(ALWAYS_COMPILED));
 
         let (mut compiler, mut earlier) = (self.catalog.compiler(), before.compiler());
         for (_, depot) in depots {
@@ -103,6 +98,16 @@ impl State {
         }
         Ok(())
     }
+}
+
+/// It is over one if the depot may be unable to take its layout.
+fn weigh(catalog: &Catalog, depot: DepotId, outline: &Outline, kinds_of_window: usize) -> f64 {
+    let terms = outline.most_members().max(kinds_of_window * catalog.depots[depot as usize].sensors.len());
+    (terms as f64 / MOST_MEMBERS as f64).max(outline.most_bytes() as f64 / MOST_LAYOUT_BYTES as f64)
+}
+
+fn kinds_of_window(catalog: &Catalog) -> usize {
+    BTreeSet::from_iter(catalog.queries.values().map(|query| (query.rule.every, query.since))).len()
 }
 
 fn size(layout: &Layout) -> usize {

@@ -57,7 +57,7 @@ impl State {
 
     fn make_unknown(&mut self, remnant: &Remnant) {
         let Remnant { depot, cohort, cursor, .. } = *remnant;
-        for id in self.index.outline(depot).cells().to_vec() {
+        for id in Vec::from_iter(self.index.outline(depot).cells()) {
             let Some(rule) = self.rule(id) else { continue };
             match rule.every {
                 Some(every) if cohort.is_some() && self.index.is_in(id, cursor.covered()) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tiertrack_protocol::Covered;
+use tiertrack_query::effort::in_shares;
 use tiertrack_query::{
     Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Time, Version,
 };
@@ -18,8 +19,6 @@ pub(crate) const RAW_BYTES: u64 = 16;
 /// A small fleet is allowed what it would be with this many sensors a hub.
 const LEAST_SENSORS_A_HUB: u64 = 1500;
 
-/// Enough work to be worth another thread.
-pub(crate) const DEPOTS_AT_ONCE: usize = 200;
 /// A few regions. Up to this many, asking each depot costs less than keeping count. Most of a small fleet counts as many
 /// too, so that small networks and the simulation take both ways.
 const MANY_DEPOTS: usize = 200;
@@ -92,9 +91,9 @@ impl Default for SensorVersions {
 }
 
 impl SensorVersions {
-    const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1 };
+    pub(super) const ALWAYS: SensorVersions = SensorVersions { added: 0, retired: Version::MAX, ended: -1 };
 
-    fn and(self, other: SensorVersions) -> SensorVersions {
+    pub(super) fn and(self, other: SensorVersions) -> SensorVersions {
         let (added, retired) = (self.added.min(other.added), self.retired.max(other.retired));
         SensorVersions { added, retired, ended: self.ended.max(other.ended) }
     }
@@ -102,11 +101,14 @@ impl SensorVersions {
 
 impl Index {
     pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
-        let depots = (0..catalog.depots.len() as DepotId).into_par_iter().with_min_len(DEPOTS_AT_ONCE);
-        let outlines = depots.map_init(|| catalog.compiler(), |it, depot| Arc::new(Outline::of(&it.layout(depot))));
-        let mut index = Index { outlines: outlines.collect(), ..Index::default() };
+        let depots = catalog.depot_ids();
+        let outlines = in_shares(&depots, |share| {
+            let mut compiler = catalog.compiler();
+            Vec::from_iter(share.iter().map(|&depot| Arc::new(Outline::of(&compiler.layout(depot)))))
+        });
+        let mut index = Index { outlines: outlines.concat(), ..Index::default() };
         index.follow_fleet(catalog);
-        index.follow_queries(catalog, 0);
+        index.follow_queries(catalog, 0, &depots);
         index.follow_access(tokens, revoked);
         index
     }
@@ -117,8 +119,9 @@ impl Index {
             self.depots.extend(catalog.depots.iter().map(|depot| depot.name.clone()).zip(0..).skip(known));
         }
         self.hubs = catalog.hubs.iter().map(|hub| hub.name.clone()).zip(0..).collect();
-        let sensors = catalog.depots.iter().filter(|depot| depot.retired_at.is_none()).flat_map(|depot| &depot.sensors);
-        self.sensors = sensors.filter(|sensor| sensor.retired.is_none()).count() as u64;
+        let working = catalog.depots.iter().zip(&self.outlines).filter(|(depot, _)| depot.retired_at.is_none());
+        self.sensors = working.map(|(_, outline)| outline.head.working_sensors as u64).sum();
+        catalog.index_names();
         self.working_hubs = catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64;
     }
 
@@ -126,59 +129,15 @@ impl Index {
         self.access = DepotAccess::new(tokens, revoked, &self.depots).into();
     }
 
-    /// Forgets deleted queries, and works out the groups of `first` and later ones from the outlines.
-    pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId) {
+    /// Forgets deleted queries, and takes in what these depots' outlines now give to `first` and later ones.
+    pub fn follow_queries(&mut self, catalog: &Catalog, first: QueryId, depots: &[DepotId]) {
         self.compilers = Arc::new(Compilers::new(catalog));
-        self.groups.retain(|id, _| *id < first && catalog.queries.contains_key(id));
+        self.groups.retain(|id, _| catalog.queries.contains_key(id));
         self.rankings.retain(|id, _| self.groups.contains_key(id));
         self.terms.retain(|id, _| catalog.queries.contains_key(id));
-
-        let mut is_used = vec![false; self.sets.len()];
-        self.groups.values().flatten().chain(self.rankings.values()).for_each(|group| is_used[group.set] = true);
-        let (used, mut free): (Vec<_>, Vec<_>) = (0..self.sets.len()).partition(|&set| is_used[set]);
-        free.iter().for_each(|&set| self.sets[set] = Arc::default());
-        let mut numbers: foldhash::HashMap<_, _> = used.into_iter().map(|set| (self.sets[set].clone(), set)).collect();
-
-        let mut number = |sets: &mut Vec<Arc<[DepotId]>>, depots: Vec<DepotId>| {
-            *numbers.entry(depots.into()).or_insert_with_key(|depots| {
-                let set = free.pop().unwrap_or(sets.len());
-                sets.resize(sets.len().max(set + 1), Arc::default());
-                sets[set] = depots.clone();
-                set
-            })
-        };
-
-        let mut feeders = feeders(catalog, &self.outlines, first);
-        let (mut known_labels, no_labels) = (foldhash::HashMap::default(), Arc::default());
+        self.follow_groups(catalog, first, depots);
         for (&id, query) in catalog.queries.range(first..) {
-            let (mut all_depots, mut all_versions) =
-                (BTreeMap::<DepotId, SensorVersions>::new(), SensorVersions::default());
-            let of_query = (0..query.groups.len() * query.cells_per_group()).map(|cell| {
-                let group = cell / query.cells_per_group();
-                let (depots, mut measures, versions, changed) =
-                    feeders.remove(&Cell { query: id, group: cell as u32 }).unwrap_or_default();
-                let labels = if query.ranking.is_some() {
-                    for &depot in &depots {
-                        let at = changed.binary_search_by_key(&depot, |it| it.0);
-                        let all = all_depots.entry(depot).or_default();
-                        *all = all.and(at.map_or(SensorVersions::ALWAYS, |at| changed[at].1));
-                    }
-                    all_versions = all_versions.and(versions);
-                    &no_labels
-                } else {
-                    let known = known_labels.entry((&query.columns, &query.groups[group]));
-                    known.or_insert_with(|| labels(query, group))
-                };
-                measures.shrink_to_fit();
-                let set = number(&mut self.sets, depots);
-                Group { labels: Arc::clone(labels), set, measures, versions, changed: changed.into() }
-            });
-            let groups: Vec<Group> = of_query.collect();
-            if query.ranking.is_some() {
-                let (labels, set) = (no_labels.clone(), number(&mut self.sets, all_depots.keys().copied().collect()));
-                let changed = all_depots.into_iter().filter(|it| it.1 != SensorVersions::ALWAYS).collect();
-                self.rankings.insert(id, Group { labels, set, measures: Vec::new(), versions: all_versions, changed });
-            }
+            let groups = &self.groups[&id];
             let &Query { rule, allowance, born, .. } = query;
             let is_wide = groups.iter().any(|it| self.sets[it.set].len() > MANY_DEPOTS.min(self.outlines.len() / 2));
             // A query keeps its way of finding extremes, since changing it would mean counting all its parts again.
@@ -201,7 +160,6 @@ impl Index {
                     groups.len() as u32,
                 ),
             );
-            self.groups.insert(id, groups.into());
         }
     }
 
@@ -243,7 +201,7 @@ impl Index {
 
     /// `None` if the depot has no such measure.
     pub fn rule_of(&self, depot: DepotId, measure: MeasureNo) -> Option<Rule> {
-        Some(self.terms(*self.outline(depot).feeds(measure).first()?)?.rule)
+        Some(self.terms(self.outline(depot).feeds(measure).next()?)?.rule)
     }
 
     /// Turns a depot's values by measure into its parts of the cells that it is `covered` in.
@@ -254,8 +212,8 @@ impl Index {
         spans: impl IntoIterator<Item = (Key<MeasureNo>, Span)>,
     ) -> impl Iterator<Item = (Key<Cell>, Span)> {
         spans.into_iter().flat_map(move |(key, span)| {
-            let cells = self.outline(depot).feeds(key.id).iter().filter(move |&&cell| self.is_in(cell, covered));
-            cells.map(move |&id| (Key { id, window: key.window }, span))
+            let cells = self.outline(depot).feeds(key.id).filter(move |&cell| self.is_in(cell, covered));
+            cells.map(move |id| (Key { id, window: key.window }, span))
         })
     }
 
@@ -286,51 +244,4 @@ impl Index {
 
 pub(crate) fn labels(query: &Query, group: usize) -> Arc<BTreeMap<String, String>> {
     Arc::new(query.group(group).map(|(column, label)| (column.clone(), label.clone())).collect())
-}
-
-/// For each cell, the depots that feed it in order, and the rest of its [`Group`].
-type Feeders = foldhash::HashMap<Cell, (Vec<DepotId>, Vec<MeasureNo>, SensorVersions, Vec<(DepotId, SensorVersions)>)>;
-
-fn feeders(catalog: &Catalog, outlines: &[Arc<Outline>], first: QueryId) -> Feeders {
-    let is_per_depot = |query: &Query| query.rule.fold.is_extreme() && query.rule.every.is_none();
-    let per_depot: foldhash::HashSet<_> =
-        catalog.queries.range(first..).filter(|it| is_per_depot(it.1)).map(|it| *it.0).collect();
-    let add = |mut feeders: Feeders, (depot, outline): (usize, &Arc<Outline>)| {
-        for no in outline.measures().filter(|&no| outline.feeds(no).last().is_some_and(|cell| cell.query >= first)) {
-            let sensors = outline.sensors(no).iter().map(|no| (no, &catalog.depots[depot].sensors[usize::from(*no)]));
-            let each = sensors.map(|(no, it)| SensorVersions {
-                added: it.added,
-                retired: it.retired.map_or(Version::MAX, |it| it.min(catalog.fleet_version)),
-                ended: catalog.depots[depot].ended.get(no).copied().unwrap_or(-1),
-            });
-            let own = each.fold(SensorVersions::default(), SensorVersions::and);
-            for &cell in outline.feeds(no).iter().filter(|cell| cell.query >= first) {
-                let (depots, measures, versions, changed) = feeders.entry(cell).or_default();
-                *versions = versions.and(own);
-                let (entry, mut own) = (&catalog.depots[depot], own);
-                if entry.has_late_joiners()
-                    && let Some(query) = catalog.queries.get(&cell.query)
-                {
-                    own.added =
-                        outline.sensors(no).iter().map(|&no| entry.joined(no, query)).min().unwrap_or(own.added);
-                }
-                changed.extend((own != SensorVersions::ALWAYS).then_some((depot as DepotId, own)));
-                depots.push(depot as DepotId);
-                measures.extend(per_depot.contains(&cell.query).then_some(no));
-            }
-        }
-        feeders
-    };
-    let join = |mut earlier: Feeders, later: Feeders| {
-        for (cell, (depots, measures, versions, changed)) in later {
-            let both = earlier.entry(cell).or_default();
-            both.0.extend(depots);
-            both.1.extend(measures);
-            both.3.extend(changed);
-            both.2 = both.2.and(versions);
-        }
-        earlier
-    };
-    let shares = outlines.par_iter().enumerate().with_min_len(2 * DEPOTS_AT_ONCE);
-    shares.fold(Feeders::default, add).reduce_with(join).unwrap_or_default()
 }
