@@ -61,6 +61,9 @@ pub struct Row {
     pub value: Option<f64>,
     pub low: Option<f64>,
     pub high: Option<f64>,
+    /// By alias, and then `value`, `low` or `high`.
+    #[serde(default)]
+    pub values: BTreeMap<String, BTreeMap<String, Option<f64>>>,
     pub settled: bool,
     #[serde(default)]
     pub superseded: bool,

@@ -269,7 +269,8 @@ impl Observer {
             let question = &self.questions[query as usize];
             let allowed = match (self.put_at[query as usize], question.every) {
                 (None, _) => since.is_none(),
-                (Some(put), Some(every)) => since <= Some((put / every + 1) * every),
+                _ if let Some(from) = question.definition.from => since == question.window_of(from),
+                (Some(put), Some(every)) => since <= question.window_of(put + every),
                 (Some(_), None) => true,
             };
             if !allowed {

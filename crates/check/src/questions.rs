@@ -4,6 +4,8 @@
 //! reading for every sensor and every value at or beside a number in the query's text. A WHERE only compares columns
 //! with constants, so if it can hold for any value, it holds for one of those. The least and greatest of all values are
 //! tried too, which does the same for a limit in a label.
+//!
+//! Of several aggregates it judges the last. The first is the row's own, as in any other query.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -17,20 +19,32 @@ use super::Ms;
 use super::fleet::Fleet;
 use super::ranking::Ranking;
 
+/// The one zone that the checker knows, and how far ahead of UTC it always is.
+pub const ZONE: (&str, Ms) = ("Asia/Kolkata", 19_800_000);
+
 /// A query as its user wrote it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Definition {
     pub name: String,
     pub sql: String,
     pub within: Within,
     pub every: Option<String>,
     pub over: Option<String>,
+    /// Only [`ZONE`].
+    pub zone: Option<String>,
+    pub from: Option<Ms>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Within {
     Absolute(f64),
     Percent(f64),
+}
+
+impl Default for Within {
+    fn default() -> Within {
+        Within::Absolute(0.0)
+    }
 }
 
 impl Definition {
@@ -47,7 +61,15 @@ impl Definition {
                 _ => bail!("query {name} has no bound"),
             };
             let sql = text("sql").context("a query has no sql")?;
-            Ok(Definition { sql, within, every: text("every"), over: text("over"), name })
+            Ok(Definition {
+                sql,
+                within,
+                every: text("every"),
+                over: text("over"),
+                zone: text("zone"),
+                from: None,
+                name,
+            })
         };
         tables.into_iter().map(define).collect()
     }
@@ -59,9 +81,10 @@ impl Definition {
             Within::Absolute(bound) => bound.into(),
             Within::Percent(bound) => format!("{bound}%").into(),
         };
-        for (key, length) in [("every", &self.every), ("over", &self.over)] {
+        for (key, length) in [("every", &self.every), ("over", &self.over), ("zone", &self.zone)] {
             length.iter().for_each(|length| body[key] = length.as_str().into());
         }
+        self.from.into_iter().for_each(|from| body["from"] = from.into());
         body
     }
 }
@@ -92,6 +115,10 @@ pub enum Aggregate {
     Min,
     Max,
     Percentile(f64),
+    Kinetic,
+    Distinct,
+    /// `max(x) - min(x)`.
+    Spread,
 }
 
 /// A query with its groups worked out for one fleet.
@@ -100,9 +127,11 @@ pub struct Question {
     pub every: Option<Ms>,
     pub over: Option<Ms>,
     pub(super) ranking: Option<Ranking>,
-    /// Its SQL without `ORDER BY` and `LIMIT`, which gives every group.
+    /// Its SQL without `ORDER BY` and `LIMIT`, which gives every group, and without the `mkt` that SQLite lacks.
     pub unranked: String,
     pub aggregate: Aggregate,
+    /// Its alias, if it is one of several.
+    pub alias: Option<String>,
     /// What the aggregate is of, such as `*` or `value > 8`.
     pub argument: String,
     /// Where the aggregate stands among the selected columns.
@@ -135,7 +164,7 @@ impl Question {
         let compile_some = |definitions: &[Definition]| -> Result<Vec<Question>> {
             let db = sensor_table(fleet, 0..fleet.sensors.len())?;
             db.execute_batch(
-                "CREATE TABLE trials (value REAL, previous REAL, elapsed REAL);
+                "CREATE TABLE trials (value REAL, previous REAL, elapsed REAL, local_hour REAL);
                  CREATE VIEW latest AS SELECT * FROM sensors CROSS JOIN trials;
                  CREATE VIEW readings AS SELECT * FROM latest;",
             )?;
@@ -150,13 +179,27 @@ impl Question {
     fn compile(db: &Connection, fleet: &Fleet, definition: &Definition) -> Result<Question> {
         use Aggregate::*;
         let (sql, ranking) = Ranking::split(&definition.sql)?;
-        let (mut aggregate, mut group_columns) = (None, Vec::new());
-        for (place, name) in db.prepare(&definition.sql)?.column_names().enumerate() {
+        let (list, rest) = sql.trim_start()["SELECT".len()..].split_once(" FROM ").context("there is no FROM")?;
+        let (mut aggregate, mut group_columns, mut selected, mut alias) = (None, Vec::new(), Vec::new(), None);
+        let mut depth = 0;
+        let items = list.split(|it| {
+            depth += i32::from(it == '(') - i32::from(it == ')');
+            it == ',' && depth == 0
+        });
+        for (place, item) in items.map(str::trim).enumerate() {
+            let (name, named) = item.split_once(" AS ").map_or((item, None), |(name, alias)| (name, Some(alias)));
             let Some((function, arguments)) = name.strip_suffix(')').and_then(|call| call.split_once('(')) else {
                 group_columns.push((name.to_owned(), place));
+                selected.push(name);
                 continue;
             };
             let (kind, argument) = match (function.trim().to_lowercase().as_str(), arguments.split_once(',')) {
+                ("mkt", _) => (Kinetic, arguments),
+                ("count", _) if let Some(column) = arguments.strip_prefix("DISTINCT ") => (Distinct, column),
+                ("max", _) if let Some((of, _)) = arguments.split_once(") - min(").filter(|it| it.0 == it.1) => {
+                    (Spread, of)
+                }
+                ("sum", _) if arguments == "value) / count(*" => (Avg, "value"),
                 ("count", _) => (Count, arguments),
                 ("sum", _) => (Sum, arguments),
                 ("avg", _) => (Avg, arguments),
@@ -165,8 +208,16 @@ impl Question {
                 ("percentile_disc", Some((argument, fraction))) => (Percentile(fraction.trim().parse()?), argument),
                 _ => bail!("{name} is not one of the contract's aggregates"),
             };
+            selected.push(if kind == Kinetic { "count(*)" } else { name });
+            alias = named.filter(|_| aggregate.is_some()).map(String::from);
             aggregate = Some((kind, argument.to_owned(), place));
         }
+        let sql = &*format!("SELECT {} FROM {rest}", selected.join(", "));
+        anyhow::ensure!(
+            definition.zone.as_ref().is_none_or(|zone| zone == ZONE.0),
+            "the checker knows only {}",
+            ZONE.0
+        );
         group_columns.sort();
         let (aggregate, argument, aggregate_column) =
             aggregate.context("no aggregate is selected under its own name")?;
@@ -178,6 +229,7 @@ impl Question {
             unranked: sql.to_owned(),
             aggregate,
             argument,
+            alias,
             aggregate_column,
             group_columns,
             groups: Vec::new(),
@@ -212,6 +264,12 @@ impl Question {
     /// The length of its windows, if they end and settle.
     pub fn tumbles_every(&self) -> Option<Ms> {
         self.every.filter(|_| self.over.is_none())
+    }
+
+    /// The start of the window that a time is in. Weeks begin on Monday.
+    pub fn window_of(&self, time: Ms) -> Option<Ms> {
+        let local = time + self.definition.zone.as_ref().map_or(0, |_| ZONE.1);
+        self.every.map(|every| time - (local + 3 * 86_400_000) % every)
     }
 
     /// Where its rows start at `time`, if they slide.
@@ -276,14 +334,14 @@ fn fill_trials(db: &Connection, sql: &str) -> Result<()> {
     db.execute("DELETE FROM trials", [])?;
     for value in &values {
         for previous in &previous {
-            db.execute("INSERT INTO trials VALUES (?, ?, NULL)", (value, previous))?;
+            db.execute("INSERT INTO trials VALUES (?, ?, NULL, NULL)", (value, previous))?;
         }
     }
     Ok(())
 }
 
 pub(super) fn duration(text: &str) -> Result<Ms> {
-    for (unit, length) in [('s', 1000), ('m', 60_000), ('h', 3_600_000), ('d', 86_400_000)] {
+    for (unit, length) in [('s', 1000), ('m', 60_000), ('h', 3_600_000), ('d', 86_400_000), ('w', 604_800_000)] {
         if let Some(count) = text.strip_suffix(unit) {
             return Ok(count.parse::<Ms>()? * length);
         }

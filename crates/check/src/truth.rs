@@ -10,6 +10,7 @@
 //! A late reading gives the one after it another `previous`. That one's piece is then taken back, and added as it is now.
 
 use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
@@ -19,7 +20,7 @@ use super::Ms;
 use super::corrections::Step;
 use super::fleet::Fleet;
 use super::history::History;
-use super::questions::{Aggregate, Question, also_select, sensor_table};
+use super::questions::{Aggregate, Question, ZONE, also_select, sensor_table};
 use super::record::{Key, Snapshot, Timeline, Watched};
 use super::sent::Reading;
 
@@ -29,7 +30,7 @@ pub struct Piece {
     readings: i64,
     /// The count, sum, least or greatest value, in thousandths.
     amount: i128,
-    /// For a percentile, or an extreme that can be superseded, how many readings have each value.
+    /// For what cannot be added up or taken back, how many readings have each value, or each text's hash.
     values: BTreeMap<i64, i64>,
 }
 
@@ -39,7 +40,11 @@ impl Piece {
         let mut piece = Piece::default();
         if lists_values(question) {
             for value in row.get::<_, Option<String>>(0)?.unwrap_or_default().split_terminator(',') {
-                *piece.values.entry((value.parse::<f64>()? * 1000.0).round() as i64).or_default() += 1;
+                let value = match question.aggregate {
+                    Aggregate::Distinct => BuildHasherDefault::<DefaultHasher>::new().hash_one(value) as i64,
+                    _ => (value.parse::<f64>()? * 1000.0).round() as i64,
+                };
+                *piece.values.entry(value).or_default() += 1;
                 piece.readings += 1;
             }
         } else {
@@ -61,11 +66,11 @@ impl Piece {
     fn add(&mut self, other: &Piece, aggregate: Aggregate) {
         other.values.iter().for_each(|(&value, count)| *self.values.entry(value).or_default() += count);
         self.amount = match aggregate {
-            Aggregate::Count | Aggregate::Sum | Aggregate::Avg | Aggregate::Percentile(_) => self.amount + other.amount,
-            _ if other.readings == 0 => self.amount,
-            _ if self.readings == 0 => other.amount,
+            Aggregate::Min | Aggregate::Max if other.readings == 0 => self.amount,
+            Aggregate::Min | Aggregate::Max if self.readings == 0 => other.amount,
             Aggregate::Min => self.amount.min(other.amount),
             Aggregate::Max => self.amount.max(other.amount),
+            _ => self.amount + other.amount,
         };
         self.readings += other.readings;
     }
@@ -75,7 +80,16 @@ impl Piece {
         let mut listed = self.values.iter().filter(|(_, count)| **count > 0).map(|(&value, _)| value as f64 / 1000.0);
         match aggregate {
             Aggregate::Count | Aggregate::Sum => Some(amount),
+            Aggregate::Distinct => Some(listed.count() as f64),
             _ if self.readings == 0 => None,
+            Aggregate::Spread => Some(listed.clone().next_back()? - listed.next()?),
+            Aggregate::Kinetic => {
+                let rates = self
+                    .values
+                    .iter()
+                    .map(|(&it, &count)| count as f64 * (-10_000.0 / (it as f64 / 1000.0 + 273.15)).exp());
+                Some(-10_000.0 / (rates.sum::<f64>() / self.readings as f64).ln() - 273.15)
+            }
             Aggregate::Avg => Some(amount / self.readings as f64),
             Aggregate::Min => listed.next().or(Some(amount)),
             Aggregate::Max => listed.next_back().or(Some(amount)),
@@ -89,7 +103,10 @@ impl Piece {
 }
 
 fn lists_values(question: &Question) -> bool {
-    matches!(question.aggregate, Aggregate::Percentile(_)) || question.can_be_superseded()
+    matches!(
+        question.aggregate,
+        Aggregate::Percentile(_) | Aggregate::Kinetic | Aggregate::Distinct | Aggregate::Spread
+    ) || question.can_be_superseded()
 }
 
 pub struct Truth<'a> {
@@ -279,7 +296,7 @@ impl<'a> Tables<'a> {
         // Views keep labels out of the big table, and let SQLite skip a sensor by its labels without reading its rows.
         for table in ["latest", "readings"] {
             db.execute_batch(&format!(
-                "CREATE TABLE _{table} (_of INTEGER, _n INTEGER, value REAL, previous REAL, elapsed REAL,
+                "CREATE TABLE _{table} (_of INTEGER, _n INTEGER, value REAL, previous REAL, elapsed REAL, local_hour REAL,
                                         PRIMARY KEY (_of, _n)) WITHOUT ROWID;
                  CREATE VIEW {table} AS SELECT * FROM sensors CROSS JOIN _{table} ON _of = _id;"
             ))?;
@@ -318,11 +335,13 @@ impl<'a> Tables<'a> {
         let windowed = self.prepared.keys().filter_map(|&query| Some((query, self.questions[query as usize].every?)));
         let windowed: Vec<(u32, Ms)> = windowed.collect();
         let Some(grain) = windowed.iter().map(|entry| entry.1).reduce(common_divisor) else { return Ok(()) };
+        let is_local = windowed.iter().any(|it| self.questions[it.0 as usize].definition.zone.is_some());
+        let grain = common_divisor(grain, if is_local { ZONE.1 } else { 86_400_000 });
         stretch.sort_by_key(|(reading, _)| (reading.time / grain, reading.sensor));
         for part in stretch.chunk_by(|a, b| a.0.time / grain == b.0.time / grain) {
             self.fill("_readings", part.iter())?;
-            for &(query, every) in &windowed {
-                self.ask(query, Some(part[0].0.time / every * every), is_taken_back, windows)?;
+            for &(query, _) in &windowed {
+                self.ask(query, self.questions[query as usize].window_of(part[0].0.time), is_taken_back, windows)?;
             }
         }
         Ok(())
@@ -330,10 +349,17 @@ impl<'a> Tables<'a> {
 
     fn fill<'r>(&self, table: &str, rows: impl Iterator<Item = &'r Paired>) -> Result<()> {
         self.db.prepare_cached(&format!("DELETE FROM {table}"))?.execute([])?;
-        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?)"))?;
+        let mut insert = self.db.prepare_cached(&format!("INSERT INTO {table} VALUES (?, ?, ?, ?, ?, ?)"))?;
         for ((reading, previous), place) in rows.zip(0_i64..) {
             let elapsed = previous.map(|previous| (reading.time - previous.time) as f64 / 1000.0);
-            insert.execute((reading.sensor as i64, place, reading.value, previous.map(|it| it.value), elapsed))?;
+            insert.execute((
+                reading.sensor as i64,
+                place,
+                reading.value,
+                previous.map(|it| it.value),
+                elapsed,
+                (reading.time + ZONE.1) / 3_600_000 % 24,
+            ))?;
         }
         Ok(())
     }

@@ -83,8 +83,9 @@ impl View {
         for row in &answer.rows {
             let named_right = row.group.keys().eq(question.group_columns.iter().map(|column| &column.0));
             let aligned = match (question.every, row.window) {
-                (Some(every), Some(window)) => {
-                    window % every == 0 && question.slid_to(self.time).is_none_or(|it| it == window)
+                (Some(_), Some(window)) => {
+                    question.window_of(window) == Some(window)
+                        && question.slid_to(self.time).is_none_or(|it| it == window)
                 }
                 (every, window) => every.is_none() && window.is_none(),
             };
@@ -103,6 +104,8 @@ impl View {
             coverage.sort_unstable();
             let api::Row { value, low, high, settled, superseded, certain, covered_to, stale_sources, window, .. } =
                 *row;
+            let of_alias = |alias: &String| ["value", "low", "high"].map(|end| *row.values.get(alias)?.get(end)?);
+            let [value, low, high] = question.alias.as_ref().map_or([value, low, high], of_alias);
             let row = Row {
                 value,
                 low,
@@ -122,8 +125,8 @@ impl View {
     pub fn prune(&mut self, cx: &Context) {
         let mut oldest = vec![None; cx.questions.len()];
         for query in cx.queries() {
-            let every = cx.questions[query as usize].every;
-            oldest[query as usize] = Some(every.map(|every| (self.time / every - 2) * every));
+            let question = &cx.questions[query as usize];
+            oldest[query as usize] = Some(question.every.and_then(|every| question.window_of(self.time - 2 * every)));
         }
         self.rows.retain(|key, _| {
             let slid_to = cx.questions[key.query as usize].slid_to(self.time);
@@ -183,8 +186,8 @@ impl View {
                 Some(_) if question.over.is_some() => vec![question.slid_to(self.time)],
                 Some(every) => {
                     let since = self.since.get(&query).copied().flatten().unwrap_or(0);
-                    let first = (from.unwrap_or(self.time - 2 * every) / every * every).max(since);
-                    ((first + every - 1) / every..=self.time / every).map(|index| Some(index * every)).collect()
+                    let first = question.window_of(from.unwrap_or(self.time - 2 * every).max(since + every - 1));
+                    (first.unwrap_or(0)..=self.time).step_by(every as usize).map(Some).collect()
                 }
             };
             let groups = 0..question.groups.len() as u32;

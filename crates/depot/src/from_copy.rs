@@ -13,7 +13,8 @@ pub fn values_from_copy(WantValues { cursor, config, .. }: &WantValues, fetched:
     let (base, batches) = replayable(&log, fetched).ok()??;
     log.rebase(-1, Some(&base).filter(|base| base.time >= 0), &batches).ok()?;
     log.append(cursor.time.max(log.last_time().unwrap_or(0)), 0, &[]).ok()?;
-    let (snapshots, layout) = (Snapshots::load(&log), config.layout.looked_back_to(cursor.looked_back()));
+    let (snapshots, layout) =
+        (Snapshots::load(&log), config.layout.looked_back_to(cursor.looked_back()).filled_to(cursor.filling.filled));
 
     // A log of an earlier release may number its sensors in a way of its own, which only its depot knows.
     let is_numbered_alike = |own: &Layout| own.sensors.iter().zip(&layout.sensors).all(|it| it.0.name == it.1.name);

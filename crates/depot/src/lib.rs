@@ -6,6 +6,7 @@
 mod archive;
 mod drill_down;
 pub mod fetch;
+mod filling;
 mod from_copy;
 mod full_disk;
 mod hearing;
@@ -171,6 +172,7 @@ pub struct Depot<L> {
     rest: rest::Rest,
     snapshots: Snapshots,
     looking_back: LookingBack,
+    filler: filling::Filler,
     rejections: RejectionLog,
     late_senders: only_late::LateSenders,
     unnoted: Unnoted,
@@ -239,6 +241,7 @@ impl<L: Log> Depot<L> {
             rest: Default::default(),
             snapshots: Snapshots::load(&log),
             looking_back: LookingBack::new(config.look_back),
+            filler: filling::Filler::new(config.look_back),
             rejections: RejectionLog::default(),
             late_senders: Default::default(),
             unnoted: Unnoted::default(),
@@ -338,6 +341,7 @@ impl<L: Log> Depot<L> {
             self.follow_cuts(now);
             self.look_back_if_due(now.mono)
                 .and_then(|()| self.report_if_due(now))
+                .and_then(|()| self.fill_if_due(now.mono))
                 .or_else(|it| self.fetch_if_gone(now.mono, it))
         });
         if let Err(error) = outcome {
@@ -366,7 +370,7 @@ impl<L: Log> Depot<L> {
         let work_at = |session: &Session| session.drill_down.is_busy().then_some(now.mono).or(session.due_at(now.mono));
         let report_at = self.session.as_ref().and_then(|session| {
             let own = work_at(session).filter(|_| !self.looking_back.holds_report(session)).or(session.piece_due_at());
-            own.into_iter().chain(self.looking_back.due_at(session)).min()
+            own.into_iter().chain(self.looking_back.due_at(session)).chain(self.filler.due_at(session)).min()
         });
         self.out.finish(
             dial_at

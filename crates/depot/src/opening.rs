@@ -176,7 +176,7 @@ impl<L: Log> Depot<L> {
         if let Some((_, gap)) = self.dead_end.filter(|(time, gap)| *time == cursor.time && gaps.contains(gap)) {
             return Err(gone(gap.to));
         }
-        let layout = numbering.layout.looked_back_to(cursor.looked_back());
+        let layout = numbering.layout.looked_back_to(cursor.looked_back()).filled_to(cursor.filling.filled);
         let floor = Floor { logged_at: cursor.broke_at.unwrap_or(-1), time: -1 };
         if cursor.is_at_break() {
             return Evaluator::at(&MemoryLog::new(), layout, floor, cursor.time);

@@ -162,6 +162,7 @@ impl<L: Log> Depot<L> {
     pub(super) fn follow_new_line(&mut self, promised: Time) {
         self.snapshots.follow_new_line(&self.log);
         self.looking_back.abandon();
+        self.filler.abandon();
         (self.dead_end, self.has_logged_heard) = (None, false);
         self.begin_offering(promised);
     }

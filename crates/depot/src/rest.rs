@@ -83,7 +83,7 @@ impl<L: Log> Depot<L> {
     /// Whether something is under way that only further reports, or their answers, can finish.
     fn is_in_the_middle(&self, session: &Session) -> bool {
         let cursor = &session.cursor;
-        cursor.looking_back.is_some()
+        cursor.reads_the_past()
             || cursor.ending.is_some()
             || cursor.fleet < self.numbering.layout.fleet
             || self.clock.is_undecided()

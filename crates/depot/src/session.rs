@@ -14,6 +14,7 @@ use tiertrack_query::{
 
 use super::archive::Archiver;
 use super::drill_down::DrillDown;
+use super::filling::Owed;
 use super::hearing::rule_ends_after;
 use super::numbering::Numbering;
 use super::silence::{freshness, silent};
@@ -53,6 +54,7 @@ pub(super) struct Session {
     pub preview: Option<Preview>,
     /// What that gave for the last report.
     pub previewed: Vec<ExcursionEvent>,
+    pub owed: Owed,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
@@ -109,6 +111,7 @@ impl Session {
             has_looked_back: false,
             preview: None,
             previewed: Vec::new(),
+            owed: Owed::new(cursor.filling, layout, welcome.heartbeat.past_entries.into()),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             loan: 0,
@@ -147,6 +150,7 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
+        self.owed.allowed = heartbeat.past_entries.into();
         // A heartbeat that crossed with the report knows nothing of it.
         self.hold = heartbeat.hold || self.untaken.is_some();
     }
@@ -371,6 +375,7 @@ impl Session {
             rejecting,
             version: old.version.max(self.numbering.layout.version),
             looking_back: self.look_back_for.map(|first| first - 1),
+            filling: self.owed.filling,
             readings: old.readings.wrapping_add(step.counted),
             newest: old.newest.max(step.newest.unwrap_or(-1)),
             mark: Some(tip.mark),
@@ -409,7 +414,11 @@ impl Session {
             loan: self.loan,
             ..DepotReport::default()
         };
-        self.is_backlog = self.trickle.overflows(layout, &report, old.time, mono)
+        let overflows = self.trickle.overflows(layout, &report, old.time, mono);
+        for (key, span) in self.owed.take_entries(time < to) {
+            merge_into(&mut report.entries, key, measures[key.id as usize].rule, span);
+        }
+        self.is_backlog = overflows
             || is_backlog(layout, &report, old.time)
             || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
             || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);

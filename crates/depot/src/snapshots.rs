@@ -58,7 +58,8 @@ impl Snapshots {
         let (cursor, last) = (*cursor, self.attempted);
         let is_recent = (0..SAVE_AFTER.0).contains(&(cursor.time - last.time))
             && cursor.readings.abs_diff(last.readings) < SAVE_AFTER.1;
-        let is_due = !is_recent || (cursor.broke_at, cursor.looking_back) != (last.broke_at, last.looking_back);
+        let dear_to_redo = |it: Cursor| (it.broke_at, it.looking_back, it.filling.filled.born);
+        let is_due = !is_recent || dear_to_redo(cursor) != dear_to_redo(last);
         let has_gone_quiet = cursor.readings != last.readings && cursor.mark == Some(log.tip().mark);
         if !is_due && (!has_gone_quiet || self.paid_by > cursor.time + WHEN_QUIET.1) {
             return Ok(());

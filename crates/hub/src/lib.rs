@@ -130,6 +130,8 @@ pub struct Hub {
     parked_at: Mono,
     /// When there was last budget to spare.
     spare_at: Mono,
+    /// As in a heartbeat, for each member that is filling in a query's past.
+    past_entries: u16,
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
@@ -178,6 +180,7 @@ impl Hub {
             held: BTreeMap::new(),
             parked_at: Mono::ZERO,
             spare_at: clock,
+            past_entries: 0,
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),

@@ -255,6 +255,11 @@ pub struct CostEstimate {
     pub limit: f64,
     /// `share_after` would leave little room for recovering from failures. `warnings` then says so.
     pub near_limit: bool,
+    /// Filling in its past windows takes about so many bytes, once, and so long at the spare budget that there is now.
+    #[serde(default)]
+    pub past_bytes: f64,
+    #[serde(default)]
+    pub past_seconds: f64,
     pub warnings: Vec<String>,
 }
 

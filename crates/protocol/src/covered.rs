@@ -1,7 +1,7 @@
 //! How much of a depot's log, and of the catalog, a cursor covers.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Time, Version};
+use tiertrack_query::{Filled, Time, Version};
 
 use crate::Cursor;
 
@@ -11,6 +11,22 @@ pub struct Covered {
     pub time: Time,
     pub version: Version,
     pub looking_back: Option<Version>,
+    #[serde(default)]
+    pub filled: Filled,
+}
+
+/// How far a depot has got with new queries' past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Filling {
+    pub filled: Filled,
+    /// It passes over the windows that begin before this, since nobody could supply its log for them.
+    pub lacks_before: Time,
+    /// It has more to fill in.
+    pub is_owed: bool,
+}
+
+impl Filling {
+    pub const NONE: Filling = Filling { filled: Filled::NONE, lacks_before: 0, is_owed: false };
 }
 
 impl Covered {
@@ -22,7 +38,12 @@ impl Covered {
 
 impl Cursor {
     pub fn covered(self) -> Covered {
-        Covered { time: self.time, version: self.version, looking_back: self.looking_back }
+        Covered { time: self.time, version: self.version, looking_back: self.looking_back, filled: self.filling.filled }
+    }
+
+    /// Whether it has yet to look back for something, or to fill it in.
+    pub fn reads_the_past(self) -> bool {
+        self.looking_back.is_some() || self.filling.is_owed
     }
 
     /// It covers the rules, and the queries that have a `for`, of this version of the catalog.

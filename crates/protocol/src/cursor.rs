@@ -29,6 +29,8 @@ pub struct Cursor {
     pub version: Version,
     /// While the depot reads its past for a new rule or `for` query: it covers those only up to this earlier version.
     pub looking_back: Option<Version>,
+    #[serde(default)]
+    pub filling: crate::Filling,
     /// The first version to end a rule, of those that the depot has heard of only after `time`.
     pub ending: Option<Version>,
     /// The version of the fleet that was in force at the depot at `time`. Sensors that it had retired are out of `latest`.
@@ -85,6 +87,7 @@ impl Cursor {
         time: -1,
         version: 0,
         looking_back: None,
+        filling: crate::Filling::NONE,
         ending: None,
         fleet: 0,
         readings: 0,
@@ -160,6 +163,8 @@ impl Cursor {
             && (earlier.newest..END_OF_TIME).contains(&self.newest)
             && self.version >= earlier.version
             && self.looking_back.is_none_or(|to| (earlier.looked_back()..self.version).contains(&to))
+            && self.filling.filled >= earlier.filling.filled
+            && self.filling.filled.born <= self.version
             && self.fleet >= earlier.fleet
             && self.released >= earlier.released
             // Only a liar gets a count near the top. It then wraps, so that the true depot can carry on.

@@ -272,6 +272,8 @@ pub struct HubHeartbeat {
     pub hold: bool,
     /// The hub has had no root for a while, so look for another.
     pub no_root: bool,
+    /// How many entries of new queries' past each report earns the depot.
+    pub past_entries: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

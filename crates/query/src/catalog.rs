@@ -171,13 +171,18 @@ impl Catalog {
             Some(_) => {}
             None => self.has_room().map_err(|flaw| flaw.problems(name))?,
         }
-        for part in &mut parts {
-            (part.born, part.since) = (self.version + 1, part.rule.every.map(|every| every.end_of(now)));
-        }
+        parts.iter_mut().for_each(|part| part.born = self.version + 1);
+        // Which retired sensors it has depends on where it begins, and how far back a sliding one may begin depends on its groups.
+        let most_sensors = self.depots.iter().map(|depot| depot.sensors.len()).max().unwrap_or(0);
+        let from = text.start().expect("it has been compiled");
+        let begin =
+            |parts: &mut [Query]| crate::past::begin(parts, from, now, most_sensors).map_err(|it| it.problems(name));
+        begin(&mut parts)?;
         let found = self.new_groups(&Vec::from_iter(&parts), &self.depot_ids());
         for (part, groups) in parts.iter_mut().zip(found) {
             part.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
         }
+        begin(&mut parts)?;
         self.version += 1;
         self.queries.retain(|_, old| old.name != name);
         Ok(self.insert(parts))

@@ -60,8 +60,7 @@ impl<'a> Compiler<'a> {
     pub(crate) fn new(catalog: &'a Catalog, first: QueryId) -> Compiler<'a> {
         let mut kinds = HashMap::new();
         let queries = Vec::from_iter(catalog.queries.range(first..).map(|(&id, query)| {
-            let (recipe, next) =
-                (Recipe { rule: query.rule, since: query.since, held_for: query.held_for }, kinds.len() as u32);
+            let (recipe, next) = (query.recipe(), kinds.len() as u32);
             let kind = kinds.entry((recipe, query.rule.every.and(Some(query.born))));
             let (recipe, kind) = kind.or_insert_with(|| (Arc::new(recipe), next)).clone();
             Source { id, query, recipe, kind }

@@ -30,6 +30,8 @@ pub struct Cost {
     pub likely: f64,
     /// If every value left its interval in every beat.
     pub most: f64,
+    /// The bytes that it takes to fill in one past window.
+    pub per_past_window: f64,
 }
 
 /// One hub's part of one cell.
@@ -51,8 +53,12 @@ impl Catalog {
         let parts = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
         let known = self.query(name).filter(|(_, old)| old.asks_the_same(&parts[0])).and(measured.get(name));
         let costs = parts.into_iter().map(|part| self.cost_of_part(part, text, beat, measured));
-        let sum = costs.fold(Cost::default(), |a, b| Cost { likely: a.likely + b.likely, most: a.most + b.most });
-        Ok(known.map_or(sum, |&known| Cost { likely: known, most: sum.most.max(known) }))
+        let sum = costs.fold(Cost::default(), |a, b| Cost {
+            likely: a.likely + b.likely,
+            most: a.most + b.most,
+            per_past_window: a.per_past_window + b.per_past_window,
+        });
+        Ok(known.map_or(sum, |&known| Cost { likely: known, most: sum.most.max(known), ..sum }))
     }
 
     fn cost_of_part(&self, mut query: Query, text: &QueryText, beat: Millis, measured: &BTreeMap<String, f64>) -> Cost {
@@ -77,7 +83,7 @@ impl Catalog {
             actual += weight(likeness) * measured;
             expected += weight(likeness) * model.likely;
         }
-        Cost { likely: (own.likely * actual / expected).min(own.most), most: own.most }
+        Cost { likely: (own.likely * actual / expected).min(own.most), ..own }
     }
 
     fn model(&self, queries: Vec<&Query>, beat: Millis) -> Vec<Cost> {
@@ -120,6 +126,7 @@ fn cost_of(query: &Query, parts: &HashMap<(u32, HubId), Part>, beat: Millis) -> 
         // A random walk needs the square of a distance to cover it.
         let exits = moves_per_s * movers / (1.0 + width / 2.0 / step).powi(2);
         cost.likely += BYTES_PER_VALUE * (exits.min(values * beats_per_s) + of_windows);
+        cost.per_past_window += MOST_BYTES_PER_VALUE * part.depots;
         cost.most += MOST_BYTES_PER_VALUE * (values * beats_per_s + of_windows);
     }
     cost

@@ -11,7 +11,7 @@ use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 
 use crate::query::duration;
-use crate::{Millis, Time, Zone};
+use crate::{LONGEST_OVER, MAX_SLIDING_WINDOWS, Millis, Time, Zone};
 
 const HOUR: Millis = 3_600_000;
 const DAY: Millis = 24 * HOUR;
@@ -21,6 +21,8 @@ const MONTH: Millis = 31 * DAY;
 /// 5 January 1970.
 const A_MONDAY: Time = 4 * DAY;
 const SHORTEST: Millis = 10_000;
+pub const KEPT_WINDOWS: i64 = 10_000;
+const KEPT_TIME: Millis = 400 * DAY;
 
 /// A way to cut time into windows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +53,11 @@ impl Every {
     /// That of a usual window, or of a long month. It is for rough sums only.
     pub fn length(self) -> Millis {
         self.length.get().into()
+    }
+
+    /// How long the root keeps such windows, at least. The longest sliding row can reach back further than 400 days.
+    pub fn kept_for(self) -> Millis {
+        (KEPT_WINDOWS * self.length()).min(KEPT_TIME).max((MAX_SLIDING_WINDOWS * self.length()).min(LONGEST_OVER))
     }
 
     pub fn is_monthly(self) -> bool {

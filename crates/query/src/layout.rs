@@ -178,6 +178,8 @@ pub struct Recipe {
     pub since: Option<Time>,
     /// Over `latest`, how long a sensor's predicate must have held before it counts.
     pub held_for: Option<Millis>,
+    /// If its query has a [past](crate::Filled), the first window that a depot covers before it has filled any of that in.
+    pub live_from: Option<Time>,
 }
 
 impl Deref for Measure {

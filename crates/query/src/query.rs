@@ -13,7 +13,7 @@ use crate::histogram::Histogram;
 use crate::sql::{self, Parsed, Part, Schema};
 use crate::{
     Allowance, Estimate, Every, Fold, MAX_GROUPS, Millis, Predicate, Problems, Ranking, Rule, Span, Time, Version,
-    Within, Zone,
+    When, Within, Zone,
 };
 
 const DAY: Millis = 86_400_000;
@@ -41,12 +41,23 @@ pub struct QueryText {
     /// Of its windows, `local_hour` and `local_weekday`, such as `"Europe/London"`. By default, UTC.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// For a windowed query that is added while the network runs: a time in the first window that it is to cover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<When>,
     /// What that name meant to the root that was given the query. If it is here, the name is not looked up again.
     #[serde(skip)]
     pub zone_rules: Option<Zone>,
 }
 
 impl QueryText {
+    /// The time that its `from` stands for.
+    pub fn start(&self) -> Result<Option<Time>, String> {
+        match &self.from {
+            Some(_) if self.every.is_none() => Err("`latest` takes no `from`; drop it, or select FROM readings".into()),
+            from => from.as_ref().map(|from| from.time(self.zone()?)).transpose(),
+        }
+    }
+
     pub fn zone(&self) -> Result<Zone, String> {
         self.zone_rules.map(Ok).or_else(|| self.zone.as_deref().map(Zone::named)).unwrap_or(Ok(Zone::UTC))
     }
@@ -76,8 +87,11 @@ pub struct Alarm {
 pub struct Query {
     pub name: String,
     pub born: Version,
-    /// The first window, for a windowed query that was added later: the next one to start.
+    /// The first window, for a windowed query that was added later.
     pub since: Option<Time>,
+    /// As in a [`crate::Recipe`].
+    pub live_from: Option<Time>,
+    pub(crate) added_at: Option<Time>,
     /// How its cells are merged.
     pub rule: Rule,
     /// How wide each cell may be, in `rule.scale`. That is twice the bound, rounded down to the span's units, or zero where a
@@ -116,12 +130,13 @@ pub(crate) struct Source {
     over: Option<String>,
     held_for: Option<String>,
     zone: Option<String>,
+    from: Option<String>,
 }
 
 impl Source {
     fn of(text: &QueryText) -> Source {
-        let QueryText { sql, within, every, over, held_for, zone, alarm: _, zone_rules: _ } = text.clone();
-        Source { sql, within: within.into(), every, over, held_for, zone }
+        let QueryText { sql, within, every, over, held_for, zone, from, alarm: _, zone_rules: _ } = text.clone();
+        Source { sql, within: within.into(), every, over, held_for, zone, from: from.map(|it| it.to_string()) }
     }
 }
 
@@ -154,6 +169,7 @@ impl Query {
         let held_for = text.held_for.as_deref().map(|text| hold(parsed.windowed, text));
         let held_for = held_for.transpose().map_err(blame("for"))?;
         let over = text.over.as_deref().map(|text| slide(every, text)).transpose().map_err(blame("over"))?;
+        text.start().map_err(blame("from"))?;
         let cells = cells(&parsed, &text.within, over.is_some())?;
         if ranking.is_some() && text.alarm.is_some() {
             return Err(blame("alarm")("a ranking takes no `alarm`; set it on a query without LIMIT".into()));
@@ -172,6 +188,8 @@ impl Query {
                     name: name.into(),
                     born: 0,
                     since: None,
+                    live_from: None,
+                    added_at: None,
                     rule: Rule { fold, scale, every },
                     allowance,
                     columns: group_by.iter().map(|&label| schema.name(label).into()).collect(),
@@ -287,9 +305,19 @@ impl Query {
     }
 
     pub fn text(&self) -> QueryText {
-        let Source { sql, within, every, over, held_for, zone } = self.source.clone();
+        let Source { sql, within, every, over, held_for, zone, from } = self.source.clone();
         let alarm = self.alarm.map(|Alarm { above, below }| AlarmText { above, below });
-        QueryText { sql, within: within.into(), every, over, held_for, alarm, zone, zone_rules: None }
+        QueryText {
+            sql,
+            within: within.into(),
+            every,
+            over,
+            held_for,
+            alarm,
+            zone,
+            from: from.map(When::from),
+            zone_rules: None,
+        }
     }
 }
 

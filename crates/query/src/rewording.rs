@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 
 use crate::aggregate::Aggregate;
 use crate::condition::Condition;
-use crate::{Catalog, ExcursionRule, Predicate, Query, QueryId, QueryText, RuleId, RuleText, Version, Within};
+use crate::{
+    Catalog, Every, ExcursionRule, Millis, Predicate, Problems, Query, QueryId, QueryText, RuleId, RuleText, Time,
+    Version, Within,
+};
 
 /// How much of two conditions, in characters of their printed forms, is looked at before they are taken to differ.
 const EFFORT: usize = 4_000_000;
@@ -15,15 +18,38 @@ const EFFORT: usize = 4_000_000;
 impl Catalog {
     /// Gives a query new words and a new alarm, if it would ask the same. Otherwise it changes nothing.
     pub fn reword_query(&mut self, name: &str, text: &QueryText) -> Option<QueryId> {
-        let (parts, (id, old)) = (Query::compile(name, text, &self.schema).ok()?, self.query(name)?);
-        if !self.queries.range(id..).zip(&parts).all(|((_, old), new)| old.means_the_same(new)) {
-            return None;
-        }
+        let parts = Query::compile(name, text, &self.schema).ok()?;
+        let (id, old) = self.asked_already(text, &parts)?;
         self.version += Version::from(old.text() != parts[0].text());
         for ((_, old), new) in self.queries.range_mut(id..).zip(parts) {
             (old.source, old.alarm, old.compound) = (new.source, new.alarm, new.compound);
         }
         Some(id)
+    }
+
+    /// The query of that name, if it has all that these parts would.
+    fn asked_already(&self, text: &QueryText, parts: &[Query]) -> Option<(QueryId, &Query)> {
+        let (id, old) = self.query(&parts[0].name)?;
+        let reaches_as_far =
+            text.start().ok()?.is_none_or(|from| old.since <= Some(from)) || old.text().from == text.from;
+        let is_alike = self.queries.range(id..).zip(parts).all(|((_, old), new)| old.means_the_same(new));
+        (is_alike && reaches_as_far).then_some((id, old))
+    }
+
+    /// About how many past windows would have to be filled in, if this were put `now`.
+    pub fn past_windows(&self, name: &str, text: &QueryText, now: Time) -> Result<i64, Problems> {
+        let mut parts = Query::compile(name, text, &self.schema).map_err(|flaw| flaw.problems(name))?;
+        if self.asked_already(text, &parts).is_none() {
+            let from = text.start().ok().flatten().map(|from| from.min(now));
+            crate::past::begin(&mut parts, from, now, 0).map_err(|flaw| flaw.problems(name))?;
+        }
+        Ok(parts[0].since.zip(parts[0].rule.every).map_or(0, |(since, every)| ((now - since) / every.length()).max(0)))
+    }
+
+    /// Its windows and its `over`, if this would be a new sliding query.
+    pub fn new_sliding_row(&self, name: &str, text: &QueryText) -> Option<(Every, Millis)> {
+        let parts = Query::compile(name, text, &self.schema).ok()?;
+        parts[0].rule.every.zip(parts[0].over).filter(|_| self.asked_already(text, &parts).is_none())
     }
 
     /// Gives a rule new words, a new unit and a new severity, if it would find the same. Otherwise it changes nothing.

@@ -12,11 +12,14 @@ use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
 use jiff::Timestamp;
-use jiff::tz::TimeZone;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, Time};
 
+/// The last millisecond of the year 9999.
+pub const LAST_TIME: Time = 253_402_300_799_999;
 const MINUTE: Millis = 60_000;
 /// From 2000, before which no reading is taken, until 2200. The offsets at the two ends stand for all other times.
 const KNOWN: Range<Time> = 946_684_800_000..7_258_118_400_000;
@@ -71,7 +74,7 @@ impl Zone {
     }
 
     /// The first time at which local clocks show `local`, or have been put forward past it.
-    pub fn time_of(self, local: Time) -> Time {
+    fn time_of(self, local: Time) -> Time {
         let mut earliest = local - 1440 * MINUTE;
         loop {
             let (offset, stretch) = self.offset_at(earliest);
@@ -80,6 +83,22 @@ impl Zone {
             }
             earliest = stretch.end;
         }
+    }
+
+    /// Reads a date, a date and a time, or Unix milliseconds. A time is in this zone unless it ends with an offset.
+    pub fn parse_time(self, text: &str) -> Result<Time, &'static str> {
+        let written = || {
+            // A zone in brackets is refused, where it would otherwise be passed over.
+            let pieces =
+                Pieces::parse(text).ok().filter(|it| it.offset().is_some() || it.time_zone_annotation().is_none())?;
+            let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+            let offset =
+                Some(pieces.to_numeric_offset().unwrap_or(Offset::UTC)).filter(|it| it.seconds().abs() < 86_400)?;
+            let time = offset.to_timestamp(local).ok()?.as_millisecond();
+            Some(if pieces.offset().is_some() { time } else { self.time_of(time) })
+        };
+        let time = text.parse().ok().or_else(written).filter(|time| (0..=LAST_TIME).contains(time));
+        time.ok_or("write it as 2027-01-04, 2027-01-04T09:30:00Z or Unix milliseconds")
     }
 
     /// The most that it takes in a layout.

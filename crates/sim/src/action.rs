@@ -426,7 +426,8 @@ impl World {
             Action::PutQuery { number, seed } | Action::PutRicherQuery { number, seed } => {
                 let is_plain = matches!(action, Action::PutQuery { .. });
                 let draw = |rng| if is_plain { Question::random(rng) } else { self.plan.richer_question(rng) };
-                let (name, question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
+                let (name, mut question) = (format!("q{number}"), draw(&mut Rng::with_seed(seed)));
+                question.forms.from = question.forms.from.map(|ago| (self.control.time(self.now) - ago).max(0));
                 // The root refuses windows if its clock is behind by half of what every depot keeps. That is a day in the
                 // product, but seconds here, so the same limit is applied in proportion.
                 let is_behind = self.control.time(self.now) < EPOCH + self.now - LONGEST_FOR / 2;

@@ -1,4 +1,4 @@
-//! Queries with arithmetic, several aggregates, `mkt`, distinct counts and local time.
+//! Queries with arithmetic, several aggregates, `mkt`, distinct counts, local time and a `from`.
 //!
 //! Their zone is made up, so that within a run its clocks are put forward and then a day ends.
 
@@ -30,10 +30,12 @@ pub struct Forms {
     /// It must hold as well as the question's condition.
     pub filter: Option<Filter>,
     pub is_local: bool,
+    /// As it is drawn, it is how long before the query is put.
+    pub from: Option<Time>,
 }
 
 impl Forms {
-    pub const NONE: Forms = Forms { beside: Vec::new(), filter: None, is_local: false };
+    pub const NONE: Forms = Forms { beside: Vec::new(), filter: None, is_local: false, from: None };
 }
 
 pub fn zone() -> Zone {
@@ -134,6 +136,7 @@ impl Question {
             }
             _ => {}
         }
+        question.forms.from = question.every.and(rng.choice([None, Some(1), Some(50_000), Some(400_000)]).flatten());
         question
     }
 }

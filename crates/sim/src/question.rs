@@ -253,6 +253,7 @@ impl Question {
             over: self.over.map(seconds),
             held_for: self.held_for.map(seconds),
             alarm: None,
+            from: self.forms.from.map(tiertrack_query::When::Millis),
             zone: self.forms.is_local.then(|| "Made/Up".into()),
             zone_rules: self.forms.is_local.then(forms::zone),
         }

@@ -13,7 +13,7 @@ import { Drafts } from "./drafts.js";
  * @property {boolean} [isUnanswered] The root gave no answer to that attempt.
  */
 
-const FIELDS = ["sql", "within", "every", "zone", "over", "for", "above", "below"];
+const FIELDS = ["sql", "within", "every", "zone", "from", "over", "for", "above", "below"];
 /** What the root says of a query, beside its text. */
 const NOT_TEXT = ["name", "id", "revision", "since", "warnings"];
 

@@ -3,12 +3,7 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use jiff::fmt::temporal::Pieces;
-use jiff::tz::Offset;
-use tiertrack_query::{Time, Zone};
-
-/// The last millisecond of the year 9999.
-const LAST: Time = 253_402_300_799_999;
+use tiertrack_query::{LAST_TIME, Time, Zone};
 
 /// Such as `2027-01-04T09:30:00.000Z`.
 pub fn rfc3339(time: Time) -> String {
@@ -20,7 +15,7 @@ pub struct Rfc3339(pub Time);
 
 impl fmt::Display for Rfc3339 {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let since = Duration::from_millis(self.0.clamp(0, LAST).cast_unsigned());
+        let since = Duration::from_millis(self.0.clamp(0, LAST_TIME).cast_unsigned());
         humantime::format_rfc3339_millis(UNIX_EPOCH + since).fmt(formatter)
     }
 }
@@ -34,22 +29,7 @@ pub fn in_zone(time: Time, zone: Zone) -> String {
 
 /// Reads a date, a date and a time, or Unix milliseconds. A time is in UTC unless it ends with an offset.
 pub fn parse(text: &str) -> Result<Time, &'static str> {
-    parse_in(text, Zone::UTC)
-}
-
-pub fn parse_in(text: &str, zone: Zone) -> Result<Time, &'static str> {
-    let written = || {
-        // A zone in brackets is refused, where it would otherwise be passed over.
-        let pieces =
-            Pieces::parse(text).ok().filter(|it| it.offset().is_some() || it.time_zone_annotation().is_none())?;
-        let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-        let offset =
-            Some(pieces.to_numeric_offset().unwrap_or(Offset::UTC)).filter(|it| it.seconds().abs() < 86_400)?;
-        let time = offset.to_timestamp(local).ok()?.as_millisecond();
-        Some(if pieces.offset().is_some() { time } else { zone.time_of(time) })
-    };
-    let time = text.parse().ok().or_else(written).filter(|time| (0..=LAST).contains(time));
-    time.ok_or("write it as 2027-01-04, 2027-01-04T09:30:00Z or Unix milliseconds")
+    Zone::UTC.parse_time(text)
 }
 
 #[cfg(test)]

@@ -73,7 +73,13 @@ pub fn definitions() -> Vec<Definition> {
         let table = if every > 0 { "readings" } else { "latest" };
         let (select, group) = if by_region { ("region, ", " GROUP BY region") } else { ("", "") };
         let sql = format!("SELECT {select}{aggregate} FROM {table} WHERE kind = '{kind}' {more}{group}");
-        Definition { name: name.into(), sql, within, every: (every > 0).then(|| format!("{every}s")), over: None }
+        Definition {
+            name: name.into(),
+            sql,
+            within,
+            every: (every > 0).then(|| format!("{every}s")),
+            ..Definition::default()
+        }
     };
     QUERIES.into_iter().map(define).chain(richer::definitions()).collect()
 }
@@ -211,6 +217,7 @@ fn frame(fleet: &Fleet, sent: &[Sent], second: Ms, closing: bool) -> Frame {
             let least = stale.keys().map(|&depot| covered_to(depot, as_of)).min();
             let earlier = |&depot: &usize| (sources[depot].depot.clone(), Some(covered_to(depot, as_of)));
             rows.push(Row {
+                values: Default::default(),
                 group: region.map(|region| ("region".into(), region.into())).into_iter().collect(),
                 window,
                 value,

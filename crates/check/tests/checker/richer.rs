@@ -23,6 +23,8 @@ pub fn definitions() -> impl Iterator<Item = Definition> {
         name: name.into(),
         sql: format!("SELECT {selected} FROM {table} WHERE kind = 'temperature' {rest}"),
         within: Within::Absolute(0.1),
+        zone: None,
+        from: None,
         every: windows.map(|_| format!("{EVERY}s")),
         over: windows.filter(|&windows| windows > 1).map(|windows| format!("{}s", windows * EVERY)),
     })

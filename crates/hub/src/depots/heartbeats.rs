@@ -22,6 +22,7 @@ pub(super) struct Heartbeats {
 struct News {
     hold: bool,
     no_root: bool,
+    past_entries: u16,
 }
 
 impl Heartbeats {
@@ -44,6 +45,7 @@ impl Hub {
     pub(crate) fn heartbeat(&mut self) -> Mono {
         let clock = self.clock;
         self.hang_up_on(|_, link| link.expires_at() <= clock);
+        self.past_entries = self.share_out_past_entries();
         let has_news = |link: &DepotLink| link.heartbeats.is_owed || link.heartbeats.told != self.news(link);
         for conn in self.conns(|link| link.stage() != Stage::New && has_news(link)) {
             // The depot needs only a lower bound, and a round one is nearly free to send.
@@ -68,6 +70,7 @@ impl Hub {
             confirmed,
             hold: news.hold,
             no_root: news.no_root,
+            past_entries: news.past_entries,
         }
     }
 
@@ -79,12 +82,23 @@ impl Hub {
         };
         let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
         let hold = link.depot().and_then(|depot| self.members.get(&depot)).is_some_and(waits);
+        let member = link.depot().and_then(|depot| self.members.get(&depot));
         News {
             hold,
+            past_entries: member.filter(|it| it.cursor().filling.is_owed).map_or(0, |_| self.past_entries),
             no_root: self.has_no_root()
                 || link.stage() == Stage::Unknown
                 || self.clock < link.heartbeats.stranded_until,
         }
+    }
+
+    /// What each member that is filling in a query's past may send of that in a beat. It is a power of two, so that it is seldom news.
+    fn share_out_past_entries(&self) -> u16 {
+        let filling = self.members.values().filter(|member| member.cursor().filling.is_owed).count();
+        // While there is spare budget, about a tenth of a minute's share. Otherwise a trickle, so that a sliding row is answered in the end.
+        let part = if self.has_spare_budget() { 24 } else { 600 };
+        let each = (self.share as usize / part / filling.max(1)).clamp(1, tiertrack_protocol::backlog::MOST_OLD);
+        1 << each.ilog2()
     }
 
     /// Whether a member has over an hour of its log to report.

@@ -111,7 +111,7 @@ async fn two_and_back(admin: &Admin, plan: &Plan) {
         for (serial, (change, number, sql)) in edits.into_iter().enumerate() {
             admin.watcher.clock.reach(start + WARM_UP + 12_000 * serial as Ms + rng.random_range(0..2000)).await;
             let (name, within) = (format!("added_{}", 2 * round + number), Within::Absolute(2.0));
-            let definition = sql.map(|sql| Definition { name: name.clone(), sql, within, every: None, over: None });
+            let definition = sql.map(|sql| Definition { name: name.clone(), sql, within, ..Definition::default() });
             admin.edit_query(change, name, definition, serial).await;
         }
     }
@@ -326,6 +326,8 @@ fn invent(name: String, rng: &mut impl Rng) -> Definition {
         sql,
         within: bounds[rng.random_range(0..bounds.len())],
         every: every.map(String::from),
-        over: None,
+        // About half of those that have windows also cover the run so far.
+        from: every.filter(|_| limit < -4.0).map(|_| tiertrack::clock::now().wall.to_time() - 60_000),
+        ..Definition::default()
     }
 }

@@ -17,7 +17,7 @@ pub fn queries(fleet: &Fleet) -> Vec<Definition> {
             sql: format!("SELECT sensor, {aggregate}(value) FROM readings WHERE {filter} GROUP BY sensor"),
             within: Within::Absolute(0.0),
             every: Some("10s".to_owned()),
-            over: None,
+            ..Definition::default()
         })
     };
     (0..fleet.hubs.len()).flat_map(of_hub).collect()

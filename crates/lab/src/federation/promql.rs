@@ -130,7 +130,9 @@ impl Translation {
                 format!("{} / {}", total(series("sum")), total(series("count")))
             }
             (aggregate, Some(_)) => bail!("cannot translate a windowed {aggregate:?}"),
-            (Aggregate::Percentile(_), None) => bail!("cannot translate a percentile"),
+            (Aggregate::Percentile(_) | Aggregate::Kinetic | Aggregate::Distinct | Aggregate::Spread, None) => {
+                bail!("cannot translate {:?}", question.aggregate)
+            }
             (Aggregate::Count, None) => format!("sum by ({by}) ({})", series("count")),
             (Aggregate::Sum, None) => format!("sum by ({by}) ({})", series("sum")),
             (Aggregate::Min, None) => format!("min by ({by}) ({})", series("min")),
@@ -194,13 +196,7 @@ mod tests {
 
     fn translate(sql: &[&str]) -> Result<(Vec<String>, Translation)> {
         let fleet = Fleet::parse("depot,hub,region\nd,h,r", "sensor,depot,kind,product_line,unit\ns,d,t,a,u")?;
-        let define = |sql: &&str| Definition {
-            over: None,
-            name: "it".into(),
-            sql: sql.to_string(),
-            within: Within::Absolute(0.0),
-            every: None,
-        };
+        let define = |sql: &&str| Definition { name: "it".into(), sql: sql.to_string(), ..Definition::default() };
         let questions = Question::compile_all(&fleet, &sql.iter().map(define).collect::<Vec<_>>())?;
         let mut translation = Translation::new(Style { sparse: false, hold: false, per_query: false });
         let expressions = questions.iter().map(|question| translation.add(question)).collect::<Result<_>>()?;

@@ -265,5 +265,11 @@ fn remember<T: Clone>(seen: &mut Vec<T>, value: &T) {
 fn blank() -> Measure {
     let rule = Rule { fold: Fold::Count, scale: Scale::Flat, every: None };
     let (feeds, sensors, filter) = Default::default();
-    Measure { recipe: Arc::new(Recipe { rule, since: None, held_for: None }), tightest: 0, feeds, sensors, filter }
+    Measure {
+        recipe: Arc::new(Recipe { rule, since: None, held_for: None, live_from: None }),
+        tightest: 0,
+        feeds,
+        sensors,
+        filter,
+    }
 }

@@ -211,9 +211,13 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(13, 0)[..1], &[last.released, *fleet], &mut cursor.released) {
             coder.plain(&mut cursor.released);
         }
-        let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored);
-        coder.usually(context!(Field::Cursor), &(last.looking_back, last.ending, last.clock_error, false), &mut rare);
-        (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored) = rare;
+        let mut rare = (cursor.looking_back, cursor.filling, cursor.ending, cursor.clock_error, cursor.is_restored);
+        coder.usually(
+            context!(Field::Cursor),
+            &(last.looking_back, last.filling, last.ending, last.clock_error, false),
+            &mut rare,
+        );
+        (cursor.looking_back, cursor.filling, cursor.ending, cursor.clock_error, cursor.is_restored) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

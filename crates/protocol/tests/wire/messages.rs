@@ -73,6 +73,11 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let mark = of((number!(u64), number!(u64)).prop_map(|(count, boot)| Mark { count, boot }));
     let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark);
     let wild = wild.prop_map(|(time, version, readings, newest, mark): (_, u32, u64, _, _)| Cursor {
+        filling: tiertrack_protocol::Filling {
+            filled: tiertrack_query::Filled { born: version, from: time },
+            lacks_before: newest,
+            is_owed: time > newest,
+        },
         log: tiertrack_protocol::LogId(version / 2),
         fleet: version / 2,
         rejecting: tiertrack_protocol::rejections::Reasons(readings as u16),
@@ -261,7 +266,7 @@ fn measure() -> impl Strategy<Value = Measure> {
     let feeds = vec((cell(), number!(u32)).prop_map(|(cell, born)| Feed { cell, born }), 0..3);
     (rule, number!(u64), feeds, vec(number!(u16), 0..3), vec(number!(u32), 0..2), of(Just(5)), of(Just(9))).prop_map(
         |(rule, tightest, feeds, sensors, filter, since, held_for)| Measure {
-            recipe: Arc::new(Recipe { rule, since, held_for }),
+            recipe: Arc::new(Recipe { rule, since, held_for, live_from: since.and(held_for) }),
             tightest,
             feeds: feeds.into(),
             sensors: sensors.into(),
@@ -304,6 +309,7 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
                 confirmed,
                 hold,
                 no_root,
+                past_entries: if hold { 0 } else { confirmed as u16 },
             })
             .boxed();
         let welcome = (cursor(), config(measures), heartbeat.clone()).prop_map(|(cursor, config, heartbeat)| {

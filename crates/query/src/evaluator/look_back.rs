@@ -147,10 +147,10 @@ impl LookBack {
         if !self.has_reached(layout, present.time) || self.queries.time.max(finder.time()) > present.time {
             return Ok(None);
         }
-        let layout = layout.looked_back_to(*self.versions.end());
+        let layout = layout.looked_back_to(*self.versions.end()).filled_as(&present.plan.layout);
         let helper = Evaluator { finder: finder.clone(), ..self.queries.clone() };
         let rules = layout.rules();
         let events = self.events.iter().filter(|event| rules.contains(&event.rule)).copied().collect();
-        Ok(Some((present.under_with(log, &layout, &[present, &helper])?, events)))
+        Ok(Some((present.under_with(log, &layout, &[present, &helper], None)?, events)))
     }
 }

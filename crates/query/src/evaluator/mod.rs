@@ -7,6 +7,7 @@
 
 mod chains;
 mod excursions;
+mod fill;
 mod latest;
 mod look_back;
 mod lookout;
@@ -26,6 +27,7 @@ pub use self::excursions::{
     CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, Preview, RuleTrial,
     RunEnd, RunFinder, Stage, as_repeatable, explain,
 };
+pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 pub use self::lookout::Lookout;
@@ -84,13 +86,23 @@ impl Evaluator {
         if self.is_of(layout) {
             return Ok(self.clone());
         }
-        self.under_with(log, layout, &[self])
+        self.under_with(log, layout, &[self], None)
     }
 
-    /// The same, with what is `known` here: this evaluator, and then any others.
-    fn under_with(&self, log: &dyn Log, layout: &Arc<Layout>, known: &[&Evaluator]) -> io::Result<Evaluator> {
+    /// The same, with what is `known` here: this evaluator, and then any others, and the windows of a query's `past`.
+    fn under_with(
+        &self,
+        log: &dyn Log,
+        layout: &Arc<Layout>,
+        known: &[&Evaluator],
+        past: Option<(&Plan, &Windows)>,
+    ) -> io::Result<Evaluator> {
         let (plan, floor, time) = (Plan::new(layout.clone())?, self.floor, self.time);
-        let carried = self.windows.carried(&self.plan, &plan, |sensor| self.latest.has_heard(sensor));
+        let carried = Windows::carried(
+            &Vec::from_iter([(&*self.plan, &self.windows)].into_iter().chain(past)),
+            (&plan, time),
+            |sensor| self.latest.has_heard(sensor),
+        );
         let firsts = first_open(&plan, time).into_iter().zip(&carried);
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);

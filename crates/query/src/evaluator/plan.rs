@@ -98,6 +98,8 @@ impl Plan {
         watches.dedup();
         let has_nulls: Vec<_> = layout.predicates.iter().map(Predicate::has_nulls).collect();
         let needs_zero = layout.measures.iter().map(|measure| match measure.rule.fold {
+            // Nobody asks whether a window of a sliding row had any readings.
+            _ if measure.live_from == Some(Time::MAX) => false,
             Fold::Count => !measure.filter.iter().any(|&predicate| has_nulls[predicate as usize]),
             fold => fold == Fold::Sum,
         });

@@ -5,6 +5,7 @@
 //! under its own labels. A minimum or maximum cannot take a term back, so that stays in, and is marked as superseded.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -65,21 +66,38 @@ impl Windows {
         Windows(vec![BTreeMap::new(); plan.rhythms.len()])
     }
 
-    /// For each rhythm of `new`, its windows if they can all be had from these, which are of `old`. Two totals are equal
+    /// For each rhythm of `new`, its windows at `time` if they can all be had from those that are `known`. Two totals are equal
     /// if they fold the same readings alike, and a sensor that has not been `heard` is in neither.
-    pub fn carried(&self, old: &Plan, new: &Plan, heard: impl Fn(SensorNo) -> bool) -> Vec<Option<Open>> {
+    pub fn carried(
+        known: &[(&Plan, &Windows)],
+        (new, time): (&Plan, Time),
+        heard: impl Fn(SensorNo) -> bool,
+    ) -> Vec<Option<Open>> {
         let carry = |rhythm: &Rhythm| {
-            let is_same = |(it, _): &(&Rhythm, _)| (it.every, it.since) == (rhythm.every, rhythm.since);
-            let (was, open) = old.rhythms.iter().zip(&self.0).find(is_same)?;
-            let slots: HashMap<_, _> = was.measures.iter().map(|&no| function(old, no, &heard)).zip(0..).collect();
-            let slot = |&no: &MeasureNo| match function(new, no, &heard) {
-                (_, members) if members.is_empty() => Some(None),
-                function => slots.get(&function).copied().map(Some),
-            };
-            let slots: Vec<Option<usize>> = rhythm.measures.iter().map(slot).collect::<Option<_>>()?;
-            let moved =
-                |totals: &[Total]| slots.iter().map(|slot| slot.map_or(Total::default(), |it| totals[it])).collect();
-            Some(open.iter().map(|(&start, totals)| (start, moved(totals))).collect())
+            // One that has a past begins ever earlier. That makes no difference to the windows that are open.
+            let has_past = rhythm.measures.iter().any(|&no| new.layout.measures[no as usize].live_from.is_some());
+            let first = rhythm.every.start_of(time).max(rhythm.since);
+            let serves =
+                |it: &Rhythm| it.every == rhythm.every && (it.since == rhythm.since || has_past && it.since <= first);
+            let mut sources = HashMap::default();
+            for (old, windows) in known {
+                for (was, open) in old.rhythms.iter().zip(&windows.0).filter(|it| serves(it.0)) {
+                    let functions = was.measures.iter().map(|&no| function(old, no, &heard));
+                    functions
+                        .zip(0..)
+                        .for_each(|(function, slot): (_, usize)| _ = sources.entry(function).or_insert((open, slot)));
+                }
+            }
+            let mut carried = (!sources.is_empty()).then(Open::new)?;
+            let functions = rhythm.measures.iter().map(|&no| function(new, no, &heard)).enumerate();
+            for (slot, function) in functions.filter(|(_, (_, members))| !members.is_empty()) {
+                let &(open, old_slot) = sources.get(&function)?;
+                for (&start, totals) in open.range(first..) {
+                    carried.entry(start).or_insert_with(|| vec![Total::default(); rhythm.measures.len()])[slot] =
+                        totals[old_slot];
+                }
+            }
+            Some(carried)
         };
         new.rhythms.iter().map(carry).collect()
     }
@@ -152,12 +170,39 @@ impl Windows {
         }
     }
 
+    /// What [`Windows::end`] would give for the windows that start at these times.
+    pub fn entries(&self, plan: &Plan, starts: Range<Time>) -> Spans<MeasureNo> {
+        let some = |open: &Open| Open::from_iter(among(open, &starts).map(|(&start, totals)| (start, totals.clone())));
+        let mut entries = Spans::new();
+        Windows(self.0.iter().map(some).collect()).end(plan, Time::MAX, &mut entries);
+        entries
+    }
+
+    /// The start of each of those, and how many entries it has. There must be one rhythm.
+    pub fn sizes(&self, plan: &Plan, starts: Range<Time>) -> impl DoubleEndedIterator<Item = (Time, usize)> {
+        among(&self.0[0], &starts).map(|(&start, totals)| {
+            let is_sent =
+                |&(&no, it): &(&MeasureNo, &Total)| it.readings != 0 || it.is_heard && plan.needs_zero[no as usize];
+            (start, plan.rhythms[0].measures.iter().zip(totals).filter(is_sent).count())
+        })
+    }
+
+    pub fn forget(&mut self, starts: Range<Time>) {
+        for open in self.0.iter_mut().filter(|_| !starts.is_empty()) {
+            open.extract_if(starts.clone(), |_, _| true).for_each(drop);
+        }
+    }
+
     pub fn open(&self, plan: &Plan) -> impl Iterator<Item = (Key<MeasureNo>, Span)> {
         let of_rhythm = plan.rhythms.iter().zip(&self.0).flat_map(move |(rhythm, windows)| {
             windows.iter().flat_map(move |(&start, totals)| spans(plan, &rhythm.measures, start, totals))
         });
         of_rhythm.map(|(key, _, span)| (key, span))
     }
+}
+
+fn among<'a>(open: &'a Open, starts: &Range<Time>) -> std::collections::btree_map::Range<'a, Time, Vec<Total>> {
+    open.range(starts.start..starts.end.max(starts.start))
 }
 
 fn merge_into(spans: &mut Spans<MeasureNo>, key: Key<MeasureNo>, fold: Fold, span: Span) {

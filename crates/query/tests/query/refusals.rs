@@ -201,6 +201,14 @@ fn bad_settings() {
     }
     assert_refused(QueryText { zone: Some("London".into()), ..readings() }, "no `zone` named");
     assert_refused(QueryText { every: Some("1mo".into()), over: Some("62d".into()), ..readings() }, "do not slide");
+    assert_refused(QueryText { from: Some("last week".to_owned().into()), ..readings() }, "write it as 2027-01-04");
+    let bare: QueryText = toml::from_str("sql = 'SELECT count(*) FROM latest'\nwithin = 0\nfrom = 2027-01-04").unwrap();
+    let old = QueryText { from: bare.from.clone(), ..readings() };
+    assert_refused(bare, "takes no `from`");
+    let mut catalog = Catalog::found(&fleet(&DEPOTS, &SENSORS), &Default::default()).unwrap();
+    for (now, reason) in [(1_800_000_000_000, "kept for 27 hours"), (1_700_000_000_000, "in the future")] {
+        assert!(catalog.put_query("q", &old, now).unwrap_err().to_string().contains(reason));
+    }
     let several = exact("SELECT min(value) AS least, max(value) AS most FROM latest");
     assert_refused(QueryText { within: "least=1".into(), ..several }, "each of least, most");
     assert_refused(QueryText { alarm: Some(AlarmText { above: None, below: None }), ..latest() }, "`alarm` needs");

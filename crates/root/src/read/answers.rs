@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Key, Query, QueryId, Readout, SensorNo, Time, Version};
+use tiertrack_query::{Cell, DepotId, Filled, Key, Query, QueryId, Readout, SensorNo, Time, Version};
 
 use super::snapshot::ReadSnapshot;
 use crate::state::derived::index::{Group, SensorVersions};
@@ -44,6 +44,7 @@ struct CoverageSummary {
     time: Time,
     version: Version,
     fleet: Version,
+    filled: Filled,
     depots: u32,
     stale: u32,
     any_released: bool,
@@ -66,6 +67,7 @@ impl CoverageSummary {
         time: Time::MAX,
         version: Version::MAX,
         fleet: Version::MAX,
+        filled: Filled::ALL,
         depots: 0,
         stale: 0,
         any_released: false,
@@ -76,6 +78,7 @@ impl CoverageSummary {
             time: self.time.min(other.time),
             version: self.version.min(other.version),
             fleet: self.fleet.min(other.fleet),
+            filled: self.filled.min(other.filled),
             depots: self.depots + other.depots,
             stale: self.stale + other.stale,
             any_released: self.any_released | other.any_released,
@@ -204,7 +207,7 @@ impl ReadSnapshot {
             covered_to: depot.cursor.covered_to(),
             log: depot.cursor.log.shown(),
             fleet: depot.cursor.fleet,
-            looking_back: depot.cursor.looking_back.is_some(),
+            looking_back: depot.cursor.reads_the_past(),
             readings: depot.cursor.readings,
             stale: depot.stale,
             stale_after: entry.stale_after,
@@ -250,6 +253,7 @@ impl<'a> View<'a> {
                 time: depot.cursor.time,
                 version: depot.cursor.looked_back(),
                 fleet: depot.cursor.fleet,
+                filled: depot.cursor.filling.filled,
                 depots: 1,
                 stale: snapshot.is_mute(id).into(),
                 any_released: false,
@@ -318,7 +322,12 @@ impl<'a> View<'a> {
         summary.depots -= departed.len() as u32;
 
         // The rare row that does not simply cover each contributor as far as `sources` says.
-        if held.is_some() || summary.version < query.born || summary.any_released || is_held_back {
+        if held.is_some()
+            || summary.version < query.born
+            || !query.is_filled(summary.filled, key.window)
+            || summary.any_released
+            || is_held_back
+        {
             (summary.time, summary.stale) = (Time::MAX, 0);
             for &id in contributors.iter() {
                 let (entry, depot) = (&snapshot.catalog.depots[id as usize], &snapshot.depots[id as usize]);
@@ -328,7 +337,8 @@ impl<'a> View<'a> {
                 };
                 // A depot that has not heard of the query has not heard of a later sensor either, and so owes it nothing.
                 let own = group.changed.binary_search_by_key(&id, |it| it.0).map(|at| group.changed[at].1);
-                let is_in = covered.has_query(query.born, query.held_for.is_some());
+                let is_in = covered.has_query(query.born, query.held_for.is_some())
+                    && query.is_filled(covered.filled, key.window);
                 let time = match own.ok().filter(|it| it.added > query.born) {
                     _ if is_in => covered.time,
                     Some(it) if covered.version < it.added => covered.time,

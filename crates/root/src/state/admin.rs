@@ -75,7 +75,9 @@ impl State {
             Change::PutQuery { text, .. } if text.every.is_some() && time < self.depots_today() - LONGEST_FOR / 2 => {
                 return refuse("the root's clock has gone back by over 12 hours; correct it first".to_owned());
             }
-            Change::PutQuery { name, text } => Act::PutQuery { name, text, covered: self.retirements_heard() },
+            Change::PutQuery { name, text } => {
+                Act::PutQuery { text: self.clear_of_breaks(&name, text, time), name, covered: self.retirements_heard() }
+            }
             Change::DeleteQuery { name } if self.catalog.query(&name).is_none() => return Err(Outcome::NotFound),
             Change::DeleteQuery { name } => Act::DeleteQuery { name },
             Change::PutRule { name, text } => {

@@ -30,6 +30,8 @@ struct Watched {
     every: Every,
     /// When it was given a limit.
     since: Time,
+    /// Earlier windows had ended before the query was added, and raise no alarm.
+    news_from: Option<Time>,
     /// Runs of whole windows, each with the state's version when it last entered.
     windows: RangeMap<Time, u64>,
 }
@@ -60,7 +62,12 @@ impl Backlog {
         self.queries.retain(|id, _| catalog.queries.get(id).is_some_and(|query| query.alarm.is_some()));
         for (&id, query) in &catalog.queries {
             if let Some((every, _)) = query.tumbles_every().zip(query.alarm) {
-                self.queries.entry(id).or_insert(Watched { every, since: time, windows: RangeMap::new() });
+                self.queries.entry(id).or_insert(Watched {
+                    every,
+                    since: time,
+                    news_from: query.news_from(),
+                    windows: RangeMap::new(),
+                });
             }
         }
     }
@@ -78,7 +85,7 @@ impl Backlog {
 
     /// A row of this window has changed.
     pub fn amend(&mut self, query: QueryId, window: Time, version: u64) {
-        if let Some(watched) = self.queries.get_mut(&query) {
+        if let Some(watched) = self.queries.get_mut(&query).filter(|it| it.news_from <= Some(window)) {
             watched.add(window, self.swept_to.min(watched.every.end_of(window)), version);
         }
     }
@@ -120,7 +127,7 @@ mod tests {
 
     /// One query with windows of 10 s, watched from 100 s, and swept to 135 s.
     fn backlog() -> Backlog {
-        let watched = Watched { every: Every::of(10_000), since: 100_000, windows: RangeMap::new() };
+        let watched = Watched { every: Every::of(10_000), since: 100_000, news_from: None, windows: RangeMap::new() };
         let mut backlog = Backlog { swept_to: 0, queries: [(0, watched)].into(), leeway: 0 };
         backlog.sweep(135_000 + GRACE, 1);
         backlog

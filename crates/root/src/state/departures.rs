@@ -192,6 +192,7 @@ impl State {
         depot.losses.broke(old);
         // Older queries have been held for earlier breaks already, and a group that they have gained since lost nothing.
         self.hold_forgotten_windows(id, old.version + 1);
+        self.hold_unfilled(id, old.filling.filled, old.newest, |query| query.born <= old.version);
     }
 
     /// Call after a change of fleet. A depot that is back and was still waiting to be let go simply carries on. One that was let go
@@ -219,7 +220,8 @@ impl State {
         }
     }
 
-    /// Undoes [`State::dissolve`]. A window's maximum may stay where it was entered, since the depot will only raise it.
+    /// Undoes [`State::dissolve`]. A window's maximum may stay where it was entered, since the depot will only raise it. But the width that
+    /// it left there must go, or the window would never settle. That can be told from another's only if no other has left any.
     fn put_back(&mut self, depot: DepotId, LastValues { parts, per_depot, silent }: LastValues) {
         let id = self.new_cohort(None);
         self.transfer(depot, Some(id));
@@ -228,6 +230,13 @@ impl State {
             self.set_part(id, key, Some(span));
             if !rule.fold.is_extreme() {
                 self.enter(key, Span::ZERO.minus(span));
+            } else if self
+                .index
+                .contributors(key.id)
+                .iter()
+                .all(|&other| self.depots[other as usize].has_left_no_width())
+            {
+                self.narrow_entered(key, rule.fold, span);
             }
         }
         self.unsettled.extend(self.index.outline(depot).cells());
@@ -241,19 +250,21 @@ impl State {
         for (version, newest) in self.depots[depot as usize].losses.forgotten().to_vec() {
             let mut had_sensors = None;
             for cell in Vec::from_iter(self.index.outline(depot).cells()) {
-                let Query { born, since, over, .. } = self.catalog.queries[&cell.query];
+                let Query { born, since, .. } = self.catalog.queries[&cell.query];
                 if let Some(since) = since.filter(|&since| born > version && born >= born_from && since <= newest) {
                     let known = had_sensors.get_or_insert_with(|| self.catalog.cells_of_sensors_by(depot, version));
                     if !known.contains(&cell) {
                         continue; // Its sensors here all came after the break.
                     }
-                    // A sliding row needs all of its panes at one coverage, so every pane that has anything in it is held.
-                    let others =
-                        over.map_or(&[][..], |_| self.index.contributors(self.catalog.first_of_row(cell))).iter();
-                    let last = others.map(|&other| self.cursor(other).newest).fold(newest, Time::max);
-                    self.hold_for_good(cell, since..=last);
+                    self.hold_from_start(cell, since, newest);
                 }
             }
         }
+    }
+}
+
+impl super::cohort::Depot {
+    fn has_left_no_width(&self) -> bool {
+        !self.released && self.losses.last_words().is_empty()
     }
 }

@@ -25,8 +25,22 @@ impl State {
                 100.0 * share_after / limit
             )
         }));
+        let past_bytes = cost.per_past_window
+            * self.catalog.past_windows(name, text, self.ticked_at.or(self.founded_at).unwrap_or(0))? as f64;
+        let spare = (SPARE_PERCENT as f64 / 100.0 * limit - share_after).max(limit / 10.0);
+        let past_seconds = past_bytes / (spare * raw_bytes_per_s.max(1.0));
         let (bytes_per_s, most_bytes_per_s) = (cost.likely, cost.most);
-        Ok(CostEstimate { bytes_per_s, most_bytes_per_s, share, share_after, limit, near_limit, warnings })
+        Ok(CostEstimate {
+            bytes_per_s,
+            most_bytes_per_s,
+            share,
+            share_after,
+            limit,
+            near_limit,
+            past_bytes,
+            past_seconds,
+            warnings,
+        })
     }
 }
 

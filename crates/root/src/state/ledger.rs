@@ -101,13 +101,17 @@ impl Ledger {
     }
 
     pub fn add(&mut self, cell: Cell, window: Time, fold: Fold, span: Span) {
-        let page = &mut **self.pages.entry((cell.query, window)).or_insert_with(|| Page::Open(BTreeMap::new()).into());
+        let entry = self.open_page(cell.query, window).entry(cell.group);
+        entry.and_modify(|old| *old = clamped(fold.merge(*old, span))).or_insert(span);
+    }
+
+    pub fn open_page(&mut self, query: QueryId, window: Time) -> &mut BTreeMap<u32, Span> {
+        let page = &mut **self.pages.entry((query, window)).or_insert_with(|| Page::Open(BTreeMap::new()).into());
         if let Page::Packed(bytes) = page {
             *page = Page::Open(Page::unpack(bytes));
         }
-        if let Page::Open(spans) = page {
-            spans.entry(cell.group).and_modify(|old| *old = clamped(fold.merge(*old, span))).or_insert(span);
-        }
+        let Page::Open(spans) = page else { unreachable!("it has just been opened") };
+        spans
     }
 
     pub fn forget(&mut self, query: QueryId) {

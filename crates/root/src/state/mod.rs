@@ -51,6 +51,7 @@ mod moves;
 mod overlaps;
 mod ownership;
 pub(super) mod paging;
+mod past;
 mod pending;
 mod placement;
 pub(super) mod registry;

@@ -133,6 +133,7 @@ impl State {
         for (key, span) in joining {
             self.part_moved(key, None, Some(span));
         }
+        self.hold_what_was_passed_over(depot, old.filling);
     }
 
     /// Whether a depot would be covered past the end of a new query's first window without having heard of that query. If
@@ -142,7 +143,11 @@ impl State {
         let (outline, new) = (self.index.outline(member.depot), member.cursor);
         let passed = self.cursor(member.depot).time + 1..=new.time;
         let is_outrun = |(&id, query): (&QueryId, &Query)| {
-            query.since.zip(query.rule.every).is_some_and(|(since, every)| passed.contains(&every.end_of(since)))
+            query
+                .live_from
+                .or(query.since)
+                .zip(query.rule.every)
+                .is_some_and(|(since, every)| passed.contains(&every.end_of(since)))
                 && outline.cells().any(|cell| cell.query == id)
         };
         let mut unheard = self.catalog.queries.iter().rev().take_while(|(_, query)| query.born > new.version);

@@ -182,6 +182,16 @@ impl State {
         }
     }
 
+    /// Takes out of an ended window's extreme the width that `span` brought when it was entered.
+    pub(super) fn narrow_entered(&mut self, key: Key<Cell>, fold: Fold, span: Span) {
+        if let Some((window, entered)) =
+            key.window.zip(self.ledger.get(key)).filter(|it| { it.1.high } == { span.high })
+        {
+            self.touch_row(key, fold);
+            self.ledger.open_page(key.id.query, window).insert(key.id.group, Span { high: entered.low, ..entered });
+        }
+    }
+
     /// Holds a cell's windows for good, as they were before this command. There may be millions, so only those that
     /// have something to show are held one by one.
     pub(super) fn hold_for_good(&mut self, cell: Cell, windows: RangeInclusive<Time>) {
@@ -261,7 +271,7 @@ impl State {
         self.edit.rows = edit.rows;
         self.edit.rows.shrink_to(USUAL_EDIT);
         for (&depot, &before) in &edit.cursors {
-            if held || !self.holds.coverage.is_empty() || self.cursor(depot).looking_back.is_some() {
+            if held || !self.holds.coverage.is_empty() || self.cursor(depot).reads_the_past() {
                 self.note_new_sensors(depot, before);
             }
         }
@@ -273,7 +283,7 @@ impl State {
         if freed {
             self.holds.retain(|_| true);
         }
-        let is_needed = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.looking_back.is_some();
+        let is_needed = |&depot: &DepotId| self.depots[depot as usize].reported.cursor.reads_the_past();
         if self.holds.coverage.is_empty() && !self.holds.before_sensors.keys().all(is_needed) {
             self.holds.before_sensors.retain(|depot, _| is_needed(depot));
         }

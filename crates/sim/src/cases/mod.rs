@@ -37,6 +37,7 @@ mod moves;
 mod old_labels;
 mod on_site;
 mod overloads;
+mod past;
 mod pending;
 mod quiet;
 mod rebuilds;

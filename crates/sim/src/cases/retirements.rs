@@ -19,6 +19,17 @@ fn known_issue_a_retired_depots_last_window_does_not_settle_if_no_hub_has_its_lo
     retire_a_depot_that_failed_with_its_hub(DiskFault::Full);
 }
 
+#[test]
+fn a_maximum_that_a_retired_depot_left_open_settles_once_that_is_brought_back() {
+    let mut world = running(plan());
+    let (time, aggregate) = (world.control.time(world.now), crate::question::Aggregate::Max);
+    put_query(&mut world, time, Question { aggregate, bound: Bound::Absolute(20.0), ..count(30_000) });
+    world.run_for(45_000 - time % 30_000).unwrap();
+    play(&mut world, &[(Action::Unplug { node: DEPOT }, 40_000), (Action::Retire { node: DEPOT }, 30_000)]);
+    play(&mut world, &[(Action::BringBack { node: DEPOT }, 0), (START, 60_000)]);
+    assert!(all_rows(&mut world, 1)[0].settled);
+}
+
 fn retire_a_depot_that_failed_with_its_hub(fault: DiskFault) {
     for phase in (0..30_000).step_by(5000) {
         let mut world = running(plan());

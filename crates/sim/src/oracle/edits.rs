@@ -51,7 +51,15 @@ impl Oracle {
                 return Ok(());
             }
             Edit::Put(name, question) => {
-                let since = question.every.map(|_| question.window(time).end);
+                let since = state.catalog().query(&name).and_then(|it| it.1.since);
+                // "It then covers every window from that one, which is its `since`. A sliding query's `from` is by default `over` ago."
+                let from = question.forms.from.max(question.over.map(|over| (time - over).max(0)));
+                let has_broken = (0..self.truths.len()).any(|depot| state.cursor(depot as DepotId).broke_at.is_some());
+                let from = from.filter(|_| question.forms.from.is_some() || !has_broken);
+                ensure!(
+                    from.is_none_or(|from| since == Some(question.window(from).start)),
+                    "`since` is wrong: {since:?}"
+                );
                 let forgotten = (0..self.truths.len()).map(|depot| self.forgotten(depot, since)).collect();
                 Effect::Query(name, Some(Watch::new(question, Some(time), &self.roster, forgotten).into()))
             }
@@ -100,7 +108,7 @@ impl Oracle {
         let known = heard.last().map_or(0, |it| it.0);
         let mut retirements = self.roster.depots[depot].sensors.iter().filter_map(|it| it.retired_in);
         if retirements.any(|version| known < version && version <= cursor.fleet) {
-            heard.push((cursor.fleet, cursor.newest));
+            heard.push((cursor.fleet, cursor.newest.max(cursor.time)));
         }
     }
 

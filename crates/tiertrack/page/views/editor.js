@@ -1,7 +1,7 @@
 // Adding, changing and deleting a query. The root is the only judge of a query, and its words are shown in place.
 
 import { request } from "../api.js";
-import { number, rate } from "../format.js";
+import { duration, number, rate } from "../format.js";
 import { loadQueries } from "../live.js";
 import { edited, precondition, queryDrafts, rebased, shown, toText } from "../query-draft.js";
 import { go, href } from "../route.js";
@@ -15,7 +15,7 @@ const PAUSE_MS = 400;
 
 /** The field that the root's message names. */
 function blame(message) {
-  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|zone|over|for|alarm)`/)?.[1];
+  const named = message.replace(/^query `.*?`: /, "").match(/`(within|every|zone|from|over|for|alarm)`/)?.[1];
   return named ?? (/cannot name a query/.test(message) ? "name" : "sql");
 }
 
@@ -48,6 +48,8 @@ function Cost({ draft }) {
         volatile. Traffic will go from ${percent(cost.share)} of raw volume to about ${percent(cost.share_after)}. The
         limit is ${percent(cost.limit)}.
       </p>`}
+      ${cost?.past_bytes > 0 &&
+      html`<p class="note">Filling in its past will take about ${duration(1000 * cost.past_seconds)} of spare budget.</p>`}
       ${cost?.warnings.map((warning) => html`<p class="warning">Warning: ${warning}.</p>`)}
     </div>
   `;
@@ -119,6 +121,7 @@ export function Editor({ name: key, text = null }) {
           ${field("within", "Within", "The error allowed: 2, 0.5%, or 0 for exact.", { required: true })}
           ${field("every", "Every", "The window over readings, such as 1h, 1d, 1w or 1mo.")}
           ${field("zone", "Zone", "Of windows and local hours, such as Europe/London. By default, UTC.")}
+          ${field("from", "From", "Cover the past too, from a time such as 2027-01-04.")}
           ${field("over", "Over", "With every: one sliding row this long, such as 24h.")}
           ${field("for", "For", "Over latest: how long the WHERE must hold, such as 30m.")}
           ${field("above", "Alarm above", "Optional.", limit)}
@@ -127,7 +130,7 @@ export function Editor({ name: key, text = null }) {
         ${problemOf("alarm")}${problemOf("form")}
         ${draft.notice && html`<p class="problem notice" role="alert">${draft.notice}</p>`}
         <${Cost} draft=${draft} />
-        ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past.</p>`}
+        ${text && html`<p class="note">Changing anything but the alarm starts a new answer, with no past unless it has a From or slides.</p>`}
         <div class="controls">
           <button class="primary" disabled=${isBusy}>Save</button>
           <button type="button" onClick=${cancel}>Cancel</button>

@@ -109,7 +109,7 @@ fn await_archive(network: &Network, depots: &[&str], logged_at: i64) {
 
 /// The warmest reading of 1 July in UTC was taken on 30 June in Los Angeles.
 #[test]
-fn a_local_day_is_the_same_as_json_as_csv_and_from_the_archive() {
+fn a_local_day_is_the_same_as_json_as_csv_from_the_archive_and_filled_in_later() {
     let sql = "SELECT depot, max(value) AS most, count(*) AS readings FROM readings WHERE sensor = 't1' GROUP BY depot";
     let fleet = |folder: &std::path::Path| {
         write_fleet(folder);
@@ -144,4 +144,25 @@ fn a_local_day_is_the_same_as_json_as_csv_and_from_the_archive() {
         &["ask", sql, "--every", "1d", "--zone", "America/Los_Angeles", "--from", &from, "--to", &to],
     );
     assert_eq!(succeeded(asked), format!("window,depot,most,readings\n{from}T00:00:00.000-07:00,d1,7,2\n"));
+
+    let options = [
+        "--sql",
+        sql,
+        "--within",
+        "most=1,readings=5%",
+        "--every",
+        "1d",
+        "--zone",
+        "America/Los_Angeles",
+        "--from",
+        &from,
+    ];
+    let put = network.cli("r1", &[&["queries", "put", "later"][..], &options].concat());
+    assert!(String::from_utf8_lossy(&put.stderr).contains("Filling in its past will take"), "{put:?}");
+    assert!(succeeded(put).contains(&format!("starts at {from}T07:00:00.000Z")));
+    until("its past is filled in", || {
+        let later =
+            network.api("r1").get(&format!("{path}&query=later")).unwrap_or_default()["answers"][0]["rows"][0].clone();
+        later["settled"] == true && later["values"] == row["values"]
+    });
 }

@@ -13,7 +13,10 @@ fn a_new_sliding_row_says_that_it_covers_only_from_its_since() {
     let network = Network::start();
     let _sensors = Sensors::start(&network);
     let put = |name: &str, every, over| {
-        let text = json!({"sql": "SELECT max(value) FROM readings", "within": 0, "every": every, "over": over});
+        let from =
+            tiertrack_query::Every::parse(every, Default::default()).unwrap().end_of(crate::common::now() - 5000);
+        let text =
+            json!({"sql": "SELECT max(value) FROM readings", "within": 0, "every": every, "over": over, "from": from});
         network.api("r1").put(&format!("/api/v1/queries/{name}"), &text).unwrap()["since"].as_i64().unwrap()
     };
     let (filling, waiting, _) = (put("filling", "10s", "1h"), put("waiting", "1d", "7d"), put("whole", "10s", "10s"));

@@ -57,7 +57,7 @@ impl State {
             Some(over) => every.slid_to(now - GRACE, over),
             None => self.ledger.horizon(every).max(now - kept_for(every)),
         };
-        (window < oldest && Some(window) >= query.since).then_some(window..every.end_of(window))
+        (window < oldest && Some(window) >= query.news_from()).then_some(window..every.end_of(window))
     }
 
     fn breach(

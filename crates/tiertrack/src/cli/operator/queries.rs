@@ -1,8 +1,10 @@
 //! `tiertrack queries`.
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use anyhow::ensure;
+use indicatif::{DecimalBytes, HumanDuration};
 use serde::Deserialize;
 use serde_json::{Value, from_value, json, to_value};
 use tiertrack_protocol::answers::CostEstimate;
@@ -39,6 +41,9 @@ enum Change {
         /// The time zone of its windows and local hours, such as Europe/London. By default, UTC.
         #[arg(long)]
         zone: Option<String>,
+        /// Cover the past too, from the window that this time is in. For a sliding query it is by default `--over` ago.
+        #[arg(long, value_name = "TIME")]
+        from: Option<String>,
         /// Give each group one row that slides by `--every` and covers this long, such as 24h.
         #[arg(long, value_name = "LENGTH")]
         over: Option<String>,
@@ -106,6 +111,7 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
             within,
             every,
             zone,
+            from,
             over,
             held_for,
             above,
@@ -116,7 +122,17 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
         }) => {
             let within = Within::from(within.as_str());
             let alarm = above.or(below).map(|_| AlarmText { above, below });
-            let text = to_value(QueryText { sql, within, every, over, held_for, alarm, zone, zone_rules: None })?;
+            let text = to_value(QueryText {
+                sql,
+                within,
+                every,
+                over,
+                held_for,
+                alarm,
+                zone,
+                from: from.map(Into::into),
+                zone_rules: None,
+            })?;
             let reply = client.post(&format!("{}/estimate", path(&name)), &text)?;
             let estimate: CostEstimate = from_value(reply.clone())?;
             if dry_run {
@@ -142,10 +158,18 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
 fn describe_cost(estimate: &CostEstimate) -> String {
     let CostEstimate { bytes_per_s, most_bytes_per_s, share, share_after, limit, warnings, .. } = estimate;
     let [share, share_after, limit] = [share, share_after, limit].map(|fraction| 100.0 * fraction);
-    let cost = format!(
+    let mut cost = format!(
         "It will cost about {bytes_per_s:.1} bytes/s, or up to {most_bytes_per_s:.0} if its sensors are volatile.\n\
          Traffic will go from {share:.2}% of raw volume to about {share_after:.2}%. The limit is {limit:.2}%.\n"
     );
+    if estimate.past_bytes > 0.0 {
+        let (bytes, time) =
+            (DecimalBytes(estimate.past_bytes as u64), Duration::from_secs(estimate.past_seconds.ceil() as u64));
+        cost += &format!(
+            "Filling in its past will take about {bytes}, which is {} of spare budget.\n",
+            HumanDuration(time)
+        );
+    }
     warnings.iter().fold(cost, |text, warning| format!("{text}warning: {warning}\n"))
 }
 

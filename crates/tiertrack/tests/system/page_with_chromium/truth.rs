@@ -83,7 +83,10 @@ fn a_rows_band_is_amber_where_it_was_not_current_and_absent_where_the_root_has_n
 fn a_new_sliding_row_is_not_called_exact_or_current_until_it_is_whole() {
     let (network, _sensors, mut page) = open();
     let put = |name: &str, every, over| {
-        let text = json!({"sql": "SELECT max(value) FROM readings", "within": 0, "every": every, "over": over});
+        let from =
+            tiertrack_query::Every::parse(every, Default::default()).unwrap().end_of(crate::common::now() - 5000);
+        let text =
+            json!({"sql": "SELECT max(value) FROM readings", "within": 0, "every": every, "over": over, "from": from});
         network.api("r1").put(&format!("/api/v1/queries/{name}"), &text).unwrap()["since"].as_i64().unwrap()
     };
     let (_, midnight) = (put("filling", "10s", "1h"), put("waiting", "1d", "7d"));

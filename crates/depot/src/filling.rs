@@ -1,0 +1,107 @@
+//! Paces the filling in of new queries' [past](tiertrack_query::Filled).
+//!
+//! The log is read in slices, as for a look back. What that finds goes up in ordinary reports, so the depot stays current. With each report
+//! it earns as many entries as its hub has last allowed, and it sends a window once it has earned all of it.
+
+use std::io;
+
+use tiertrack_protocol::Filling;
+use tiertrack_protocol::time::Mono;
+use tiertrack_query::{FillPass, Layout, Log, MeasureNo, Portion, Spans, gap_in};
+
+use super::Depot;
+use super::look_back::Pace;
+use super::session::Session;
+
+/// What outlasts a session, so that a flaky link does not make the depot read the same month again and again.
+pub(super) struct Filler {
+    pace: Pace,
+    pass: Option<FillPass>,
+    /// `None` just after a slice. The rest is timed from the depot's next step.
+    due_at: Option<Mono>,
+}
+
+/// A session's part.
+pub(super) struct Owed {
+    /// As the next report's cursor will have it.
+    pub filling: Filling,
+    /// For that report.
+    entries: Spans<MeasureNo>,
+    pub allowed: usize,
+    earned: usize,
+    /// There is nothing to do until it has gone.
+    is_ready: bool,
+}
+
+impl Owed {
+    pub fn new(filling: Filling, layout: &Layout, allowed: usize) -> Owed {
+        let filling = Filling { is_owed: layout.first_to_fill(filling.filled).is_some(), ..filling };
+        // A session's first report must be quick, and is the first under any new query.
+        Owed { filling, entries: Spans::new(), allowed, earned: 0, is_ready: true }
+    }
+
+    /// Call for each report. A depot that is catching up does that first.
+    pub fn take_entries(&mut self, is_behind: bool) -> Spans<MeasureNo> {
+        self.is_ready = is_behind;
+        std::mem::take(&mut self.entries)
+    }
+}
+
+impl Filler {
+    pub fn new(pace: Pace) -> Filler {
+        Filler { pace, pass: None, due_at: None }
+    }
+
+    pub fn abandon(&mut self) {
+        self.pass = None;
+    }
+
+    pub fn due_at(&self, session: &Session) -> Option<Mono> {
+        (session.owed.filling.is_owed && !session.owed.is_ready).then(|| self.due_at.unwrap_or(Mono::ZERO))
+    }
+
+    fn work(&mut self, log: &dyn Log, session: &mut Session) -> io::Result<()> {
+        let (Session { evaluator, owed, numbering, .. }, slice) = (session, self.pace.slice);
+        let (layout, Filling { filled, lacks_before, .. }) = (&numbering.layout, owed.filling);
+        let kept = self.pass.take().filter(|pass| pass.serves(evaluator, layout, filled));
+        let pass =
+            kept.map_or_else(|| FillPass::next(log, evaluator, layout, (filled, lacks_before)), |it| Ok(Some(it)))?;
+        let Some(mut pass) = pass else { return Ok(()) };
+        pass.work(log, evaluator.time(), slice)?;
+        if pass.time() >= evaluator.time() {
+            owed.is_ready = true;
+            match pass.hand_over(log, evaluator, owed.earned + owed.allowed)? {
+                None => owed.earned += if pass.time() == evaluator.time() { owed.allowed } else { 0 },
+                Some(Portion { evaluator: with_it, entries, filled }) => {
+                    owed.filling = Filling { filled, lacks_before, is_owed: layout.first_to_fill(filled).is_some() };
+                    // Windows in which nothing was read cost nothing, so the next pass need not wait for a report.
+                    owed.is_ready = !(entries.is_empty() && pass.is_done());
+                    (*evaluator, owed.entries, owed.earned) = (with_it, entries, 0);
+                }
+            }
+        }
+        self.pass = Some(pass).filter(|pass| !pass.is_done());
+        Ok(())
+    }
+}
+
+impl<L: Log> Depot<L> {
+    pub(super) fn fill_if_due(&mut self, mono: Mono) -> io::Result<()> {
+        let filler = &mut self.filler;
+        let Some(session) = self.session.as_mut().filter(|session| filler.due_at(session).is_some()) else {
+            return Ok(());
+        };
+        if mono < *filler.due_at.get_or_insert(mono + filler.pace.rest) {
+            return Ok(());
+        }
+        filler.due_at = None;
+        let Err(error) = filler.work(&self.log, session) else { return Ok(()) };
+        session.owed.is_ready = true;
+        let gap = gap_in(&error, &self.log).ok_or(error)?;
+        let may_come = !self.log.is_short_of_room() && self.fetch_gap(gap);
+        if let Some(Session { owed: Owed { filling, .. }, .. }) = self.session.as_mut().filter(|_| !may_come) {
+            filling.lacks_before = filling.lacks_before.max(gap.newest + 1);
+        }
+        Ok(())
+    }
+}

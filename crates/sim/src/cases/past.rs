@@ -1,0 +1,61 @@
+//! New queries that have a `from`. The judges check each row against its coverage all along.
+
+use tiertrack_protocol::answers::Row;
+use tiertrack_query::Time;
+use tiertrack_root::Selection;
+
+use super::fixtures::{count, put_query};
+use super::{HOME, after};
+use crate::action::Action;
+use crate::clock::EPOCH;
+use crate::forms::Forms;
+use crate::plan::Plan;
+use crate::question::{Aggregate, Column, Question};
+use crate::roster::Node;
+use crate::world::World;
+
+/// After five minutes of readings, most of which have been trimmed unless the logs `are_kept`.
+fn world(are_kept: bool) -> World {
+    let plan = Plan::quiet(&[4, 0], 6, [("q0".to_owned(), count(60_000))].into());
+    let mut world = World::new(Plan { retention: if are_kept { plan.retention } else { 0 }, ..plan }, false).unwrap();
+    world.run_for(300_000).unwrap();
+    world
+}
+
+fn rows(world: &World, from: Time) -> Vec<Row> {
+    let (selection, time) = (Selection { from: Some(from), ..Selection::default() }, world.shown.0.time);
+    let answers = world.control.state.read_snapshot(&selection, time, &[]).unwrap().answers().answers;
+    answers.into_iter().max_by_key(|answer| answer.id).unwrap().rows
+}
+
+#[test]
+fn past_windows_are_filled_in_by_portions_through_a_hubs_death_and_no_depot_is_stale_for_it() {
+    let mut world = world(true);
+    let beside =
+        vec![Aggregate::Min, Aggregate::Max, Aggregate::Avg, Aggregate::Rise, Aggregate::Weighted, Aggregate::Kinetic];
+    let (forms, time) = (Forms { from: Some(EPOCH), beside, ..Forms::NONE }, world.control.time(world.now));
+    put_query(&mut world, time, Question { group_by: vec![Column::Sensor], forms, ..count(10_000) });
+    let is_filled = |world: &World, ago| rows(world, time - ago)[0].covered_to.is_some();
+    while !is_filled(&world, 100_000) {
+        world.run_for(500).unwrap();
+        assert!(world.shown.0.sources.iter().all(|source| !source.stale) && world.now < 330_000);
+    }
+    assert!(!is_filled(&world, 290_000), "the oldest windows come last");
+    after(&mut world, Action::Kill { node: HOME }, 30_000);
+    let rows = rows(&world, EPOCH);
+    assert!(rows[0].window == Some(EPOCH) && rows.iter().all(|row| row.settled || row.window > Some(time)), "{rows:?}");
+}
+
+#[test]
+fn a_new_sliding_row_fetches_its_whole_length_and_does_not_wait_for_a_depot_that_is_away() {
+    let (mut world, away) = (world(false), Node::Depot(0));
+    after(&mut world, Action::Unplug { node: away }, 0);
+    let time = world.control.time(world.now);
+    put_query(&mut world, time, Question { over: Some(240_000), ..count(10_000) });
+    world.run_for(15_000).unwrap();
+    let without = rows(&world, 0).remove(0);
+    assert!(without.coverage.values().eq([&None]) && without.value > Some(3.0 * 6.0 * 200.0), "{without:?}");
+    after(&mut world, Action::Start { node: away }, 20_000);
+    let whole = rows(&world, 0).remove(0);
+    assert!(whole.coverage.is_empty() && whole.value > without.value, "{whole:?}");
+}
