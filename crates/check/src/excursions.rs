@@ -26,6 +26,8 @@ pub struct Rule {
     pub name: String,
     pub when: String,
     pub held_for: Ms,
+    #[serde(default)]
+    pub has_unless: bool,
 }
 
 impl Rule {
@@ -36,7 +38,7 @@ impl Rule {
             let text =
                 |key| table.get(key).and_then(toml::Value::as_str).with_context(|| format!("{name} has no {key}"));
             let (when, held_for) = (text("when")?.into(), super::questions::duration(text("for")?)?);
-            Ok(Rule { name, when, held_for })
+            Ok(Rule { name, when, held_for, has_unless: table.contains_key("unless") })
         };
         toml::from_str::<BTreeMap<String, toml::Table>>(&text)?.into_iter().map(define).collect()
     }
@@ -57,6 +59,8 @@ pub struct Listed {
     pub acknowledged: Option<Acknowledged>,
     #[serde(default)]
     pub acknowledgements: Vec<Acknowledged>,
+    #[serde(default)]
+    pub explained: bool,
 }
 
 impl Listed {
@@ -157,6 +161,14 @@ impl Excursions {
         self.listings.push(listing);
     }
 
+    fn has_unless(&self, listed: &Listed) -> bool {
+        self.rules.iter().any(|rule| rule.name == listed.rule && rule.has_unless)
+    }
+
+    fn may_be_explained(&self, listed: &Listed) -> bool {
+        listed.explained && self.has_unless(listed)
+    }
+
     /// What needs no depot's readings. `end` is when the load ended.
     pub fn check_lists(&self, fleet: &Fleet, end: Ms) -> Violations {
         let mut found = self.violations.clone();
@@ -202,10 +214,12 @@ impl Excursions {
                     // The time to an alert counts on the same terms as lag does.
                     let counts = |from, at| faults.has_path(depot, from, at) && clear_of(&wrong_clocks, from, at);
                     match (self.alerts.as_ref().map(|alerts| alerts.get(&listed.id)), confirmed_at) {
-                        (Some(None), _) if confirmed_at <= before => {
+                        (Some(None), _) if confirmed_at <= before && !self.may_be_explained(listed) => {
                             found.add(Kind::Alarm, listed.start, || format!("no alert came for {listed:?}"));
                         }
-                        (Some(Some(&at)), Some(confirmed_at)) if counts(confirmed_at - GRACE, at) => {
+                        (Some(Some(&at)), Some(confirmed_at))
+                            if counts(confirmed_at - GRACE, at) && !self.has_unless(listed) =>
+                        {
                             outcome.alert_delays.add(at - confirmed_at, 1);
                         }
                         _ => {}

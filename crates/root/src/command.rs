@@ -178,6 +178,7 @@ pub enum Change {
     RevokeAgain(Revocations),
     /// Answer at once, though depots have yet to send again what had been covered before a migration.
     CallItARestore,
+    Maintenance(crate::Maintenance),
     /// Wait no longer for what these hubs have of the catalog's history.
     GiveUpOnHubs(Vec<String>),
     /// Makes this root's system clock the network's time. The command is dated by that clock.

@@ -47,7 +47,9 @@ pub use self::state::backlog::WindowRun;
 pub use self::state::catalog_copy::{CatalogCopy, Item};
 pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;
-pub use self::state::excursions::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, RuleCaption};
+pub use self::state::excursions::{
+    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Hold, Maintenance, MaintenanceWindow, RuleCaption,
+};
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;
 pub use self::state::{SnapshotError, State};

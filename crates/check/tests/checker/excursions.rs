@@ -47,6 +47,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
                 max: value,
                 acknowledged,
                 acknowledgements,
+                explained: false,
             };
             let (listed, last) = open.get_or_insert((first, start));
             (listed.min, listed.max, *last) = (listed.min.min(value), listed.max.max(value), start);
@@ -60,6 +61,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
 /// A list every ten seconds, each of which `doctor` may change. Every excursion had its alert 2.5 s after `for`.
 fn record(run: &Run, doctor: impl Fn(Ms, &mut Vec<Listed>)) -> Excursions {
     let rules = RULES.map(|(name, when, _, held_for)| Rule {
+        has_unless: false,
         name: name.into(),
         when: format!("sensor <> 't2' AND {when}"),
         held_for,

@@ -21,7 +21,12 @@ fn found_with(doctor: impl Fn(Ms, &mut Vec<Listed>, Listed)) -> Vec<Kind> {
     let run = serde_json::json!({"id": "a", "rule": "warm", "sensor": "t2", "depot": "d2", "start": at(67), "end": at(78),
                                  "cut": false, "min": 20, "max": 20});
     let run: Listed = serde_json::from_value(run).unwrap();
-    let mut excursions = Excursions::of(vec![Rule { name: "warm".into(), when: "value > 15".into(), held_for: 5000 }]);
+    let mut excursions = Excursions::of(vec![Rule {
+        name: "warm".into(),
+        when: "value > 15".into(),
+        held_for: 5000,
+        has_unless: false,
+    }]);
     for second in (70..=150).step_by(10) {
         let mut list = Vec::from_iter((second > 80).then(|| run.clone()));
         doctor(second, &mut list, run.clone());

@@ -24,6 +24,7 @@ mod injector;
 pub(crate) mod load;
 pub(crate) mod national;
 pub(crate) mod network;
+mod on_site;
 mod overload;
 pub(crate) mod plan;
 mod report;
@@ -175,7 +176,8 @@ pub(crate) fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     if args.no_rules || args.program.is_some() {
         std::fs::remove_file(rules)?;
     } else if matches!(args.plan.scenario, Scenario::Chaos | Scenario::Thrash) {
-        std::fs::write(&rules, std::fs::read_to_string(&rules)? + RESTLESS_RULES)?;
+        let unless = if is_own_chaos(args) { on_site::RULE_WITH_UNLESS } else { "" };
+        std::fs::write(&rules, std::fs::read_to_string(&rules)? + RESTLESS_RULES + unless)?;
     }
     let is_exact = args.plan.scenario == Scenario::Flood && args.plan.variant.is_none();
     if let Some(scale) = args.bound_scale.or(is_exact.then_some(0.0)) {
@@ -234,6 +236,8 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
         let roots = network.nodes.of(Role::Root).map(|root| network.nodes.api(root).1).collect();
         (url.clone(), tokio::spawn(archive::interrupt(url, roots, plan.clone(), Stopwatch::new(start))))
     });
+    let visited = load.depots.iter().filter(|_| is_own_chaos(args)).map(|depot| depot.1.clone());
+    let staff = tokio::spawn(on_site::write_notes(visited.collect()));
     let (loading, mut loaded) = (tokio::spawn(load.run()), None);
     let load_done = async {
         let feeds = loaded.insert(loading.await).iter().flatten().flat_map(|evidence| &evidence.feeds);
@@ -241,6 +245,7 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     };
     let mut evidence =
         watcher::watch((observer, lister), &[], &network.nodes, editor, args.screens, start, load_done).await?;
+    staff.abort();
     let alerts = sink.finish().await;
     evidence.watched.as_mut().context("nothing was watched")?.excursions.alerts = Some(alerts);
     evidence.merge(loaded.context("the load did not end")???)?;
@@ -249,8 +254,14 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
         evidence.violations.merge(unnoticed);
         watched.archive = Some(archive::close(url, outages, &network.nodes, &fleet, plan).await);
     }
-    if plan.scenario == Scenario::Chaos && args.program.is_none() && args.upgrade_to.is_none() {
+    if is_own_chaos(args) {
+        evidence.violations.merge(on_site::check(&network.nodes).await?);
         evidence.violations.merge(copies::check(&network.nodes, &evidence.outages).await?);
     }
     Ok(evidence)
+}
+
+/// Whether depots' own lists and hubs' copies are checked. Another program may have neither.
+fn is_own_chaos(args: &Args) -> bool {
+    args.plan.scenario == Scenario::Chaos && args.program.is_none() && args.upgrade_to.is_none()
 }

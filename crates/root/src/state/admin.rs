@@ -15,6 +15,7 @@ impl State {
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
         match change {
             Change::Acknowledge { ids, note } => self.acknowledge(&ids, Acknowledgement { by: who, at: time, note }),
+            Change::Maintenance(change) => self.change_maintenance(who, time, change),
             Change::CallItARestore => self.call_it_a_restore(who, time),
             Change::AcceptClock { root } => self.accept_clock(who, time, root),
             Change::SettlePending { depot, action, chosen } => {

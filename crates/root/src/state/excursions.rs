@@ -11,6 +11,7 @@ mod cuts;
 mod depot_notes;
 mod events;
 mod explanations;
+mod maintenance;
 mod merging;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use tiertrack_query::{
     Shared, Time,
 };
 
+pub use self::maintenance::{Hold, Maintenance, MaintenanceWindow};
 use self::merging::BySensor;
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
@@ -134,6 +136,8 @@ pub struct ExcursionRecord {
     /// By when each depot will have got back the room that its notes have used.
     #[serde(default)]
     notes_repaid_at: Shared<BTreeMap<DepotId, Mono>>,
+    #[serde(default)]
+    maintenance: Shared<Vec<MaintenanceWindow>>,
     /// It is made when it is first needed.
     #[serde(skip)]
     by_sensor: OnceLock<BySensor>,
@@ -308,7 +312,7 @@ impl State {
         record.rules.entry(id.rule).or_insert_with(|| self.catalog.rules.ids.caption(rule));
         let ordinal = namesakes.into_iter().map(|id| record.next_ordinal(id)).max().unwrap_or(0);
         record.begin(id, Excursion { extremes, limit, listed_at, ordinal, broke_at, ..Excursion::default() });
-        record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+        record.raise_alert(&self.catalog, id);
     }
 
     /// Ends every excursion at a depot that has broken or left the fleet.
@@ -354,6 +358,7 @@ impl State {
         if self.excursions.count > MOST_KEPT {
             self.excursions.keep_newest(MOST_KEPT);
         }
+        self.tidy_maintenance(now);
         self.excursions.outbox.tidy(now);
     }
 }

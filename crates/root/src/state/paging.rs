@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::Time;
+use tiertrack_query::{Catalog, Time};
 
 use super::fair_shares::Excess;
 use tiertrack_protocol::timing::{ALERT_WAITS, REPEAT_RESOLVED};
@@ -27,10 +27,12 @@ pub(super) struct Outbox(
 );
 
 /// How far one excursion's alert has got. The times are the root's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Notice {
     /// The sensor's when it was listed. They identify the alert, so they must not follow the fleet.
     pub labels: Arc<[(String, String)]>,
+    /// Likewise its rule's.
+    pub severity: Option<String>,
     /// When it had fired for long enough to page. Until then it fires, even if it is over.
     pub fired_at: Option<Time>,
     /// When the roots learned that it was over.
@@ -48,11 +50,6 @@ pub struct Delivered {
 }
 
 impl Outbox {
-    pub fn listed<'a>(&mut self, id: ExcursionId, labels: impl Iterator<Item = (&'a str, &'a str)>) {
-        let labels = labels.map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
-        self.0.insert(id, Notice { labels, fired_at: None, ended_at: None, resolved_at: None });
-    }
-
     pub fn ended(&mut self, id: ExcursionId, now: Time) {
         self.0.entry(id).and_modify(|notice| notice.ended_at = Some(now));
     }
@@ -77,6 +74,13 @@ impl Outbox {
 }
 
 impl ExcursionRecord {
+    pub(super) fn raise_alert(&mut self, catalog: &Catalog, id: ExcursionId) {
+        let labels =
+            catalog.labels(id.depot, id.sensor).map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
+        let severity = self.rule(id.rule).severity.clone();
+        self.outbox.0.insert(id, Notice { labels, severity, ..Notice::default() });
+    }
+
     /// Whether alerts are kept until they have paged, however long that takes.
     pub fn is_awaited(&self) -> bool {
         self.outbox.1
@@ -116,7 +120,7 @@ mod tests {
             if has_alertmanager {
                 state.take_delivered(Delivered::default());
             }
-            state.excursions.outbox.listed(id, [].into_iter());
+            state.excursions.outbox.0.insert(id, Notice::default());
             state.excursions.outbox.ended(id, 0);
             state.tidy_excursions(30 * 86_400_000);
             assert_eq!(state.excursions.notice(id).is_some(), has_alertmanager);

@@ -30,8 +30,8 @@ export function Uplink() {
 }
 
 export function Readings() {
+  /** @type {{data?: {sensors: Sensor[], total: number}, error?: Error, isWaiting: boolean}} */
   const fetched = useFetch("sensors", null, Math.floor((store.time ?? 0) / REFETCH_MS));
-  /** @type {Sensor[] | undefined} */
   const sensors = fetched.data?.sensors;
   if (sensors === undefined) return html`<${Trouble} fetched=${fetched} />`;
   /** @param {Sensor} it */
@@ -60,7 +60,7 @@ export function Readings() {
   return html`
     <${Card} title="What each sensor reads now" class="readings">
       <nav>${sensors.toSorted((a, b) => rank(a) - rank(b)).map(tile)}</nav>
-      <${More} count=${fetched.data.total - sensors.length} noun="sensor" />
+      <${More} count=${(fetched.data?.total ?? 0) - sensors.length} noun="sensor" />
     <//>
   `;
 }

@@ -8,6 +8,7 @@ import { amended, href } from "../route.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Readings, Uplink } from "./depot.js";
+import { Held, Maintenance } from "./maintenance.js";
 import { NoteForm, Notes, beginNote, noteDrafts } from "./notes.js";
 import { Badge, Card, Trouble, useFetch } from "./parts.js";
 
@@ -36,7 +37,7 @@ export function Excursions({ at }) {
       <nav class="tabs">${tab(null, "Now")}${tab("yes", "History")}</nav>
     </section>
     ${at.history ? html`<${Past} at=${at} />` : html`<${Now} rule=${at.rule} />`}
-    ${isDepot ? !at.history && html`<${Readings} />` : html`<${Rules} />`}
+    ${isDepot ? !at.history && html`<${Readings} />` : html`<${Maintenance} /><${Rules} />`}
   `;
 }
 
@@ -160,6 +161,7 @@ function Line({ it, isChosen }) {
           ${isBlind && html`<${Badge} tone="warn" title="It may have got worse, or ended">no recent readings<//>`}
           ${it.severity !== "critical" && html`<${Badge} tone="open">${it.severity}<//>`}
           <${Explanation} it=${it} />
+          <${Held} it=${it} />
           ${it.cut && html`<${Badge} tone="warn" title="A lost disk, or a change of rule or fleet, ended it">cut<//>`}
           ${it.end !== null && it.listed_at - it.end > LATE_MS && html`<${Badge} tone="open">learned of late<//>`}
         </b>

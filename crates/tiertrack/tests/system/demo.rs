@@ -38,6 +38,7 @@ fn the_demo_shows_where_to_look_and_recovers_from_each_scene() {
     assert!(freezer.contains("was out of range for"), "{freezer}");
     let (during, after) = outage.split_once("the uplinks are back").unwrap();
     assert!(!during.contains("out of range") && after.contains("was out of range for"), "{outage}");
+    assert!(during.contains("The root knows of no excursion. The depot's own alarm is on"), "{outage}");
     let storm = play("storm", "14");
     assert!(stale_counts(&storm).iter().any(|&stale| stale > 20), "{storm}");
     play("thrash", "2");

@@ -31,6 +31,7 @@ mod large_replies;
 mod late_alarms;
 mod links;
 mod mappings;
+mod on_site;
 mod outages;
 mod page_with_chromium;
 mod past_labels;

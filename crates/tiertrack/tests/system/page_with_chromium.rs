@@ -2,6 +2,7 @@
 
 mod drafts;
 mod finding;
+mod on_site;
 mod truth;
 
 use crate::common::{Browser, Network, Sensors, succeeded, until};

@@ -69,7 +69,7 @@ impl State {
         if is_explained {
             return record.outbox.forget(id);
         }
-        record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+        record.raise_alert(&self.catalog, id);
         extent.end.into_iter().for_each(|_| record.outbox.ended(id, now));
     }
 }

@@ -154,7 +154,7 @@ impl State {
             if old.end.is_some() && new.end.is_none() {
                 record.open.insert((id.depot, id.sensor, id.rule), id.start);
                 record.recounting(id, |excursion| excursion.is_explained = false);
-                record.outbox.listed(id, self.catalog.labels(id.depot, id.sensor));
+                record.raise_alert(&self.catalog, id);
             }
         }
         is_merged

@@ -54,7 +54,7 @@ pub struct Args {
 enum Scene {
     /// Let a freezer fail, so that it raises an excursion, then repair it.
     Freezer(Length),
-    /// Let a freezer thaw and freeze again while its depot is cut off. The excursion is listed when the uplink returns.
+    /// Let a freezer thaw and freeze again while its depot is cut off. The depot raises its own alarm, and the root lists the excursion when the uplink returns.
     Outage(Length),
     /// Cut a region off from every hub, then let all its depots reconnect at once.
     Storm(Length),
@@ -165,22 +165,33 @@ impl<'a> Stage<'a> {
     /// Fails one of the first depot's freezers for a while, and tells what the root lists of it. It carries on to the
     /// repair even if nobody is listening.
     async fn thaw(&mut self, audience: &mut UnixStream, length: Length, is_cut_off: bool) -> io::Result<()> {
-        let (url, token) = (self.launch.supervisor.nodes[0].http.clone(), self.launch.token.clone());
+        let (nodes, token) = (&self.launch.supervisor.nodes, self.launch.token.clone());
+        let depot = nodes.iter().find(|node| node.role == Role::Depot).unwrap_or(&nodes[0]).http.clone();
+        let (url, page) = (nodes[0].http.clone(), format!("{depot}/#token={token}"));
         let (root, from) =
             (spawn_blocking(move || Client::new(&url, &token)).await?, crate::clock::now().wall.to_time());
         let mut say = async |line: &str| _ = audience.write_all(format!("{line}\n").as_bytes()).await;
         let (start, mut is_over) = (Instant::now(), false);
+        let newest_at = async |node: Client| {
+            let list = spawn_blocking(move || node.get(&format!("/api/v1/excursions?rule={THAW_RULE}&from={from}")));
+            list.await.ok().and_then(Result::ok).unwrap_or_default()["excursions"][0].clone()
+        };
         let follow = async || {
             sleep(LINE_EVERY).await;
-            let root = root.clone();
-            let list = spawn_blocking(move || root.get(&format!("/api/v1/excursions?rule={THAW_RULE}&from={from}")));
-            let newest = list.await.ok().and_then(Result::ok).unwrap_or_default()["excursions"][0].clone();
-            (format!("{:>3} s  {}", start.elapsed().as_secs(), describe_excursion(&newest)), newest["end"].is_i64())
+            let (newest, own) = (newest_at(root.clone()).await, newest_at(root.at(&depot)).await);
+            let alarm = own["sensor"].as_str().filter(|_| is_cut_off && own["end"].is_null());
+            let alarm =
+                alarm.map(|sensor| format!(" The depot's own alarm is on: {sensor} has reached {} °C.", own["max"]));
+            let (seconds, known) = (start.elapsed().as_secs(), describe_excursion(&newest));
+            (format!("{seconds:>3} s  {known}{}", alarm.unwrap_or_default()), newest["end"].is_i64())
         };
 
         if is_cut_off {
             self.region.iter().for_each(|relay| relay.set(Flow::Cut));
-            say("A region has lost its uplinks.").await;
+            say(&format!(
+                "A region has lost its uplinks. The people at its first depot still have this page:\n\n  {page}\n"
+            ))
+            .await;
         }
         self.launch.profile.send_replace(Profile::Thaw { nth: is_cut_off.into() });
         say(&format!("A freezer's cooling has failed. The rule {THAW_RULE} allows it 10 s above -5 °C.")).await;

@@ -72,9 +72,8 @@ pub struct Args {
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     tune: Vec<String>,
-    /// An Alertmanager for the roots to deliver alarms to. May be repeated.
-    #[arg(long, value_name = "URL")]
-    alertmanager: Vec<String>,
+    #[command(flatten)]
+    alerting: super::Alerting,
 }
 
 /// One line of the hosts file.
@@ -206,7 +205,7 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     Ok(Plan {
         sites,
         tune: args.tune.clone(),
-        alertmanagers: args.alertmanager.clone(),
+        alerting: args.alerting.clone(),
         certificate_life: args.certificate_life,
         archive: args.archive.as_ref().map(Location::to_string),
     })

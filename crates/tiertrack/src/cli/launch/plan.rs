@@ -23,9 +23,8 @@ pub struct Plan {
     pub sites: Vec<Site>,
     /// Protocol options for the roots, each `key=value`.
     pub tune: Vec<String>,
-    /// The URLs that the roots deliver alarms to.
-    #[serde(default)]
-    pub alertmanagers: Vec<String>,
+    #[serde(flatten)]
+    pub alerting: super::Alerting,
     /// How long certificates last, if not for the usual time.
     #[serde(default)]
     pub certificate_life: Option<Duration>,
@@ -144,6 +143,7 @@ impl Plan {
             if site.bind.is_loopback() && site.bind != IpAddr::from([127, 0, 0, 1]) {
                 option("--dial-from", &site.bind);
             }
+            self.alerting.options(site.role, &site.name).iter().for_each(|(flag, value)| option(flag, value));
             match site.role {
                 Role::Root => {
                     option("--listen", &SocketAddr::new(site.bind, site.port + 1));
@@ -153,7 +153,6 @@ impl Plan {
                     option("--fleet", &folder.fleet().display());
                     option("--token-file", &folder.token_file().display());
                     self.tune.iter().for_each(|setting| option("--tune", setting));
-                    self.alertmanagers.iter().for_each(|url| option("--alertmanager", url));
                     if let Some(life) = self.certificate_life {
                         option("--certificate-life", &format!("{}s", life.as_secs()));
                     }

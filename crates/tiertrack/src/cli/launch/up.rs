@@ -48,9 +48,6 @@ pub struct Args {
     /// A protocol option for the roots. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
-    /// An Alertmanager for the roots to deliver alarms to. May be repeated.
-    #[arg(long, value_name = "URL")]
-    pub alertmanager: Vec<String>,
     /// How long certificates last. Nodes renew them by themselves. The default is 825 days.
     #[arg(long, value_name = "DURATION", value_parser = crate::pki::parse_life)]
     pub certificate_life: Option<std::time::Duration>,
@@ -71,11 +68,13 @@ pub struct Args {
     #[arg(long)]
     pub spread: bool,
     /// Run one host's share of what `tiertrack deploy` wrote to this folder.
-    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "alertmanager", "archive", "no_archive", "spread"])]
+    #[arg(long, value_name = "DIR", requires = "host", conflicts_with_all = ["fleet", "roots", "tune", "Alerting", "archive", "no_archive", "spread"])]
     pub plan: Option<PathBuf>,
     /// This machine's name in the hosts file.
     #[arg(long, value_name = "NAME", requires = "plan")]
     pub host: Option<String>,
+    #[command(flatten)]
+    pub alerting: super::Alerting,
 }
 
 /// Runs `tiertrack up`.
@@ -214,7 +213,7 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
     Ok(Plan {
         sites,
         tune: args.tune.clone(),
-        alertmanagers: args.alertmanager.clone(),
+        alerting: args.alerting.clone(),
         certificate_life: args.certificate_life,
         archive: archive(args)?,
     })

@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
 use crate::utc::{self, rfc3339};
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 16] = [
     "id",
     "rule",
     "sensor",
@@ -26,6 +26,8 @@ const COLUMNS: [&str; 14] = [
     "acknowledged_at",
     "note",
     "earlier_notes",
+    "severity",
+    "explained",
 ];
 
 #[derive(clap::Args)]
@@ -61,7 +63,7 @@ struct Filter {
     open: bool,
     // Shortens the list. Off because an acknowledged unit may still be warm. Turn it on to see what nobody has taken
     // up. No gain was measured. See journal/excursions.md.
-    /// Only those that nobody has acknowledged.
+    /// Only those that nobody has acknowledged, and that are not explained.
     #[arg(long)]
     unacknowledged: bool,
     /// Only this sensor's.
@@ -99,6 +101,7 @@ impl Filter {
         let parameters = [
             ("open", self.open.then(|| "true".into())),
             ("acknowledged", self.unacknowledged.then(|| "false".into())),
+            ("explained", self.unacknowledged.then(|| "false".into())),
             ("sensor", self.sensor.clone()),
             ("depot", self.depot.clone()),
             ("rule", self.rule.clone()),
@@ -130,6 +133,7 @@ fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
     let line = |it: ListedExcursion| {
         let (worst, limit) = (it.with_unit(it.worst()), it.above.or(it.below).map(|limit| it.with_unit(limit)));
         let end = it.end.map_or("open".into(), |end| rfc3339(end) + if it.cut { " (cut)" } else { "" });
+        let end = end + if it.explained { " (explained)" } else { "" };
         let notes = Vec::from_iter(it.acknowledgements.iter().map(|it| format!("{}: {}", it.by, it.note)));
         let answer = if notes.is_empty() { "-".into() } else { notes.join("; ") };
         [it.id, it.sensor, it.depot, it.rule, worst, limit.unwrap_or("-".into()), rfc3339(it.start), end, answer]
@@ -150,7 +154,21 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
             let earlier =
                 Vec::from_iter(earlier.map(|it| format!("{} {}: {}", rfc3339(it.at), it.by, it.note))).join("\n");
             let (times, cut) = ((rfc3339(it.start), it.end.map(rfc3339)), it.cut);
-            csv.serialize((it.id, it.rule, it.sensor, it.depot, times, cut, it.min, it.max, it.unit, answer, earlier))?;
+            csv.serialize((
+                it.id,
+                it.rule,
+                it.sensor,
+                it.depot,
+                times,
+                cut,
+                it.min,
+                it.max,
+                it.unit,
+                answer,
+                earlier,
+                it.severity,
+                it.explained,
+            ))?;
         }
         if next.is_none() {
             return Ok(csv.flush()?);

@@ -13,6 +13,7 @@ mod connection;
 mod excursions;
 mod export;
 pub mod fleet;
+mod maintenance;
 mod nodes;
 mod pending;
 mod queries;
@@ -45,6 +46,8 @@ pub enum Command {
     Excursions(excursions::Args),
     /// List the rules that raise excursions, or change them.
     Rules(rules::Args),
+    /// List the maintenance windows, which hold pages, or add or end one.
+    Maintenance(maintenance::Args),
     /// Show the alarms that stand.
     Alarms(Output),
     /// List the standing queries and what each costs, or change them.
@@ -83,6 +86,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Answers(args) => answers::run(args),
         Command::Excursions(args) => excursions::run(args),
         Command::Rules(args) => rules::run(args),
+        Command::Maintenance(args) => maintenance::run(args),
         Command::Alarms(output) => alarms::run(&output),
         Command::Queries(args) => queries::run(args),
         Command::Units(args) => units::run(args),
@@ -125,4 +129,15 @@ fn escape(text: &str) -> impl std::fmt::Display {
 /// Reads the name of a query or a rule.
 fn addressable(name: &str) -> Result<String, String> {
     crate::daemon::root::api::check_addressable(name).map(|()| name.into())
+}
+
+fn label(text: &str) -> Result<(String, String), &'static str> {
+    let (name, text) = text.split_once('=').ok_or("write it as LABEL=TEXT")?;
+    Ok((name.trim().into(), text.trim().into()))
+}
+
+fn selector(labels: Vec<(String, String)>) -> anyhow::Result<tiertrack_protocol::Selector> {
+    let (given, selector) = (labels.len(), tiertrack_protocol::Selector(labels.into_iter().collect()));
+    anyhow::ensure!(selector.0.len() == given, "a sensor must have all of the labels, so give each one once");
+    Ok(selector)
 }

@@ -1,6 +1,7 @@
 //! Which Alertmanagers a root has, and how it reaches them.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use reqwest::{Proxy, Url};
@@ -20,6 +21,9 @@ pub(super) struct AlertmanagerArgs {
     /// An HTTP proxy to reach the Alertmanagers through. No proxy is taken from the environment.
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     alertmanager_proxy: Option<Url>,
+    /// Send a second alert, TiertrackUnacknowledged, for an excursion that is still open and has no note after this long.
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
+    pub escalate_after: Duration,
 }
 
 impl AlertmanagerArgs {

@@ -232,7 +232,9 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let scheme = if args.node.http.cert.is_some() { "https" } else { "http" };
     let page = args.page_url.unwrap_or_else(|| format!("{scheme}://{}", args.node.http.address));
     for alertmanager in args.alertmanagers.open()? {
-        duties.spawn(alarms::Pager::new(alertmanager.clone(), &page).run(root.clone()));
+        duties.spawn(
+            alarms::Pager::new(alertmanager.clone(), &page, args.alertmanagers.escalate_after).run(root.clone()),
+        );
         duties.spawn(alertmanager.deliver(root.clone(), page.clone()));
     }
 

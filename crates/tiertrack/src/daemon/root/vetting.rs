@@ -73,6 +73,7 @@ impl Root {
             | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
+            | Change::Maintenance(_)
             | Change::Acknowledge { .. } => {}
             Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
             _ => self.keep_pace(&self.turns.paced[0]).await,
@@ -87,6 +88,7 @@ impl Root {
             | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
+            | Change::Maintenance(_)
             | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,

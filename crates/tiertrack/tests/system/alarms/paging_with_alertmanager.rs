@@ -1,5 +1,7 @@
 //! Whether a person is paged, as seen by the receiver behind a real Alertmanager.
 
+mod workflow;
+
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
@@ -21,7 +23,7 @@ use crate::common::{Group, Network, RUNTIME, Sensors, eventually, free_address, 
 const LONGER_THAN_IT_WOULD_FIRE: Duration = Duration::from_secs(85);
 const ROUTE: &str = "route: {receiver: pager, group_by: ['...'], group_wait: 1s, group_interval: 2s";
 
-/// Its receiver `pager` notes the alerts that fire, and `broken` refuses them.
+/// Its receivers note the alerts that fire, each with the `receiver` that had it. But `broken` refuses them, and `nobody` drops them.
 struct Alertmanager {
     url: String,
     api: Client,
@@ -41,15 +43,20 @@ impl Alertmanager {
             (tempfile::tempdir().unwrap(), free_address(), Arc::<Mutex<Vec<Value>>>::default());
         let noted = paged.clone();
         let page = async move |Json(mut message): Json<Value>| {
+            let receiver = message["receiver"].take();
+            message["alerts"].as_array_mut().unwrap().iter_mut().for_each(|it| it["receiver"] = receiver.clone());
             let firing = message["alerts"].as_array_mut().unwrap().drain(..).filter(|it| it["status"] == "firing");
             noted.lock().unwrap().extend(firing);
         };
-        let routes = Router::new().route("/pager", post(page)).route("/broken", post(StatusCode::BAD_REQUEST));
+        let routes = Router::new().route("/{receiver}", post(page)).route("/broken", post(StatusCode::BAD_REQUEST));
         let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let hooks = listener.local_addr().unwrap();
         RUNTIME.spawn(axum::serve(listener, routes).into_future());
         let receiver = |name| format!("{{name: {name}, webhook_configs: [{{url: 'http://{hooks}/{name}'}}]}}");
-        let receivers = format!("\nreceivers: [{}, {}]\n", receiver("pager"), receiver("broken"));
+        let receivers = format!(
+            "\nreceivers: [{}, {{name: nobody}}]\n",
+            ["pager", "broken", "operators", "managers"].map(receiver).join(", ")
+        );
 
         let file = folder.path().join("alertmanager.yml");
         fs::write(&file, format!("{config}{receivers}")).unwrap();

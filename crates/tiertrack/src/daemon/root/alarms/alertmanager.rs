@@ -188,11 +188,12 @@ impl Alertmanager {
         let look =
             |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions(), state.founded_at());
         let ((alarms, catalog, excursions, network), now) = (root.glance(look).await, contact.now());
+        let time = root.time();
         let sort = blocking(move || {
             let ours = remembered(&alarms, now).map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
             let (ours, firing) =
                 (HashSet::from_iter(ours), serde_json::from_slice::<Vec<Value>>(&firing).unwrap_or_default());
-            let forgotten = |ids| leftovers::forgotten(&catalog, &excursions, ids);
+            let forgotten = |ids| leftovers::forgotten(&catalog, &excursions, ids, time);
             let ends = leftovers::ends(&firing, &ours, alarms.is_restored, forgotten, now);
             let known = ours.into_iter().chain(ends.iter().map(|it| it["labels"].clone())).collect();
             (leftovers::recalled(&firing, &known, network), ends)

@@ -13,9 +13,10 @@ use std::collections::{HashMap, HashSet};
 use reqwest::Url;
 use serde_json::{Value, json};
 use tiertrack_query::{Catalog, Time};
-use tiertrack_root::{Alert, Episode, ExcursionRecord, Trouble};
+use tiertrack_root::{Alert, Episode, ExcursionRecord, Hold, Trouble};
 
 use super::contact::period;
+use super::excursion_alerts::NAMES;
 
 /// What to send for those of the `firing` alerts that are over. `ours` has the labels of each alarm's alert that the state knows.
 /// `forgotten` chooses among the ids of excursions.
@@ -41,7 +42,7 @@ pub fn ends<'a>(
         newest.get(&trouble(labels)).is_some_and(|&at| !is_restored || labels["noticed_at"].as_str() < at)
     };
     let forgotten = forgotten(firing.iter().filter_map(|it| it["labels"]["excursion"].as_str()).collect());
-    let is_over = |labels: &Value| match labels["alertname"] == "TiertrackExcursion" {
+    let is_over = |labels: &Value| match NAMES.iter().any(|name| labels["alertname"] == *name) {
         true => labels["excursion"].as_str().is_some_and(|id| forgotten.contains(id)),
         false => !ours.contains(labels) && is_replaced(labels),
     };
@@ -78,9 +79,10 @@ pub fn recalled(firing: &[Value], known: &HashSet<Value>, network: Option<Time>)
     firing.iter().filter(|it| !known.contains(&it["labels"])).filter_map(recall).collect()
 }
 
-/// Those of these excursions that are listed, and of which nothing more is to be sent.
-pub fn forgotten<'a>(catalog: &Catalog, record: &ExcursionRecord, texts: Vec<&'a str>) -> HashSet<&'a str> {
-    let awaited: HashSet<_> = record.notices().map(|(id, _)| record.text_of(catalog, id)).collect();
+/// Those of these excursions that are listed, and of which nothing is to be sent for now.
+pub fn forgotten<'a>(catalog: &Catalog, record: &ExcursionRecord, texts: Vec<&'a str>, now: Time) -> HashSet<&'a str> {
+    let free = record.notices().filter(|&(id, notice)| record.hold_of(catalog, id, notice, now) != Hold::Held);
+    let awaited: HashSet<_> = free.map(|(id, _)| record.text_of(catalog, id)).collect();
     let is_listed = |text: &str| record.ids_of(catalog, &[text.into()]).is_ok_and(|ids| record.get(ids[0]).is_some());
     texts.into_iter().filter(|&text| !awaited.contains(text) && is_listed(text)).collect()
 }

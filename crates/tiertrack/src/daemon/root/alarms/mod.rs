@@ -11,6 +11,7 @@ mod alertmanager;
 mod clocks;
 mod contact;
 mod copies;
+mod excursion_alerts;
 mod health;
 mod history;
 mod judge;

@@ -1,10 +1,10 @@
-//! Sends one alert for each excursion to one Alertmanager.
+//! Sends each excursion's [alerts](super::excursion_alerts) to one Alertmanager.
 //!
 //! Alertmanager tells nobody of an alert that was resolved before it paged. So every alert fires until the replicated
 //! state says that it [has paged](Contact::paging), even if its excursion was over before the roots learned of it, and its
 //! text then says so. One that may not have paged fires until a person acknowledges it. No root's clock has a part in that, and a new leader fires nothing that an old one has resolved.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -15,11 +15,10 @@ use tokio::time::sleep;
 use super::ROUND;
 use super::alertmanager::Alertmanager;
 use super::contact::{Contact, Fingerprint, Muting, Paging, period};
+use super::excursion_alerts::{Standing, alerts};
 use crate::daemon::root::Root;
 use crate::daemon::root::api::excursions::ListedExcursion;
 use crate::daemon::root::handle::blocking;
-use crate::daemon::root::metrics::label_name;
-use crate::utc::rfc3339;
 
 /// However soon it has paged, so that it is seen in Alertmanager too.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(60);
@@ -30,19 +29,17 @@ const REPEAT_AFTER: Duration = Duration::from_secs(10);
 /// In one turn, so that ten thousand open excursions delay no new one. Repeats have one turn in each [`ROUND`].
 const MOST_NEW: usize = 2000;
 const MOST_REPEATED: usize = 250;
-/// Labels that a sensor's own must not replace.
-const OUR_LABELS: [&str; 6] = ["alertname", "severity", "excursion", "rule", "sensor", "depot"];
 
 /// What an Alertmanager was last told of an excursion.
 struct Sent {
     excursion: Excursion,
-    is_firing: bool,
+    standing: Standing,
     at: Instant,
     /// Since when it has had the alert without a break, and whether that was long enough when this was sent.
     since: Instant,
     has_paged: bool,
     /// Enough to resolve it, should it leave the replicated state while this Alertmanager is out of reach.
-    labels: Value,
+    labels: Vec<Value>,
     fingerprint: Fingerprint,
 }
 
@@ -50,6 +47,7 @@ pub struct Pager {
     alertmanager: Alertmanager,
     /// Where operators reach the page.
     page: String,
+    escalate_after: Duration,
     sent: HashMap<ExcursionId, Sent>,
 }
 
@@ -64,8 +62,8 @@ struct Batch {
 }
 
 impl Pager {
-    pub fn new(alertmanager: Alertmanager, page: &str) -> Pager {
-        Pager { alertmanager, page: page.trim_end_matches('/').into(), sent: HashMap::new() }
+    pub fn new(alertmanager: Alertmanager, page: &str, escalate_after: Duration) -> Pager {
+        Pager { alertmanager, page: page.trim_end_matches('/').into(), escalate_after, sent: HashMap::new() }
     }
 
     /// Keeps the Alertmanager up to date while this root leads.
@@ -99,8 +97,9 @@ impl Pager {
                     continue;
                 }
             };
+            let now = root.time();
             let batch;
-            (batch, self) = blocking(move || (self.batch(&catalog, &record, is_round, &contact), self)).await;
+            (batch, self) = blocking(move || (self.batch(&catalog, &record, (now, is_round), &contact), self)).await;
             let Batch { alerts, sent, withdrawn, mut delivered } = batch;
             delivered.time = root.time();
             round_at = if is_round { Instant::now() } else { round_at };
@@ -123,26 +122,38 @@ impl Pager {
         }
     }
 
-    fn batch(&mut self, catalog: &Catalog, record: &ExcursionRecord, is_round: bool, contact: &Contact) -> Batch {
+    fn batch(
+        &mut self,
+        catalog: &Catalog,
+        record: &ExcursionRecord,
+        (now, is_round): (Time, bool),
+        contact: &Contact,
+    ) -> Batch {
         let (mut batch, mut repeats, muting) = (Batch::default(), Vec::new(), self.alertmanager.muting());
         let known = (contact, &*muting);
         for (id, notice) in record.notices() {
             let (Some(excursion), sent) = (record.get(id), self.sent.get(&id)) else { continue };
-            let is_firing = excursion.end.is_none() || notice.fired_at.is_none();
-            let due = (id, notice, excursion, is_firing);
+            let hold = record.hold_of(catalog, id, notice, now);
+            let standing = Standing::of(excursion, notice, hold, (now, self.escalate_after));
+            let due = (id, notice, excursion, standing);
             match sent {
-                Some(sent) if (&sent.excursion, sent.is_firing) == (excursion, is_firing) => {
-                    let is_ripe =
-                        is_firing && !sent.has_paged && has_paged(known, excursion, sent.fingerprint, sent.since);
+                None if standing.is_held => {}
+                Some(sent) if (&sent.excursion, sent.standing) == (excursion, standing) => {
+                    let is_ripe = standing.is_firing
+                        && !sent.has_paged
+                        && has_paged(known, standing, sent.fingerprint, sent.since);
                     repeats
                         .extend((is_round && (is_ripe || sent.at.elapsed() >= REPEAT_AFTER)).then_some((sent.at, due)));
                 }
                 _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, known),
                 _ => {}
             }
-            if let Some(sent) = sent.filter(|_| is_round) {
+            if let Some(sent) = sent.filter(|sent| is_round && !sent.standing.is_held) {
                 batch.delivered.fired.extend((sent.has_paged && notice.fired_at.is_none()).then_some(id));
-                batch.delivered.resolved.extend((!sent.is_firing && notice.resolved_at.is_none()).then_some(id));
+                batch
+                    .delivered
+                    .resolved
+                    .extend((!sent.standing.is_firing && notice.resolved_at.is_none()).then_some(id));
             }
         }
         repeats.sort_unstable_by_key(|(at, _)| *at);
@@ -150,10 +161,12 @@ impl Pager {
             self.add(&mut batch, (catalog, record), due, known);
         }
         if is_round {
-            self.sent.retain(|&id, sent| sent.is_firing || record.notice(id).is_some());
+            self.sent.retain(|&id, sent| sent.standing.is_firing || record.notice(id).is_some());
             for (&id, sent) in self.sent.iter().filter(|(id, _)| record.notice(**id).is_none()).take(MOST_REPEATED) {
                 let (starts, ends) = period(id.start, Some(Time::MAX), contact.now());
-                batch.alerts.push(json!({"labels": sent.labels, "startsAt": starts, "endsAt": ends}));
+                batch
+                    .alerts
+                    .extend(sent.labels.iter().map(|it| json!({"labels": it, "startsAt": starts, "endsAt": ends})));
                 batch.withdrawn.push(id);
             }
         }
@@ -164,18 +177,19 @@ impl Pager {
         &self,
         batch: &mut Batch,
         (catalog, record): (&Catalog, &ExcursionRecord),
-        (id, notice, excursion, is_firing): (ExcursionId, &Notice, &Excursion, bool),
+        (id, notice, excursion, standing): (ExcursionId, &Notice, &Excursion, Standing),
         known @ (contact, _): (&Contact, &Muting),
     ) {
-        let resolved_at = (!is_firing).then(|| notice.ended_at.max(notice.fired_at).unwrap_or(Time::MAX));
-        let period = period(id.start.min(excursion.listed_at), resolved_at, contact.now());
-        let alert = alert(&ListedExcursion::new(catalog, record, id, excursion), notice, period, &self.page);
-        let since = contact.firing_since(self.sent.get(&id).map(|sent| sent.since));
-        let fingerprint = Fingerprint::of(&alert["labels"]);
-        let has_paged = has_paged(known, excursion, fingerprint, since);
-        let (excursion, labels) = (excursion.clone(), alert["labels"].clone());
-        batch.sent.push((id, Sent { excursion, is_firing, at: Instant::now(), since, has_paged, labels, fingerprint }));
-        batch.alerts.push(alert);
+        let listed = ListedExcursion::new(catalog, record, id, excursion);
+        let alerts =
+            alerts(&listed, (notice, standing), (id.start.min(excursion.listed_at), contact.now()), &self.page);
+        let since =
+            contact.firing_since(self.sent.get(&id).filter(|sent| !sent.standing.is_held).map(|sent| sent.since));
+        let fingerprint = Fingerprint::of(&alerts[0]["labels"]);
+        let has_paged = !standing.is_held && has_paged(known, standing, fingerprint, since);
+        let (excursion, labels) = (excursion.clone(), alerts.iter().map(|it| it["labels"].clone()).collect());
+        batch.sent.push((id, Sent { excursion, standing, at: Instant::now(), since, has_paged, labels, fingerprint }));
+        batch.alerts.extend(alerts);
     }
 }
 
@@ -186,48 +200,7 @@ pub fn parse_page_url(text: &str) -> Result<String, &'static str> {
 }
 
 /// A note proves that a person knows, whatever Alertmanager has done.
-fn has_paged((contact, muting): (&Contact, &Muting), it: &Excursion, alert: Fingerprint, since: Instant) -> bool {
-    let enough = if it.acknowledged().is_some() { Paging::Blocked } else { Paging::Paged };
+fn has_paged((contact, muting): (&Contact, &Muting), it: Standing, alert: Fingerprint, since: Instant) -> bool {
+    let enough = if it.is_acknowledged { Paging::Blocked } else { Paging::Paged };
     contact.paging(muting, alert, since) >= enough && since.elapsed() >= FIRES_AT_LEAST
-}
-
-fn alert(it: &ListedExcursion, notice: &Notice, (starts, ends): (String, String), page: &str) -> Value {
-    let ListedExcursion { id, rule, sensor, depot, .. } = it;
-    let ours = ["TiertrackExcursion", "critical", id, rule, sensor, depot];
-    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
-    labels.extend(notice.labels.iter().map(|(name, text)| (label_name(name, &OUR_LABELS), text.as_str())));
-
-    let (value, start) = (it.with_unit(it.worst()), rfc3339(it.start));
-    let limit = match (it.above, it.below) {
-        (Some(limit), _) => format!(", above the limit of {}", it.with_unit(limit)),
-        (_, Some(limit)) => format!(", below the limit of {}", it.with_unit(limit)),
-        _ => String::new(),
-    };
-    let (state, period) = match it.end.map(rfc3339) {
-        None => ("", format!("It began at {start}.")),
-        Some(end) if it.cut => (" (no longer followed)", format!("It began at {start}, and was cut short at {end}.")),
-        Some(end) => (" (over)", format!("It began at {start}. It is over: it ended at {end}.")),
-    };
-    let answer = it.acknowledged.as_ref().map(|last| {
-        let earlier = match it.acknowledgements.len() {
-            1 => String::new(),
-            notes => format!(" (the last of {notes} notes)"),
-        };
-        format!(" {} has acknowledged it{earlier}: {}", last.by, last.note)
-    });
-    let sensor_in_url = percent_encoding::utf8_percent_encode(sensor, percent_encoding::NON_ALPHANUMERIC);
-    let link = format!("{page}/#/sensors?sensor={sensor_in_url}&excursion={id}");
-    json!({
-        "labels": labels,
-        "annotations": {
-            "summary": format!("{sensor} at {depot} reached {value}{limit}: {rule}{state}"),
-            "description": period + answer.as_deref().unwrap_or(""),
-            "value": it.worst(),
-            "start": start,
-            "chart": link,
-        },
-        "startsAt": starts,
-        "endsAt": ends,
-        "generatorURL": link,
-    })
 }

@@ -10,6 +10,7 @@ pub(crate) mod clock;
 pub(crate) mod excursions;
 pub(crate) mod fleet;
 mod inquiries;
+pub(crate) mod maintenance;
 mod migration;
 pub(crate) mod nodes;
 mod operations;
@@ -72,6 +73,8 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
         .routes(routes!(excursions::counts))
         .routes(routes!(excursions::acknowledge))
         .routes(routes!(excursions::acknowledge_many))
+        .routes(routes!(maintenance::list, maintenance::add))
+        .routes(routes!(maintenance::end))
         .routes(routes!(inquiries::latest))
         .routes(routes!(sensors::list))
         .routes(routes!(inquiries::trend))

@@ -8,6 +8,7 @@ mod order;
 mod repeats;
 mod restores;
 mod sessions;
+mod siren;
 mod stand_in;
 
 use std::collections::BTreeSet;
@@ -41,6 +42,7 @@ struct Mosquitto {
     process: Child,
     /// A publisher's connection.
     stream: TcpStream,
+    address: std::net::SocketAddr,
     sent: u16,
 }
 
@@ -67,7 +69,7 @@ impl Mosquitto {
         let process = Command::new("mosquitto").arg("-c").arg(config).stderr(Stdio::null()).spawn();
         let process = process.expect("mosquitto is not installed, or not on the PATH");
         let stream = eventually("mosquitto listens", || TcpStream::connect(("127.0.0.1", plain)).ok());
-        let mut broker = Mosquitto { process, stream, sent: 0 };
+        let mut broker = Mosquitto { process, address: stream.peer_addr().unwrap(), stream, sent: 0 };
         broker.send(Packet::Connect(Connect { keep_alive: 0, ..Connect::new("publisher") }));
 
         let command = &mut network.node_mut("d1").command;
