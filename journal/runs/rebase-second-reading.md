@@ -28,8 +28,8 @@ These known issues went with no fix shown: a mapping that is applied before any 
 
 Another recorded real processes at 15325ffe, and checked them against SQLite. Late and shuffled readings, wiped, put-back and cloned depots, a wiped hub, moves, pending readings, relabels and a plain restore all held.
 A restore together with a lost disk counted readings under later labels, and lost the runs of a deleted rule, which is [mended](../bugs/restore-and-lost-disk-relabelled.md). Back-fill after a relabel cut a report into many sections. A moved logger's upload made an excursion of two lone readings.
+One run seemed to get two uncut excursions, after a hole's log turned up and after a move there and back. Each is [in a stay of its own](../runs-across-stays.md).
 
 These have no test yet:
 
-- One run got two uncut excursions after a hole's log turned up, and after a move there and back.
 - A filtered `pending accept` or `discard` ends with "0 pending", though others are. `pending list` of a depot that is cut off blames the traffic limit.

@@ -1,0 +1,29 @@
+# A depot's own list, notes and siren
+
+**The problem.** A refrigerator stood at 25 °C while its uplink was down, and the people beside it could not know. The depot found the excursion, but only as events for a report that was not being made.
+Its list must have the roots' ids, so that a note made beside the unit lands on the right record.
+
+| Option | Against it |
+|---|---|
+| Download the roots' list | It is empty just when it is needed |
+| List the events that are made for reports | They are made from the roots' cursor, for a session. With no session there are none |
+| Run the roots' record at the depot | It needs the catalog, and would tie the depot's crate to the root's |
+| **Follow the log a second time** | A second reading of each batch, and two places that must agree |
+
+The last is what we do. Events are a function of the log, so the follower gets what the roots will get. Nothing that is reported depends on it, and it can always be made again. It is saved only to make a restart quick.
+It reads in slices of 100,000 readings, between other work.
+
+**Notes** go by the relay that already carries moved sensors' readings, and are sent until the roots answer. The roots drop a repeat of the same words by the same name, so "once" needs no more state, and after a restore all are sent again.
+They are not in the log, since a rebase would then have to carry them over.
+
+**The siren** is sent the state, not the changes. So a restart, a lost reply and a slow receiver all need the same thing: the newest list again. Each receiver has a task of its own.
+
+## What failed first
+
+One simulated network in three has staff, who write notes at the depots throughout. A judge compares the two lists at rest. The first 150 seeds gave 14 mismatches:
+
+- Ids differed for a run that was open when its rule changed, and after the log had been trimmed.
+- A note was dropped when the roots did not list its excursion yet. Then one was given to an overlapping excursion too soon. A note now says how far its depot had listed, and the roots look for another only once they cover that.
+- The saved list rested on the log's mark, which records that are logged in the past also change. So it was made afresh again and again. It now rests on a digest of the readings.
+
+Rules' names and units in every amendment took the test of 1,000 rules to 29,068 bytes, against its limit of 28,800. Only those that have changed are sent.

@@ -1,0 +1,19 @@
+# Defrosts
+
+**The problem.** A new user's month had 618 excursions, and 616 were defrosts. A longer `for` would hide real failures, and an auditor wants the defrosts listed.
+
+| Option | Against it |
+|---|---|
+| Leave a defrost's readings out of the rule | It hides the excursion, and a stuck sensor hides every one |
+| Send spells to the roots, and join them there | Roots keep a second record that late readings widen, split and cut, as they do excursions |
+| A flag in each event | A depot that is cut off in a defrost would leave it set for good |
+| **A time for each start: until when it is explained** | Each change of a spell reads the log around it |
+
+The depot works the time out from its log, by the readings' own times. A step tells of each start that it lists, and of each range of starts whose time it has changed, by comparing the log before and after the step.
+Nothing is carried between steps, so restarts, moves and restores needed no code. The roots only compare that time with the excursion's end, or with their clock.
+
+**It fails towards paging.** A spell that is going on counts as lasting its `at_most`. So the roots page for a depot that is cut off in a defrost by their own clock, after `at_most`, the grace and 10 s. A spell whose start has been trimmed explains nothing.
+
+**One spell.** An excursion must lie within a single spell and its grace. If spells could be chained, a sensor that flaps would explain a dead freezer for ever.
+
+The simulator's judge works the times out again from what the sensors sent. It is exact only where the log is whole, the rule is in force and the sensors have no profile.
