@@ -123,7 +123,8 @@ impl Witness<'_> {
             let before = self.sightings().iter().filter(|seen| seen.received[0] < at);
             let after = self.sightings().iter().filter(|seen| seen.received[0] >= at);
             let covered = |seen: &Sighting| seen.source.covered_to.unwrap_or(Ms::MIN);
-            after.map(covered).fold(before.map(covered).max().unwrap_or(Ms::MIN), Ms::min)
+            // A restore may have come just before the loss.
+            after.map(covered).fold(before.max_by_key(|seen| seen.received[0]).map_or(Ms::MIN, covered), Ms::min)
         });
         covered.unwrap_or(Ms::MAX)
     }

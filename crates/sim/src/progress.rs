@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use tiertrack_depot::Pace;
 use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_protocol::message::ProcessId;
+use tiertrack_protocol::timing::OWNER_TURN;
 use tiertrack_query::{DepotId, Log, Millis, StaleAfter};
 
 use super::clock::Instant;
@@ -111,7 +112,11 @@ impl World {
                 self.shown.1.fresh >> depot & 1 == 1 && self.feeding && self.plan.true_clocks && !site.log().full;
             site.refusing_since.take_if(|_| !is_due);
             let since = site.refusing_since.unwrap_or(self.now);
-            ensure!(self.now - since < PATIENCE, "a depot with a path takes no readings: d{depot}, since {since}");
+            // One with an empty disk can take nothing until its clone has had its turn.
+            let has_clone = self.copies.get(&depot).is_some_and(|copy| copy.site.process.is_some());
+            let patience =
+                PATIENCE + if has_clone && site.log().last_time().is_none() { OWNER_TURN.as_millis() } else { 0 };
+            ensure!(self.now - since < patience, "a depot with a path takes no readings: d{depot}, since {since}");
         }
         Ok(())
     }
