@@ -18,7 +18,7 @@ The test showed a second cause. If the corrected clock was between 2 s and 30 s 
 
 **Cost.** All that was logged so far behind goes up as one backlog, and the depot takes no readings while it works that out.
 
-## What is left
+## Over a link that keeps dropping
 
 **How it showed.** A tester sent a day of such history, 115,000 readings, over a link of 16 kbit/s that was reconnected every 30 s. After 270 s none of it counted. It took 45 s over a steady link, and 85 s
 with a true clock. It was no better before the fix above.
@@ -31,6 +31,6 @@ So it is one message, which begins anew on each link. By reading, a step that is
 - The extended step was stopped where its windows had ended. That alone helped neither the test nor the tester's case.
 - A step was also made a backlog if it has over 4,800 entries whose windows ended over an hour before its *own* end. With both changes the history of the test below arrives, the simulator's other cases of backlogs pass, and the tester's case counts in 43 s.
 
-So a fix is possible, and is a few lines in `report`. It is not in, since it changes which catch-ups wait for spare budget, and was ready too late for the sweep of seeds, the system tests or a tester.
+Both are now in. The second applies only to a step that was extended in this way, so that no other catch-up waits for spare budget where it did not.
 
-**Tests.** `known_issue_a_history_that_was_logged_by_a_clock_that_stood_still_begins_anew_whenever_its_link_drops`, and `a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_slow_link` for a link that lasts.
+**Tests.** `a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_link_that_keeps_dropping`, and `a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_slow_link` for a link that lasts.

@@ -355,8 +355,12 @@ impl Session {
         }
         // Readings are far ahead of their log times if the clock stood still and was put right in one outage. So many open windows
         // would hold up a hub's other depots, or be refused. The step goes on to where they have ended, and they go as a backlog.
+        let mut was_ahead = false;
         while self.evaluator.time() < to.min(limit) && self.windows_far_ahead() > MOST_OLD {
-            self.extend(&mut step, log, to.min(limit), LAST_STEP_ENTRIES)?;
+            // It must end at the same place on every link, and so not at the present.
+            let newest = old.newest.max(step.newest.unwrap_or(-1)).max(self.evaluator.time() + LONG_BACKLOG);
+            self.extend(&mut step, log, newest.min(to).min(limit), LAST_STEP_ENTRIES)?;
+            was_ahead = true;
         }
         for (key, span) in step.entries {
             merge_into(&mut entries, key, measures[key.id as usize].rule, span);
@@ -421,7 +425,7 @@ impl Session {
         self.is_backlog = overflows
             || is_backlog(layout, &report, old.time)
             || (is_again && report.entries.len() + report.excursions.len() > MOST_OLD)
-            || (is_last_step && report.entries.len() + report.excursions.len() > MOST_LATE);
+            || ((is_last_step || was_ahead) && report.entries.len() + report.excursions.len() > MOST_LATE);
         report.behind = time < to || self.is_backlog;
         self.untaken = report.behind.then_some(time);
         (self.hold, self.is_held_up, self.has_reported) = (report.behind, report.behind, true);

@@ -298,8 +298,7 @@ fn a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_slow_lin
 
 /// It goes as one report and not in pieces, so it begins anew on each link.
 #[test]
-#[should_panic(expected = "it never arrived")]
-fn known_issue_a_history_that_was_logged_by_a_clock_that_stood_still_begins_anew_whenever_its_link_drops() {
+fn a_history_that_was_logged_by_a_clock_that_stood_still_gets_through_a_link_that_keeps_dropping() {
     send_a_history_that_is_ahead_of_its_log(20);
 }
 
