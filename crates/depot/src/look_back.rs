@@ -135,7 +135,11 @@ impl<L: Log> Depot<L> {
         let must_search = state.awaits_fetch || state.job.as_ref().is_some_and(lacks_a_rule);
         let new = || Preview::new(&session.evaluator, layout, first - 1);
         let preview = must_search.then(|| session.preview.get_or_insert_with(new)).filter(|it| !it.has_decided());
-        state.is_preview_awaited = preview.is_some() && mono + state.pace.rest < state.preview_began_at + DECISION_WAIT;
+        // Only the past is worth a late excursion. A report must not cover log from after a rule's start that has yet to be fetched.
+        let mut starts = layout.monitors.iter().filter(|it| it.terms.born >= first).map(|it| it.terms.since);
+        let lacks_the_present = state.awaits_fetch && starts.any(|since| since < gap.map(|gap| gap.to));
+        state.is_preview_awaited =
+            lacks_the_present || preview.is_some() && mono + state.pace.rest < state.preview_began_at + DECISION_WAIT;
         if state.awaits_fetch && preview.is_none() {
             state.due_at = Some(mono + 10 * state.pace.rest);
             return Ok(());

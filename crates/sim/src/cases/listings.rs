@@ -8,7 +8,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Millis, Profile, Reading, Time};
 use tiertrack_root::Change;
 
-use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, change, hushed, now, plan, play, put_rule, read};
+use super::fixtures::{COLD, CUT, DEPOT, MEND, START, WARM, WIPE, change, hushed, now, plan, play, put_rule, read};
 use crate::action::Action;
 use crate::excursions::Rule;
 use crate::oracle::Edit;
@@ -142,4 +142,17 @@ fn a_rule_that_is_put_after_a_restore_need_not_list_a_sensor_that_was_retired_lo
     put_rule(&mut world, 5000);
     play(&mut world, &[(MEND, 40_000)]);
     assert!(starts(world).len() <= 1);
+}
+
+#[test]
+fn a_rebuilt_depot_fetches_what_it_logged_under_a_new_rule_before_it_reports() {
+    let tuning = Tuning { archive_every: Duration::from_secs(2), ..Tuning::default() };
+    let mut world =
+        World::new(Plan { tuning, look_back: Pace { passes: 0, ..Pace::default() }, ..plan() }, false).unwrap();
+    world.run_for(60_000).unwrap();
+    let kind = world.plan.roster.depots[1].sensors[0].labels.kind;
+    put(&mut world, Condition::Is(Column::Kind, kind), 100_000);
+    let slow = Action::Cut { node: DEPOT, other: None, delay: Some(600), deaf: false, mute: false };
+    play(&mut world, &[(MEND, 90_000), (WIPE, 15_000), (slow, 0), (START, 60_000)]);
+    assert_eq!(starts(finish_looking_back(world)).len(), 1);
 }
