@@ -133,6 +133,23 @@ impl<L: Log> Depot<L> {
         Ok(Some(Switch { sealed: to, records, ..Switch::at(from - 1) }))
     }
 
+    /// Call at a start, with the log time of the last batch that was acknowledged on this machine, as kept outside the log. If the log
+    /// ends sooner it is an old copy. No other node may know of that, so the depot says so itself.
+    pub fn hear_witness(&mut self, now: Now, acknowledged: Time) -> io::Result<()> {
+        // Damage and an unfinished rebase leave a log short too, and account for that themselves.
+        let is_whole = self.is_admitted() && self.known_cuts.is_empty() && self.log.branches().is_empty();
+        let Some(at) = self.log.last_time().filter(|&last| last < acknowledged && is_whole) else { return Ok(()) };
+        tracing::error!(
+            from = at + 1,
+            to = acknowledged,
+            "the log is an old copy, and lacks readings that were acknowledged"
+        );
+        self.log_heard(0)?;
+        let logged_at = (self.sealed + 1).max(self.log.last_time().unwrap_or(0));
+        let others = vec![Record::Reset { at, noticed_at: self.clock.at(now) }];
+        self.log.append_batch(Batch { logged_at, boot: self.boot, readings: Vec::new(), others })
+    }
+
     /// Lists the next millisecond as lost, for readings that were acknowledged and then destroyed before they had a log time.
     pub fn list_loss(&mut self, now: Now) -> Result<(), IntakeError> {
         self.follow_cuts(now);

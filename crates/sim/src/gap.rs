@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
-    /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
+    /// a limit that docs/ingest.md states, and that `a_wrong_clock_that_the_root_shares_rejects_true_readings` shows
     RejectedByWrongClock,
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
@@ -32,7 +32,7 @@ pub enum Gap {
     /// `known_issue_a_break_waits_for_an_absent_neighbour_whose_log_no_hub_has`
     BreakAwaitsNeighbour,
     /// A depot is stale while the one of its clones that has just been given a turn fetches what the other logged:
-    /// `known_issue_a_depot_is_stale_while_a_copy_takes_its_turn_over_a_slow_link`
+    /// a limit that docs/api.md states, and that `a_depot_is_stale_only_briefly_while_a_copy_takes_its_turn_over_a_slow_link` shows
     StaleAtChangeOfHands,
     /// A second machine or link failed while a depot was being moved from the first, and it was stale for a few seconds:
     /// `known_issue_silent_failures_in_a_row_leave_a_depot_stale`

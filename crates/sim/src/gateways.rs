@@ -97,7 +97,8 @@ impl World {
         let marks = self.read_disk(node)?;
         match outcome {
             Ok(receipt) => {
-                self.site_mut(node).refusing_since = None;
+                let site = self.site_mut(node);
+                (site.refusing_since, site.witness) = (None, receipt.logged_at.or(site.witness));
                 let verdict = self.take_receipt(node, depot, batch, &receipt, &marks);
                 self.if_judged(verdict).map(|()| Some(receipt))
             }

@@ -24,6 +24,9 @@ pub struct Site {
     pub read_to: Mark,
     pub backup: Option<(Disk, Holdings)>,
     pub staff: super::staff::Staff,
+    /// The log time of its last receipt, which is kept beside its keys. It outlasts a disk if only the data folder is put back.
+    pub witness: Option<Time>,
+    pub keeps_witness: bool,
     pub was_full: bool,
     pub clock: Clock,
     pub sensors: Sensors,
@@ -69,6 +72,8 @@ impl Site {
             read_to: Mark::default(),
             backup: None,
             staff: super::staff::Staff::new(plan.seed, number),
+            witness: None,
+            keeps_witness: plan.seed % 3 == 1,
             was_full: false,
             clock: Clock::new(rng, plan.true_clocks),
             sensors: Sensors::new(rng.fork(), plan.unruly_sensors),
@@ -111,7 +116,10 @@ impl Site {
             longest_for: LONGEST_FOR,
             look_back: self.look_back,
         };
-        let depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
+        let mut depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
+        // A cut of power is only noticed once the process has taken a step.
+        let may_write = depot.log().fails_in_write.is_none();
+        self.witness.take_if(|&mut time| may_write && depot.hear_witness(self.clock.now(at), time).is_ok());
         (self.warm_at, self.wake_at) = (at + depot.warm_up(self.clock.now(at)), at);
         (self.process, self.rejected_at, self.refusing_since) = (Some(depot), None, None);
         Ok(())

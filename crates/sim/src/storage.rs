@@ -66,6 +66,8 @@ impl World {
         self.stop(Node::Depot(depot), Host::Off);
         let (site, truth) = (&mut self.sites[depot], &mut self.oracle.truths[depot]);
         (*site.disk(), site.holdings) = image;
+        site.witness.take_if(|_| !site.keeps_witness);
+        truth.events.put_back_to.extend(site.log().last_time().filter(|&last| Some(last) < site.witness));
         let lacks_some = truth.events.written.between(truth.mark(), site.log().tip().mark).is_err();
         // A break moves the cursor on by itself, so no disk has reported that millisecond.
         let at_break = truth.breaks.last().map(|it| it.0).filter(|&time| time + 1 == truth.covered_to);

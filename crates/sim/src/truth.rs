@@ -19,7 +19,7 @@ pub use self::written::{Line, Written};
 use super::clock::Instant;
 use super::ledger::Ledger;
 use super::receipts::Receipts;
-use super::roster;
+use super::roster::{self, Node};
 
 pub const YEAR_2000: Time = 946_684_800_000;
 
@@ -57,6 +57,8 @@ pub struct Events {
     /// How many times a disk of its has been replaced, damaged or cloned. That numbers its disks.
     pub disk_faults: usize,
     pub was_cloned: bool,
+    /// Where each copy ended that was put back on a machine which had acknowledged more.
+    pub put_back_to: Vec<Time>,
     pub damage: Vec<Gap>,
     /// The last log time that any of its disks has dropped.
     pub trimmed_to: Option<Time>,
@@ -263,11 +265,13 @@ impl DepotTruth {
                 "a source's fleet is wrong: it was ahead of {line:?}"
             );
             // "They match the receipts, except that a lost or copied disk, or a move, may make a reading count once elsewhere or later."
-            let has_moved = entry.sensors.iter().any(|it| it.id == sensor.id && it.moved_at.is_some())
-                || entry.sensors.get(sensor.id.number).is_none_or(|first| first.id != sensor.id);
+            let has_moved = || {
+                let has_come = sensor.labels.depot != Node::Depot(sensor.id.depot).to_string();
+                has_come || entry.sensors.iter().any(|it| it.id == sensor.id && it.moved_at.is_some())
+            };
             let receipt = ledger.first_logged_at((sensor.id, reading.time));
             ensure!(
-                receipt.is_none_or(|it| it == logged_at) || self.may_have_rebased() || has_moved,
+                receipt.is_none_or(|it| it == logged_at) || self.may_have_rebased() || has_moved(),
                 "a reading counts at another log time than its receipt's: {line:?}, not {receipt:?}"
             );
             let device = entry.device(&sensor.name).expect("it has that name");
@@ -317,7 +321,12 @@ impl DepotTruth {
         let mut reports =
             self.reports().iter().filter(|it| Some(it.cursor.time + 1) >= source.reset_at).map(|it| it.disk);
         let has_two_disks = reports.next().is_some_and(|first| reports.any(|disk| disk != first));
-        ensure!(has_two_disks || cursor.is_at_break(), "a reset without a lost disk: after {:?}", self.resets);
+        let was_put_back = source.reset_at.is_some_and(|at| self.events.put_back_to.contains(&at));
+        ensure!(
+            has_two_disks || was_put_back || cursor.is_at_break(),
+            "a reset without a lost disk: after {:?}",
+            self.resets
+        );
         let is_new = self.resets.last().copied() < source.reset_at && source.reset_at <= source.covered_to;
         ensure!(is_new, "reset_at is wrong: after {:?}", self.resets);
         self.resets.extend(source.reset_at);

@@ -59,18 +59,25 @@ fn a_copy_costs_a_depot_nothing_though_its_disk_is_full() {
     come_to_rest(&mut world).unwrap();
 }
 
+/// "A depot may be stale while its link carries what it must fetch." The oracle limits how long that is.
+#[test]
+fn a_depot_is_stale_only_briefly_while_a_copy_takes_its_turn_over_a_slow_link() {
+    assert!(is_stale_in_turns_with_latency(450));
+}
+
+/// That happens before the copy has had any turn.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_a_depot_is_stale_while_a_copy_takes_its_turn_over_a_slow_link() {
-    take_turns_with_latency(900);
+fn known_issue_a_depot_is_stale_if_it_is_moved_while_every_link_is_slow() {
+    is_stale_in_turns_with_latency(900);
 }
 
 #[test]
 fn a_depot_stays_fresh_while_it_and_a_copy_take_turns_over_ordinary_links() {
-    [5, 50].into_iter().for_each(take_turns_with_latency);
+    assert_eq!([5, 50].map(is_stale_in_turns_with_latency), [false; 2]);
 }
 
-fn take_turns_with_latency(latency: i64) {
+fn is_stale_in_turns_with_latency(latency: i64) -> bool {
     let mut plan = calm(2, 2);
     plan.weather.latency = latency;
     let mut world = World::new(plan, false).unwrap();
@@ -78,7 +85,7 @@ fn take_turns_with_latency(latency: i64) {
     world.switch_on_copy(0, Some(world.now)).unwrap();
     after(&mut world, Action::FeedCopy { depot: 0 }, 300_000);
     assert!(world.shown.0.sources[0].reset_at.is_some());
-    assert!(!world.oracle.gaps.contains(&Gap::StaleAtChangeOfHands), "a depot with a path is stale");
+    world.oracle.gaps.contains(&Gap::StaleAtChangeOfHands)
 }
 
 /// The hub speaks far less often than the copy runs.

@@ -217,3 +217,20 @@ fn a_lost_disks_readings_count_when_the_only_hub_that_holds_them_is_back() {
     after(&mut world, Action::Heal, 0);
     come_to_rest(&mut world).unwrap();
 }
+
+#[test]
+fn a_folder_that_is_put_back_is_shown_though_no_other_node_knows_what_it_lacks() {
+    for (logs_for, restarts) in [(20_000, 0), (20_000, 2), (0, 0)] {
+        let mut world = network(1);
+        world.sites[0].keeps_witness = true;
+        after(&mut world, Action::cut(DEPOT, None), 5000);
+        let copied_at = take_image(&mut world);
+        world.run_for(logs_for).unwrap();
+        play(&mut world, &[(RESTORE, 0), (START, 5000)]);
+        (0..restarts).for_each(|_| after(&mut world, REBOOT, 5000));
+        after(&mut world, Action::Mend { node: DEPOT }, 45_000);
+        come_to_rest(&mut world).unwrap();
+        let is_at_the_copy = world.shown.0.sources[0].reset_at.map(|at| (at - copied_at).abs() <= 2000);
+        assert_eq!(is_at_the_copy, (logs_for > 0).then_some(true), "after {logs_for} ms and {restarts} restarts");
+    }
+}

@@ -24,6 +24,7 @@ mod siren;
 mod task;
 mod unreported;
 pub mod vocabulary;
+mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -86,6 +87,7 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
     let log = crate::predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)).map(|(log, _)| log);
     let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
+    let witness = witness::Witness::consult(&node.tls, &node.data, &mut depot);
     if broker.is_some() {
         depot.note_queue_taken(0);
     }
@@ -99,7 +101,8 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
         let vouchers = Vouchers::new(dialer.clone());
         let mut registry = http::node_registry(&dialer.identity);
         links.register(&mut registry);
-        let (task, handle) = DepotTask::new(depot, Metrics::register(&mut registry), (&node.name, &node.data))?;
+        let (task, handle) =
+            DepotTask::new(depot, witness, Metrics::register(&mut registry), (&node.name, &node.data))?;
         let log_time = handle.log_clock();
         dialer.identity.set_network_time(move || Some(log_time()));
 

@@ -31,6 +31,7 @@ use super::metrics::Metrics;
 use super::parse::{Batch, RequestKey};
 use super::unreported::Unreported;
 use super::vocabulary::Vocabulary;
+use super::witness::Witness;
 use crate::clock;
 use crate::enrolment::vouching::Vouchers;
 use crate::link::Links;
@@ -49,6 +50,7 @@ pub struct DepotTask {
     metrics: Metrics,
     scrub: Scrub,
     unreported: Unreported,
+    witness: Witness,
     gateways: Gateways,
     excursions: LocalExcursions,
     folder: Folder,
@@ -89,6 +91,7 @@ pub struct Handle {
 impl DepotTask {
     pub fn new(
         mut depot: Depot<DiskLog>,
+        witness: Witness,
         metrics: Metrics,
         (name, data): (&str, &Path),
     ) -> io::Result<(DepotTask, Handle)> {
@@ -112,6 +115,7 @@ impl DepotTask {
             metrics,
             scrub,
             unreported,
+            witness,
             gateways,
             excursions,
             folder,
@@ -224,6 +228,7 @@ impl DepotTask {
         self.unreported.set(self.depot.unconfirmed_rejections());
         match &outcome {
             Ok(receipt) => {
+                receipt.logged_at.into_iter().for_each(|time| self.witness.note(time));
                 self.metrics.accepted.inc_by(receipt.accepted as u64);
                 self.metrics.duplicate.inc_by(receipt.duplicate as u64);
                 self.metrics.rejected.inc_by(receipt.rejected.len() as u64);

@@ -297,3 +297,34 @@ fn a_restart_waits_for_a_dying_process_to_let_go_of_the_log_and_the_port() {
     network.restart("d1");
     network.await_ready("d1");
 }
+
+#[test]
+fn a_folder_that_is_put_back_in_an_outage_is_shown_if_it_lacks_a_reading() {
+    let mut network = Network::start();
+    let sensors = [("d1", "t1"), ("d2", "t2")];
+    sensors.into_iter().for_each(|(depot, sensor)| _ = network.log(depot, sensor, 1.0));
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    for (depot, sensor) in sensors {
+        network.log(depot, sensor, 2.0);
+        let (data, copy) = (network.node(depot).data.clone(), network.path("copy"));
+        network.kill(depot);
+        assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+        network.restart(depot);
+        network.await_ready(depot);
+        if depot == "d1" {
+            network.log(depot, sensor, 3.0);
+        }
+        network.kill(depot);
+        fs::remove_dir_all(&data).and_then(|()| fs::rename(&copy, &data)).unwrap();
+        network.restart(depot);
+    }
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    let time = crate::common::now();
+    let is_shown = sensors.map(|(depot, _)| {
+        let source =
+            network.await_source(depot, "is current", |source| source["covered_to"].as_i64() > Some(time + 2000));
+        assert_eq!(source["readings"], 2);
+        source["reset_at"].is_i64()
+    });
+    assert_eq!(is_shown, [true, false]);
+}
