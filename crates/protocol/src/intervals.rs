@@ -138,15 +138,24 @@ impl<I: Ord + Copy> Intervals<I> {
 
     /// Replaces an interval outside the flow of reports, and returns the old one. The other copy must then be replaced.
     pub fn set(&mut self, key: Key<I>, span: Option<Span>) -> Option<Span> {
-        let place = self.find(key);
-        let old = place.ok().map(|at| self.0[at].1);
-        match (place, span) {
-            (Ok(at), Some(span)) => self.0[at].1 = MovingInterval { origin: span, age: 0, ..self.0[at].1 },
-            (Ok(at), None) => _ = self.0.remove(at),
-            (Err(at), Some(span)) => self.0.insert(at, (key, MovingInterval::still(span))),
-            (Err(_), None) => {}
+        self.set_all(&[(key, span)])[0]
+    }
+
+    /// The same for several, none of which may come twice. The other intervals are shifted only once.
+    pub fn set_all(&mut self, spans: &[(Key<I>, Option<Span>)]) -> Vec<Option<Span>> {
+        let (mut fresh, mut gone, mut olds) = (BTreeMap::new(), BTreeSet::new(), Vec::with_capacity(spans.len()));
+        for &(key, span) in spans {
+            let place = self.find(key);
+            olds.push(place.ok().map(|at| self.0[at].1.after(0)));
+            match (place, span) {
+                (Ok(at), Some(span)) => self.0[at].1 = MovingInterval { origin: span, age: 0, ..self.0[at].1 },
+                (Ok(at), None) => _ = gone.insert(at),
+                (Err(_), Some(span)) => _ = fresh.insert(key, MovingInterval::still(span)),
+                (Err(_), None) => {}
+            }
         }
-        old.map(|old| old.after(0))
+        self.reshape(gone, fresh);
+        olds
     }
 
     fn find(&self, key: Key<I>) -> Result<usize, usize> {
@@ -246,9 +255,13 @@ impl<I: Ord + Copy> Intervals<I> {
             let known = self.find(key).ok().filter(|&at| gone.insert(at)).map(|at| self.0[at].1);
             moved(key, known.or_else(|| fresh.remove(&key)).map(|old| old.after(0)), None);
         }
+        self.reshape(gone, fresh);
+    }
+
+    /// Removes the intervals at some places, and adds others.
+    fn reshape(&mut self, gone: BTreeSet<usize>, fresh: BTreeMap<Key<I>, MovingInterval>) {
         if !gone.is_empty() {
-            let (mut gone, mut places) = (gone.into_iter().peekable(), 0..);
-            self.0.retain(|_| places.next().and_then(|at| gone.next_if_eq(&at)).is_none());
+            remove_all(&mut self.0, gone.iter().copied());
         }
         if !fresh.is_empty() {
             self.admit(fresh);
@@ -272,6 +285,15 @@ impl Intervals<MeasureNo> {
     pub fn renumber(&mut self, renumbering: &Renumbering) {
         self.0 = renumbering.apply(&self.0).into();
     }
+}
+
+/// Removes the items at these places, which are in order. No other is shifted twice.
+pub fn remove_all<T: Copy>(items: &mut Vec<T>, places: impl ExactSizeIterator<Item = usize> + Clone) {
+    let (count, gone) = (items.len(), places.len());
+    for (earlier, (at, next)) in places.clone().zip(places.skip(1).chain([count])).enumerate() {
+        items.copy_within(at + 1..next, at - earlier);
+    }
+    items.truncate(count - gone);
 }
 
 /// Adds `span` to `spans[key]`.

@@ -48,7 +48,7 @@ pub struct ReadSnapshot {
     pub(super) catalog: Shared<Catalog>,
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
-    pub(super) holds: Holds,
+    pub(super) holds: Shared<Holds>,
     /// By hub id, and by depot id.
     pub(super) throttled: Vec<bool>,
     pub(super) depots: Vec<DepotView>,
@@ -167,7 +167,7 @@ impl State {
             let (first, parts) = (part(id, &windows), (id + 1..id + query.parts()).map(|id| part(id, &windows)));
             QueryView { parts: parts.collect(), windows, ..first }
         };
-        let depots: Vec<_> = (0..).zip(&self.depots).map(view_of).collect();
+        let depots: Vec<_> = (0..).zip(self.depots.iter()).map(view_of).collect();
         // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
         let mut throttled: Vec<_> = (0..self.hubs.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
         for (id, depot) in

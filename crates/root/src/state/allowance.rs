@@ -14,122 +14,81 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use tiertrack_query::{Allowance, Cell, DepotId, Key, Query, Rule, Span};
+use tiertrack_query::{Allowance, Cell, DepotId, Key, Rule, Span};
 
+use super::derived::index::Terms;
+use super::grants::Account;
+use super::holders::Counts as Holders;
 use crate::State;
 use crate::command::Mail;
-use tiertrack_protocol::Shared;
 use tiertrack_protocol::message::{CohortId, HubReport, RootToHub};
-use tiertrack_protocol::rebalance::{Motion, Party, improve};
+use tiertrack_protocol::rebalance::{Party, improve};
 use tiertrack_protocol::timing::{GRACE, REBALANCE_EVERY, TICK};
 use tiertrack_protocol::{Intervals, Split};
 
-/// One move is as nothing in a cell that more cohorts than this may share, so its review is not urgent. It is also slow.
-const MANY_HOLDERS: usize = 128;
+/// One move is as nothing in a cell that more cohorts than this share, so its review is not urgent. It is also slow.
+const MANY_HOLDERS: usize = 64;
 /// A scaled rate is a number of sixteenths. The two that are never granted absorb the orphans of a few hubs, so that
 /// losing one does not make every other hub narrow.
 const SIXTEENTHS: i128 = 16;
 const TOP_LEVEL: i128 = 14;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Account {
-    /// Where the grant is heading.
-    target: Allowance,
-    grant: Allowance,
-    reserve: Allowance,
-    /// The number of the grant that last changed it.
-    changed: u64,
-    motion: Motion,
-    /// The number of the last period that was measured.
-    period: u32,
-    /// Its target is low because it was measured not to need more.
-    is_donor: bool,
-}
-
-/// What one cohort has been granted.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Grants {
-    accounts: Shared<BTreeMap<Cell, Account>>,
-    /// The number of the latest grant, and of the latest that the hub has confirmed.
-    granted: u64,
-    honoured: u64,
-}
-
-impl Grants {
-    /// The number of the latest grant.
-    pub fn latest(&self) -> u64 {
-        self.granted
-    }
-
-    pub fn amounts(&self) -> impl Iterator<Item = (Cell, Allowance)> {
-        self.accounts.iter().map(|(&cell, account)| (cell, account.grant))
-    }
-
-    /// A report says that its cohort is within grant `number`.
-    pub(super) fn honour(&mut self, number: u64) {
-        if (self.honoured + 1..=self.granted).contains(&number) {
-            self.honoured = number;
-            self.accounts.values_mut().filter(|a| a.changed <= number).for_each(|a| a.reserve = a.grant);
-        }
-    }
-
-    pub(super) fn retain(&mut self, keep: impl Fn(Cell) -> bool) {
-        self.accounts.retain(|&cell, _| keep(cell));
-    }
-}
-
-/// The cohorts that have a part in a cell, each with how many of its members do. `None` is the depots in no cohort.
-type Holders = BTreeMap<Option<CohortId>, u64>;
-
 impl State {
     /// Call before a report is applied.
     pub(super) fn measure(&mut self, id: CohortId, report: &HubReport, bytes: u32) {
         self.rebalance_budget.earn(bytes.into());
-        let cohort = self.cohort(id);
-        for (cell, jump) in cohort.intervals.jumps(report.beats, &report.changes) {
-            cohort.grants.accounts.entry(cell).and_modify(|account| account.motion.note(jump, account.grant));
+        let cohort = self.cohorts.get_mut(&id).expect("it has reported");
+        // Only a shared cell's allowance follows its motion.
+        let is_shared = |(key, _): &&(Key<Cell>, _)| {
+            self.index.terms(key.id).is_some_and(|it| it.allowance > 0 && it.rule.is_shared())
+        };
+        let shared = report.changes.iter().filter(is_shared).copied().collect();
+        for (cell, jump) in cohort.intervals.jumps(report.beats, &shared) {
+            cohort.grants.note_jump(cell, jump);
         }
     }
 
-    /// After an adoption, allowance follows the cells that `from` no longer has a part in. The rest has to be shrunk
-    /// out of it, if it is live, or stays with it.
-    pub(super) fn hand_over_allowance(&mut self, from: CohortId, to: CohortId, remaining: &BTreeSet<Cell>) {
-        let freed: Vec<_> =
-            self.cohort(from).grants.accounts.extract_if(.., |cell, _| !remaining.contains(cell)).collect();
-        self.cohort(to).grants.granted += 1;
-        let changed = self.cohort(to).grants.granted;
-        for (cell, old) in freed {
+    /// After an adoption, allowance follows the cells that are `gone` from the source. That of those which the two have `in_common` has
+    /// to be shrunk out of it, if it is live, or stays with it.
+    pub(super) fn hand_over_allowance(&mut self, from: CohortId, to: CohortId, gone: &[Cell], in_common: Vec<Cell>) {
+        let changed = self.cohort(to).grants.issue();
+        for (cell, old) in self.cohort(from).grants.close(gone) {
             let shared = self.rule(cell).is_some_and(Rule::is_shared);
-            let new = self.cohort(to).grants.accounts.entry(cell).and_modify(|account| {
-                if shared {
-                    account.target += old.target;
-                    account.grant += old.grant;
-                    account.reserve += old.reserve;
-                }
-            });
-            let account = new.or_insert(old);
-            account.changed = changed;
-            let Account { target, grant, .. } = *account;
+            let grants = &mut self.cohort(to).grants;
+            let account @ Account { target, grant, .. } = match grants.get(cell) {
+                Some(own) if shared => Account {
+                    target: own.target + old.target,
+                    grant: own.grant + old.grant,
+                    reserve: own.reserve + old.reserve,
+                    ..own
+                },
+                own => own.unwrap_or(old),
+            };
+            grants.set(cell, Account { changed, ..account });
             // A rate has no target, and a review could only raise one that is below its top.
-            if target != grant && (shared || !self.is_wide(cell) || self.is_below_top(cell, grant)) {
+            if target != grant && (shared || self.is_below_top(cell, grant) || !self.is_wide(cell)) {
                 self.unsettled.insert(cell);
             }
         }
         // The adopter's next report must not spend again what the source still holds, so this cannot wait for a tick.
-        let (wide, narrow): (Vec<Cell>, _) = remaining.iter().copied().partition(|&cell| self.is_wide(cell));
+        let (wide, narrow): (Vec<Cell>, _) = in_common.into_iter().partition(|&cell| self.is_wide(cell));
         self.review(narrow, usize::MAX);
         // A rate is the same for every cohort, so there is no need to consult them all.
         for cell in wide {
-            let is_rate = self.rule(cell).is_some_and(|rule| !rule.is_shared());
-            if let Some(&rate) = self.cohorts[&from].grants.accounts.get(&cell).filter(|_| is_rate) {
-                self.cohort(to).grants.accounts.entry(cell).or_insert(Account { changed, ..rate });
+            let lacks_rate =
+                self.rule(cell).is_some_and(|rule| !rule.is_shared()) && self.cohorts[&to].grants.get(cell).is_none();
+            if let Some(rate) = lacks_rate.then(|| self.cohorts[&from].grants.get(cell)).flatten() {
+                self.cohort(to).grants.set(cell, Account { changed, ..rate });
             }
         }
     }
 
-    fn is_wide(&self, cell: Cell) -> bool {
-        self.index.contributors(cell).len().min(self.hubs.len()) > MANY_HOLDERS
+    pub(super) fn holders_of(&mut self, cell: Cell) -> Holders {
+        self.index.group(cell).map(|group| group.set).map(|set| self.holders(set)).unwrap_or_default()
+    }
+
+    fn is_wide(&mut self, cell: Cell) -> bool {
+        self.holders_of(cell).len() > MANY_HOLDERS
     }
 
     fn is_below_top(&self, cell: Cell, rate: Allowance) -> bool {
@@ -141,31 +100,30 @@ impl State {
         for cell in self.index.outline(depot).clone().cells() {
             let (used, is_shared) =
                 (widest(&self.cohorts[&to].intervals, cell), self.rule(cell).is_some_and(Rule::is_shared));
-            let Some(account) = self.cohort(from).grants.accounts.get_mut(&cell) else { continue };
-            let mut taken = *account;
+            let Some(mut account) = self.cohorts[&from].grants.get(cell) else { continue };
+            let mut taken = account;
             if is_shared {
                 let take = |amount: &mut Allowance| std::mem::replace(amount, amount.saturating_sub(used)) - *amount;
                 taken.target = take(&mut account.target);
                 taken.grant = take(&mut account.grant);
                 taken.reserve = take(&mut account.reserve);
+                self.cohort(from).grants.set(cell, account);
             }
-            self.cohort(to).grants.accounts.insert(cell, taken);
+            self.cohort(to).grants.set(cell, taken);
         }
     }
 
     /// Frees what a cohort has of the cells that it no longer has a part in. Nobody would count it as reserved, and yet
     /// the cohort would spend it again if a depot returned.
-    pub(super) fn close_accounts(&mut self, id: CohortId, remaining: &BTreeSet<Cell>) {
-        let closed = self.cohort(id).grants.accounts.extract_if(.., |cell, _| !remaining.contains(cell));
-        let cells: Vec<Cell> = closed.map(|(cell, _)| cell).collect();
-        self.unsettled.extend(cells);
+    pub(super) fn close_accounts(&mut self, id: CohortId, gone: &[Cell]) {
+        let closed = self.cohort(id).grants.close(gone);
+        self.unsettled.extend(closed.into_iter().map(|(cell, _)| cell));
     }
 
     /// Looks at `cells` in turn, until it has consulted `effort` cohorts. Returns the last that it looked at.
     pub(super) fn review(&mut self, cells: Vec<Cell>, mut effort: usize) -> Option<Cell> {
         let mut last = None;
-        let held: BTreeSet<Cell> = self.holds.keys().map(|key| key.id).collect();
-        let (mut holders_by_set, mut urgent) = (BTreeMap::new(), BTreeSet::new());
+        let mut urgent = BTreeSet::new();
         let mut news: BTreeMap<CohortId, Vec<(Cell, Allowance)>> = BTreeMap::new();
         for cell in cells {
             if effort == 0 {
@@ -173,13 +131,11 @@ impl State {
             }
             last = Some(cell);
             self.unsettled.remove(&cell);
-            let (Some(query), Some(group)) = (self.catalog.queries.get(&cell.query), self.index.group(cell)) else {
-                continue;
-            };
+            let Some(query) = self.index.terms(cell) else { continue };
             if query.allowance == 0 || !self.tuning.uses_allowance() || self.tuning.is_per_depot(query.rule) {
                 continue;
             }
-            let holders: &Holders = holders_by_set.entry(group.set).or_insert_with(|| self.holders(cell));
+            let holders = &self.holders_of(cell);
             effort = effort.saturating_sub(holders.len() + 1);
             let is_shared = query.rule.is_shared();
             let grants = if is_shared {
@@ -189,37 +145,27 @@ impl State {
                 self.live(holders).map(|id| (id, rate)).collect()
             };
             for (id, grant) in grants {
-                let cohort = self.cohort(id);
-                let account = cohort.grants.accounts.entry(cell).or_default();
+                let known = self.cohorts[&id].grants.get(cell);
+                let mut account = known.unwrap_or_default();
                 if account.grant != grant {
                     // A rate has no reserve to wait on. It falls only when the row is about to be too wide.
-                    urgent.extend((held.contains(&cell) || (!is_shared && grant < account.grant)).then_some(id));
+                    urgent.extend((self.holds.has_cell(cell) || (!is_shared && grant < account.grant)).then_some(id));
                     (account.grant, account.reserve) = (grant, account.reserve.max(grant));
-                    account.changed = cohort.grants.granted + 1;
+                    account.changed = self.cohorts[&id].grants.latest() + 1;
                     news.entry(id).or_default().push((cell, grant));
+                } else if known.is_some() {
+                    continue;
                 }
+                self.cohort(id).grants.set(cell, account);
             }
         }
         for (id, grants) in news {
-            self.cohort(id).grants.granted += 1;
+            let number = self.cohort(id).grants.issue();
             let (cohort, urgent) = (&self.cohorts[&id], urgent.contains(&id));
-            let message = RootToHub::Grants { number: cohort.grants.granted, grants, urgent };
+            let message = RootToHub::Grants { number, grants, urgent };
             self.applied.mail.extend(self.link_of(cohort).map(|link| (link, Mail::Send(message.into()))));
         }
         last
-    }
-
-    fn holders(&self, cell: Cell) -> Holders {
-        let mut holders = Holders::new();
-        let depot = |id: &DepotId| &self.depots[*id as usize];
-        let place = |id: &DepotId| (depot(id).released, depot(id).cohort);
-        // Neighbours are nearly always in one cohort.
-        for run in self.index.contributors(cell).chunk_by(|a, b| place(a) == place(b)) {
-            if let (false, cohort) = place(&run[0]) {
-                *holders.entry(cohort).or_default() += run.len() as u64;
-            }
-        }
-        holders
     }
 
     fn live<'a>(&'a self, holders: &'a Holders) -> impl Iterator<Item = CohortId> + 'a {
@@ -229,13 +175,14 @@ impl State {
     /// Sets the targets of a shared cell, and returns the grants that are safe now.
     fn share_out(&mut self, cell: Cell, bound: Allowance, holders: &Holders) -> Vec<(CohortId, Allowance)> {
         let live: Vec<CohortId> = self.live(holders).collect();
-        let account = |id: &CohortId| self.cohorts[id].grants.accounts.get(&cell).copied().unwrap_or_default();
+        let account = |id: &CohortId| self.cohorts[id].grants.get(cell).unwrap_or_default();
         let mut accounts: Vec<Account> = live.iter().map(account).collect();
-        let reserved: Allowance = holders.keys().flatten().map(|id| account(id).reserve).sum();
-        let frozen = reserved - accounts.iter().map(|account| account.reserve).sum::<Allowance>();
+        let others = || holders.keys().flatten().filter(|id| live.binary_search(id).is_err());
+        let frozen: Allowance = others().map(|id| account(id).reserve).sum();
+        let reserved = frozen + accounts.iter().map(|account| account.reserve).sum::<Allowance>();
         // A depot that is brought back has its old intervals, and no grant for them.
-        let orphans = holders.keys().flatten().filter(|id| self.cohorts[id].hub.is_none());
-        let ungranted = orphans.filter(|id| self.cohorts[id].grants.accounts.is_empty());
+        let orphans = others().filter(|id| self.cohorts[id].hub.is_none());
+        let ungranted = orphans.filter(|id| self.cohorts[id].grants.is_empty());
         let ungranted = ungranted.map(|id| widest(&self.cohorts[id].intervals, cell));
         let usable = ungranted.fold(bound.saturating_sub(self.widest_unknown(cell)), Allowance::saturating_sub);
         let available = usable.saturating_sub(frozen);
@@ -251,7 +198,7 @@ impl State {
         for (id, account) in live.into_iter().zip(accounts) {
             let grant = account.target.min(account.reserve + free);
             free -= grant.saturating_sub(account.reserve);
-            self.cohort(id).grants.accounts.insert(cell, account);
+            self.cohort(id).grants.set(cell, account);
             if grant != account.target {
                 self.unsettled.insert(cell);
             }
@@ -281,7 +228,7 @@ impl State {
     }
 
     /// The rate for a scaled or extreme cell.
-    fn rate(&self, cell: Cell, query: &Query, holders: &Holders) -> Allowance {
+    fn rate(&self, cell: Cell, query: Terms, holders: &Holders) -> Allowance {
         if query.rule.fold.is_extreme() {
             return query.allowance;
         }
@@ -336,7 +283,7 @@ impl State {
     /// Checks the books of every shared cell: reserves never exceed the bound, and at rest none of it is left unused.
     pub fn audit_allowances(&self, at_rest: bool) -> Result<(), String> {
         let mut reserved: BTreeMap<Cell, (Allowance, Allowance)> = BTreeMap::new();
-        for (&cell, account) in self.cohorts.values().flat_map(|cohort| cohort.grants.accounts.iter()) {
+        for (cell, account) in self.cohorts.values().flat_map(|cohort| cohort.grants.iter()) {
             let sums = reserved.entry(cell).or_default();
             *sums = (sums.0 + account.reserve, sums.1 + account.grant);
         }
@@ -344,7 +291,7 @@ impl State {
             let query = &self.catalog.queries[&cell.query];
             let (reserve, grant) = reserved.get(&cell).copied().unwrap_or_default();
             let leaked = || {
-                let is_used = self.holders(cell).keys().any(Option::is_some);
+                let is_used = self.count_holders(self.index.contributors(cell)).keys().any(Option::is_some);
                 is_used && grant < query.allowance.saturating_sub(self.widest_unknown(cell))
             };
             if query.rule.is_shared() && (reserve > query.allowance || (at_rest && leaked())) {

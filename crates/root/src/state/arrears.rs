@@ -10,6 +10,7 @@ use tiertrack_protocol::timing::ARREARS_WAIT;
 use tiertrack_query::{DepotId, Time};
 
 use super::State;
+use super::depots::List;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrears {
@@ -65,7 +66,8 @@ impl State {
 
     /// Call at each tick. One that is getting on is waited for.
     pub(super) fn tend_arrears(&mut self) {
-        for depot in &mut self.depots {
+        for id in self.depots.list(List::Leaving) {
+            let depot = &mut self.depots[id as usize];
             let time = depot.reported.cursor.time;
             depot.arrears.iter_mut().filter(|it| it.heard.1 < time).for_each(|it| it.heard = (self.now, time));
         }

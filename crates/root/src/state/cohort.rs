@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, HubId, Time};
 
-use super::allowance::Grants;
 use super::departures::LastValues;
+use super::grants::Grants;
 use super::liveness::Liveness;
 use super::loss_history::LossHistory;
 use super::ownership::Ownership;

@@ -17,6 +17,7 @@ use tiertrack_protocol::{DepotConfig, Digest, Intervals, Silence, Silent};
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, MeasureNo, Query, Span, Spans, Time, Version};
 
 use super::State;
+use super::depots::List;
 
 /// Each ask carries a config, so they are spaced further and further apart, up to so many times [`VALUES_RETRY`].
 const MOST_BACKOFF: u32 = 20;
@@ -46,7 +47,7 @@ impl State {
     }
 
     fn departing(&self) -> BTreeSet<DepotId> {
-        (0..self.depots.len() as DepotId).filter(|&id| self.is_departing(id)).collect()
+        self.depots.list(List::Leaving).into_iter().filter(|&id| self.is_departing(id)).collect()
     }
 
     /// Has hubs park the depots that are departing, and lets go each cohort that has no others.
@@ -134,8 +135,8 @@ impl State {
         let to = self.new_cohort(None);
         self.transfer(depot, Some(to));
         self.move_parts(from, to, parts, true);
-        let remaining = self.drop_residue(from);
-        self.close_accounts(from, &remaining);
+        let (gone, _) = self.drop_residue(from, &[depot]);
+        self.close_accounts(from, &gone);
         self.fence(from);
         self.depots[depot as usize].values_asked = None;
         self.release_departing();

@@ -9,12 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiertrack_query::{Cell, DepotId, Every, Fold, HubId, Key, MeasureNo, Span, Spans, Time};
 
-use super::State;
-use super::cohort::Cohort;
 use super::ledger::clamped;
 use super::revisions::CONFIGS_AT_ONCE;
 use super::rows::merge_parts;
-use tiertrack_protocol::Cursor;
+use super::{State, work};
+use tiertrack_protocol::Changes;
 use tiertrack_protocol::message::{Adoption, CohortId, Home, Place, ProcessId, RootToHub, Verdict};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::GATHER;
@@ -37,12 +36,7 @@ impl State {
             holes.into_iter().for_each(|(depot, time)| self.hear_of_hole(depot, time));
             self.release_departing();
         }
-        let mut unplaced: BTreeMap<HubId, u32> = BTreeMap::new();
-        if depots.iter().any(|it| self.depots[it.depot as usize].cohort.is_none()) {
-            for (depot, entry) in self.depots.iter().zip(&self.catalog.depots) {
-                *unplaced.entry(entry.home).or_default() += u32::from(depot.cohort.is_none() && !depot.released);
-            }
-        }
+        self.file_depots();
         let lacking = depots.iter().filter(|it| it.verdict.1 == Verdict::Admitted && !it.has_config);
         let lacking = lacking.map(|it| it.depot).collect();
         let cohorts = BTreeSet::from_iter(depots.iter().filter_map(|it| self.depots[it.depot as usize].cohort));
@@ -55,7 +49,7 @@ impl State {
                 verdict: Some(verdict),
                 depot,
                 cohort,
-                peers: cohort.map_or_else(|| unplaced[&entry.home], |id| self.peers(depot, id)),
+                peers: cohort.map_or_else(|| self.unplaced(entry.home), |id| self.peers(depot, id)),
                 quiet_peers: cohort.map_or(0, |id| quiet[&id]),
                 cursor: self.cursor(depot),
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
@@ -163,42 +157,58 @@ impl State {
         let subtracted = adoption.values.is_some();
         let moved: Spans<Cell> = adoption.values.unwrap_or_else(|| self.cohorts[&from].intervals.iter().collect());
         self.move_parts(from, to, moved, subtracted);
-        let remaining = self.drop_residue(from);
-        self.hand_over_allowance(from, to, &remaining);
+        let (gone, shared) = self.drop_residue(from, &Vec::from_iter(adoption.depots.iter().map(|it| it.0)));
+        self.hand_over_allowance(from, to, &gone, shared);
     }
 
     /// Adds parts to one cohort's. They need not be `subtracted` from the other's if nobody is left there.
     pub(super) fn move_parts(&mut self, from: CohortId, to: CohortId, parts: Spans<Cell>, subtracted: bool) {
+        let (mut gains, mut rests) = (Changes::new(), Changes::new());
+        let (source, adopter) = (&self.cohorts[&from].intervals, &self.cohorts[&to].intervals);
         for (key, span) in parts {
             let Some(fold) = self.rule(key.id).map(|rule| rule.fold) else { continue };
-            let merged = merge_parts(fold, self.cohorts[&to].intervals.get(key), Some(span));
-            self.set_part(to, key, merged.map(clamped));
-            if subtracted {
-                let rest = subtract(fold, self.cohorts[&from].intervals.get(key), span);
-                self.set_part(from, key, rest);
-            }
+            gains.push((key, merge_parts(fold, adopter.get(key), Some(span)).map(clamped)));
+            rests.extend(subtracted.then(|| (key, subtract(fold, source.get(key), span))));
         }
+        self.set_parts(to, gains);
+        self.set_parts(from, rests);
     }
 
-    /// Removes what is left of the intervals that no member has a part in. It is only width, and would keep a window
-    /// from settling. Returns the cells that members can still contribute to.
-    pub(super) fn drop_residue(&mut self, id: CohortId) -> BTreeSet<Cell> {
-        let Cohort { members, intervals, .. } = &self.cohorts[&id];
-        let is_residue = |(key, _): &(Key<Cell>, Span)| {
-            let (query, contributors) = (&self.catalog.queries[&key.id.query], self.index.contributors(key.id));
-            let has_it = |depot: &DepotId, cursor: Cursor| {
-                let is_open = |(start, every)| cursor.time < Every::end_of(every, start) && start <= cursor.newest;
-                self.index.is_in(key.id, cursor.covered())
-                    && key.window.zip(query.rule.every).is_none_or(is_open)
-                    && contributors.binary_search(depot).is_ok()
-            };
-            !members.iter().any(|it| has_it(it, self.cursor(*it)))
+    /// Call when depots have `left` a cohort. Returns those of their cells that it no longer has a part in, and then the others.
+    pub(super) fn drop_residue(&mut self, id: CohortId, left: &[DepotId]) -> (Vec<Cell>, Vec<Cell>) {
+        let cohort = &self.cohorts[&id];
+        if cohort.members.is_empty() {
+            let cells = cohort.grants.amounts().map(|(cell, _)| cell).collect();
+            self.set_parts(id, cohort.intervals.keys().map(|key| (key, None)).collect());
+            return (cells, Vec::new());
+        }
+        let mut cells = foldhash::HashSet::<Cell>::default();
+        left.iter().for_each(|&depot| cells.extend(self.index.outline(depot).cells()));
+        let mut cells = Vec::from_iter(cells);
+        cells.sort_unstable();
+        work::count(cells.len());
+        let (shared, gone): (Vec<_>, Vec<_>) =
+            cells.into_iter().partition(|&cell| self.holders_of(cell).contains_key(&Some(id)));
+        let intervals = &self.cohorts[&id].intervals;
+        let keys = |cell: &Cell| intervals.of(*cell).map(|(key, _)| key);
+        let unheld = shared.iter().flat_map(keys).filter(|&key| self.is_residue(id, key));
+        self.set_parts(id, gone.iter().flat_map(keys).chain(unheld).map(|key| (key, None)).collect());
+        (gone, shared)
+    }
+
+    /// Whether no member has a part in one of a cohort's intervals. It is then only width, and would keep a window from settling.
+    pub(super) fn is_residue(&self, id: CohortId, key: Key<Cell>) -> bool {
+        let (members, contributors) = (&self.cohorts[&id].members, self.index.contributors(key.id));
+        let every = self.rule(key.id).and_then(|rule| rule.every);
+        let has_it = |&depot: &DepotId| {
+            let cursor = &self.depots[depot as usize].reported.cursor;
+            let is_open = |(start, every)| cursor.time < Every::end_of(every, start) && start <= cursor.newest;
+            self.index.is_in(key.id, cursor.covered()) && key.window.zip(every).is_none_or(is_open)
         };
-        let residue: Spans<Cell> = intervals.iter().filter(is_residue).collect();
-        let cells: foldhash::HashSet<Cell> = members.iter().flat_map(|&it| self.index.outline(it).cells()).collect();
-        self.cohort(id).intervals.retain(|key| !residue.contains_key(&key));
-        residue.into_iter().for_each(|(key, span)| self.part_moved(key, Some(span), None));
-        cells.into_iter().collect()
+        match members.len() <= contributors.len() {
+            true => !members.iter().filter(|it| contributors.binary_search(it).is_ok()).any(has_it),
+            false => !contributors.iter().filter(|it| members.contains(it)).any(has_it),
+        }
     }
 
     /// Gives an absent member a cohort of its own, so that its old hub's fate no longer hangs on it.
@@ -212,8 +222,8 @@ impl State {
             self.set_part(to, key, Some(span));
         }
         self.split_allowance(from, to, depot);
-        let remaining = self.drop_residue(from);
-        self.close_accounts(from, &remaining);
+        let (gone, _) = self.drop_residue(from, &[depot]);
+        self.close_accounts(from, &gone);
     }
 
     pub(super) fn transfer(&mut self, depot: DepotId, to: Option<CohortId>) {
@@ -225,6 +235,7 @@ impl State {
         if let Some(to) = to {
             self.cohort(to).members.insert(depot);
         }
+        self.placement.doubt(self.hub_of(depot).is_none().then_some(depot));
     }
 }
 

@@ -4,13 +4,14 @@
 //! of that link says when the hub has been silent for too long, since only it knows that nothing is waiting to be read.
 //! So a root that is slow, paused or cut off never makes a hub look ill. Its hubs are switched to their other links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::HubId;
 
 use super::budget::Limit;
 use super::configs::Draft;
+use super::depots::List;
 use super::ownership::Witness;
 use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::{LeaderClock, LinkId, State};
@@ -232,7 +233,7 @@ impl State {
         let holding_since = matches!(message, HubToRoot::Want(_)).then_some(self.ticks);
         let reported = match &message {
             HubToRoot::Report(report) => report.members.iter().map(|member| member.depot).collect(),
-            _ => BTreeSet::new(),
+            _ => Vec::new(),
         };
         match message {
             HubToRoot::Resumed { unspent, before, elapsed } => {
@@ -249,7 +250,10 @@ impl State {
             HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
-            HubToRoot::Hears(depots) => self.hubs[hub as usize].witness.hears = depots,
+            HubToRoot::Hears(mut depots) => {
+                depots.sort_unstable();
+                self.hubs[hub as usize].witness.hears = depots;
+            }
             HubToRoot::BothRunning(pairs) => self.hear_both_running(pairs),
             HubToRoot::HasHistory(head) => self.hear_head(hub, head),
             HubToRoot::History(blocks) => return self.hear_history(hub, blocks),
@@ -333,7 +337,9 @@ impl State {
         self.gathering.relinked(hub, self.history_head());
         self.registry.moves.note_link(self.catalog.fleet_version);
         self.placement.forget_hub(hub);
-        self.depots.iter_mut().for_each(|depot| depot.ownership.hub_relinked(hub));
+        for id in self.depots.list(List::Contested) {
+            self.depots[id as usize].ownership.hub_relinked(hub);
+        }
         self.fence(cohort);
     }
 
@@ -378,6 +384,7 @@ impl State {
             tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is down: {why}");
             self.hubs[hub as usize].health = Health::Down { since: self.now };
             self.lose_standby_links(hub);
+            self.doubt_depots_of(hub);
             self.place_depots();
         }
     }
@@ -475,6 +482,7 @@ impl State {
     pub(super) fn orphan(&mut self, hub: HubId) {
         if let Some(old) = self.hubs[hub as usize].cohort.take() {
             self.cohort(old).hub = None;
+            self.placement.doubt(self.cohorts[&old].members.iter().copied());
             self.fence(old);
         }
         if self.hubs[hub as usize].has_links() {

@@ -11,6 +11,7 @@ impl State {
     /// Panics if the parts of the state disagree.
     pub fn assert_invariants(&self) {
         self.assert_each_depot_is_in_one_cohort();
+        self.assert_depots_are_filed();
         self.assert_each_hub_has_its_own_cohort();
         let mut generations = BTreeSet::new();
         for generation in self.cohorts.values().map(|cohort| cohort.generation()).filter(|&generation| generation > 0) {
@@ -29,7 +30,7 @@ impl State {
             assert!(cohort.hub.is_some() || !is_empty, "an orphan goes with its last member");
             assert!(!is_empty || cohort.intervals.is_empty(), "an empty cohort has no part in any row");
         }
-        for (id, depot) in (0..).zip(&self.depots) {
+        for (id, depot) in (0..).zip(self.depots.iter()) {
             let is_listed = |cohort| self.cohorts.get(&cohort).is_some_and(|cohort| cohort.members.contains(&id));
             assert!(depot.cohort.is_none_or(is_listed), "depot {id} is a member of its cohort");
         }

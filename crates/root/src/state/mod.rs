@@ -3,13 +3,14 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Whether answers are right | `admin`, `cohort`, `report`, `handover`, `departures`, `held`, `ownership`, `loss_history`, `ledger`, `rows` |
-//! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `review_queue`, `budget`, `meter` |
+//! | Whether they are on time | `hubs`, `liveness`, `placement`, `allowance`, `grants`, `review_queue`, `budget`, `meter` |
 //! | Tokens, revocations and the audit log; invitations and releases | `access`, `registry` |
 //! | The catalog's history, and how restored roots get it back | `founding`, `history`, `gathering`, `arrears`, `releases` |
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
 //! | A state that was made from an earlier release's | `assembly`, `catch_up` |
+//! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
 //! Each part keeps its fields private. The methods of [`State`] in its module are the steps that span several parts.
@@ -29,7 +30,10 @@ pub(super) mod catch_up;
 pub(super) mod clock;
 pub(super) mod cohort;
 pub(super) mod configs;
+#[cfg(test)]
+mod costs;
 mod departures;
+pub(super) mod depots;
 pub(super) mod derived;
 mod digest;
 mod estimate;
@@ -38,9 +42,11 @@ pub(super) mod excursions;
 mod fair_shares;
 mod founding;
 mod gathering;
+mod grants;
 mod handover;
 mod held;
 mod history;
+mod holders;
 mod hubs;
 mod invariants;
 pub(super) mod ledger;
@@ -50,6 +56,7 @@ mod meter;
 mod moves;
 mod overlaps;
 mod ownership;
+pub(super) mod paged;
 pub(super) mod paging;
 mod past;
 mod pending;
@@ -64,6 +71,7 @@ pub(super) mod rows;
 mod staged;
 pub(super) mod timeline;
 mod vetting;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -74,7 +82,8 @@ use self::backlog::Backlog;
 use self::budget::Budget;
 use self::catch_up::CatchUp;
 use self::clock::ClockRecord;
-use self::cohort::{Cohort, Depot};
+use self::cohort::Cohort;
+use self::depots::Depots;
 use self::derived::extremes::Extremes;
 use self::derived::index::Index;
 use self::derived::totals::Totals;
@@ -87,7 +96,7 @@ use self::meter::Meter;
 use self::placement::Placement;
 use self::registry::Registry;
 use self::review_queue::ReviewQueue;
-use self::rows::{Coverage, Edit, Holds};
+use self::rows::{Edit, Holds};
 use self::timeline::Timeline;
 use tiertrack_protocol::Shared;
 
@@ -128,7 +137,7 @@ pub struct State {
     registry: Shared<Registry>,
 
     /// By depot id, and by hub id.
-    pub(super) depots: Vec<Depot>,
+    pub(super) depots: Depots,
     pub(super) hubs: Vec<HubRecord>,
     pub(super) cohorts: BTreeMap<CohortId, Cohort>,
     /// The source of cohort ids and generations.
@@ -138,7 +147,7 @@ pub struct State {
     rebalance_budget: RebalanceBudget,
     review_queue: ReviewQueue,
     pub(super) ledger: Ledger,
-    pub(super) holds: Holds,
+    pub(super) holds: Shared<Holds>,
     meter: Meter,
     roots: Roots,
     budget: Budget,
@@ -242,7 +251,7 @@ impl State {
             catalog: self.catalog.clone(),
             access: self.access.clone(),
             registry: self.registry.clone(),
-            depots: self.depots.clone(),
+            depots: self.depots.saved(),
             hubs: self.hubs.clone(),
             cohorts: self.cohorts.clone(),
             unsettled: self.unsettled.clone(),
@@ -282,6 +291,8 @@ impl State {
     pub fn rederived(self) -> State {
         let mut state = self.saved();
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
+        state.depots.touch_all();
+        state.file_depots();
         state.recount();
         state
     }
@@ -354,9 +365,5 @@ impl State {
             self.tidy_alarms();
             self.tidy_excursions(time);
         }
-    }
-
-    fn coverage(&self) -> Coverage {
-        self.depots.iter().map(|depot| depot.reported.cursor.covered()).collect()
     }
 }

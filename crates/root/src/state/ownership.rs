@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
+use super::depots::List;
 use super::hubs::Health;
 use crate::State;
 use tiertrack_protocol::Cursor;
@@ -93,7 +94,7 @@ pub(super) struct Witness {
     spoke_at: u64,
     /// The tick in which it asked for credit for a message that has yet to come.
     pub holding_since: Option<u64>,
-    /// The depots that it has welcomed and hears, though they are not confirming in.
+    /// In order, the depots that it has welcomed and hears, though they are not confirming in.
     pub hears: Vec<DepotId>,
     /// The last tick in which a message of its had waited so long that a request may have been kept behind it.
     pub held_up_at: Option<u64>,
@@ -125,6 +126,10 @@ impl Ownership {
 
     pub fn may_be_adopted_by(&self, hub: HubId) -> bool {
         self.placed_at.contains(&hub)
+    }
+
+    pub fn is_contested(&self) -> bool {
+        !self.rivals.is_empty() || self.copied_at.is_some()
     }
 
     /// No hub may adopt it until it has been placed again.
@@ -340,7 +345,7 @@ impl State {
     /// Whether a depot is at work at a hub that is well, though it does not confirm in. A move would only start that work again.
     pub(super) fn is_busy(&self, depot: DepotId) -> bool {
         let mut hubs = self.hubs_of_holder(depot).map(|hub| &self.hubs[hub as usize]);
-        hubs.any(|hub| hub.is_up() && !hub.is_slow() && hub.witness.hears.contains(&depot))
+        hubs.any(|hub| hub.is_up() && !hub.is_slow() && hub.witness.hears.binary_search(&depot).is_ok())
     }
 
     pub(super) fn hear_both_running(&mut self, pairs: Vec<(String, [ProcessId; 2])>) {
@@ -366,8 +371,8 @@ impl State {
     /// The names of the depots of which a copy is running.
     pub fn copied_depots(&self) -> impl Iterator<Item = &str> {
         let is_copied = |it: &Ownership| it.copied_at.is_some_and(|at| self.ticks - at < ticks(COPY_GONE));
-        let depots = self.depots.iter().zip(&self.catalog.depots);
-        depots.filter(move |(depot, _)| is_copied(&depot.ownership)).map(|(_, entry)| &*entry.name)
+        let depots = self.depots.list(List::Contested).into_iter().map(|id| id as usize);
+        depots.filter(move |&at| is_copied(&self.depots[at].ownership)).map(|at| &*self.catalog.depots[at].name)
     }
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{DepotId, HubId};
 
 use super::State;
+use super::depots::List;
 use super::handover::Decision;
 use super::hubs::Health;
 use super::liveness::Liveness;
@@ -86,6 +87,8 @@ pub(super) struct Placement {
     short_at: Option<Mono>,
     /// The hubs whose addresses have ever been changed.
     readdressed: BTreeSet<HubId>,
+    /// The depots that may be counting on a hub that is down, or soon could be. `None` until they have all been looked at once.
+    in_doubt: Option<BTreeSet<DepotId>>,
 }
 
 impl Placement {
@@ -99,6 +102,12 @@ impl Placement {
         self.by_hub.len() == self.links.len()
             && self.links.keys().all(|&(depot, hub)| self.by_hub.contains(&(hub, depot)))
             && self.asking == asking.collect()
+    }
+
+    pub fn doubt(&mut self, depots: impl IntoIterator<Item = DepotId>) {
+        if let Some(in_doubt) = &mut self.in_doubt {
+            in_doubt.extend(depots);
+        }
     }
 
     pub fn renew_calls_home(&mut self, is_behind: bool) {
@@ -188,6 +197,7 @@ impl State {
             self.tell(hub, RootToHub::Places(unknown));
             retired.into_iter().for_each(|depot| self.ask_to_drain(hub, depot));
         }
+        self.placement.doubt(Vec::from_iter(changed.iter().copied().filter(|&id| self.is_displaced(id))));
         // When not all can move, the next tick chooses among them.
         if !self.is_behind && self.placement.short_at != Some(self.now) {
             self.place(changed);
@@ -239,6 +249,9 @@ impl State {
 
     /// Call after a sync. A new address is lost with the link that carries it, and misses a depot that is being adopted.
     pub(super) fn repeat_new_addresses(&mut self, hub: HubId, cohort: CohortId) {
+        if self.placement.readdressed.is_empty() {
+            return;
+        }
         let mut by_home: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         for &depot in &self.cohorts[&cohort].members {
             let home = self.catalog.depots[depot as usize].home;
@@ -285,8 +298,8 @@ impl State {
 
     /// Call when a hub's word for a beat has arrived in good time, with the depots that it `reported`. Whoever is old by
     /// then is overdue.
-    pub(super) fn judge_members(&mut self, hub: HubId, reported: &BTreeSet<DepotId>) {
-        let (now, has_spare) = (self.now, self.has_spare_budget());
+    pub(super) fn judge_members(&mut self, hub: HubId, reported: &[DepotId]) {
+        let (now, mut has_spare) = (self.now, None);
         self.placement.moves.retain(|_, it| it.to != hub || now - it.at < LEADERLESS);
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
@@ -304,10 +317,11 @@ impl State {
             if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) || self.is_busy(id) {
                 continue;
             }
-            let wait = if has_spare { STEADY } else { LONGEST_WAIT_FOR_SPARE };
+            let wait =
+                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_WAIT_FOR_SPARE };
             // Nothing is reported during a move, so one that can wait starts only just after a report.
             let is_home_well = may_call_home
-                && reported.contains(&id)
+                && reported.binary_search(&id).is_ok()
                 && !awaited.contains(&entry.home)
                 && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
@@ -336,25 +350,42 @@ impl State {
         }
     }
 
-    /// Places every depot that should move and can. After a storm that may mean looking at the whole fleet, so it is not
-    /// done for each hub's news.
+    /// Call when a hub is found to be down.
+    pub(super) fn doubt_depots_of(&mut self, hub: HubId) {
+        let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|id| &self.cohorts[&id].members);
+        let placed = self.depots.list(List::Placed).into_iter();
+        let placed = placed.filter(|&id| self.depots[id as usize].ownership.may_be_adopted_by(hub));
+        self.placement.doubt(members.copied().chain(placed));
+    }
+
+    /// Places every depot that should move and can. After a storm there are many, so it is not done for each hub's news.
     pub(super) fn place_depots(&mut self) {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
-        let down = self.hubs.iter().filter(|record| record.is_down()).filter_map(|record| record.cohort());
-        let displaced = down.flat_map(|cohort| &self.cohorts[&cohort].members);
-        let has_down = self.hubs.iter().any(|record| record.is_down());
-        let adrift = (0..if has_down { self.depots.len() as DepotId } else { 0 }).filter(|&it| self.is_adrift(it));
-        self.place(displaced.chain(&self.placement.asking).copied().chain(adrift).collect());
-        if has_down {
-            self.warn_the_stranded();
-        }
+        let in_doubt = self.placement.in_doubt.take();
+        let (mut in_doubt, mut displaced) =
+            (in_doubt.unwrap_or_else(|| (0..self.depots.len() as DepotId).collect()), Vec::new());
+        in_doubt.retain(|&id| {
+            // One that has nowhere left to go is looked at again when a hub has word of it.
+            let can_move = self.is_displaced(id) && self.placement.of(id).any(|(_, link)| !link.is_tried);
+            displaced.extend(can_move.then_some(id));
+            can_move || (self.hub_of(id).is_none() && !self.depots[id as usize].liveness.is_older(self.now, STEADY))
+        });
+        self.placement.in_doubt = Some(in_doubt);
+        displaced.extend(&self.placement.asking);
+        self.place(displaced);
+        self.warn_the_stranded();
+    }
+
+    fn is_displaced(&self, id: DepotId) -> bool {
+        self.hub_of(id).is_some_and(|hub| self.hubs[hub as usize].is_down()) || self.is_adrift(id)
     }
 
     /// A hub that the root does not hear may still hear the root. Its depots think that all is well, and may have no other link.
     fn warn_the_stranded(&mut self) {
         for hub in 0..self.hubs.len() as HubId {
             let record = &self.hubs[hub as usize];
-            let Some(cohort) = record.cohort().filter(|_| record.is_down() && record.active_link().is_some()) else {
+            let is_newly_down = matches!(record.health(), Health::Down { since } if self.now - since <= STEADY);
+            let Some(cohort) = record.cohort().filter(|_| is_newly_down && record.active_link().is_some()) else {
                 continue;
             };
             let is_stranded = |&id: &DepotId| {
@@ -427,6 +458,7 @@ impl State {
             let is_tried = verdict == Verdict::Admitted || standby.request.is_none();
             let link = StandbyLink { standby: Standby { request: None, config, ..standby }, since: self.now, is_tried };
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
+            self.placement.doubt((!is_tried).then_some(depot));
             if verdict == Verdict::Admitted && !is_member {
                 self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
                 room -= reserved;
@@ -445,7 +477,7 @@ impl State {
     fn destinations(&self, id: DepotId) -> Vec<(HubId, Standby)> {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
-        let is_displaced = own.is_some_and(|record| record.is_down()) || self.is_adrift(id);
+        let is_displaced = self.is_displaced(id);
         let is_served =
             own.is_some_and(|record| if record.is_up() { !depot.liveness.is_overdue() } else { !record.is_down() });
         let is_home_down = self.hubs[entry.home as usize].is_down();

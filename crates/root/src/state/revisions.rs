@@ -22,7 +22,6 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::effort::in_shares;
 use tiertrack_query::{Catalog, DepotId, Outline, QueryId, Revised, Reviser, Shared};
 
-use super::cohort::Depot;
 use super::hubs::HubRecord;
 use crate::State;
 use tiertrack_protocol::Renumbering;
@@ -62,6 +61,7 @@ impl State {
             let first = if is_new_fleet { 0 } else { before.next_query() };
             let counts: BTreeMap<_, _> = self.index.groups.iter().map(|(&id, all)| (id, all.len() as u32)).collect();
             if is_new_fleet {
+                self.depots.touch_all();
                 self.index.follow_fleet(&self.catalog);
             } else if !deleted.is_empty() {
                 self.index.renumber(|depot| news[depot as usize].as_ref().and_then(|news: &News| news.1.as_ref()));
@@ -103,7 +103,7 @@ impl State {
     fn revise_layouts(&mut self, before: &Catalog, news: &mut [Option<News>]) {
         let (catalog, outlines) = (&*self.catalog, &mut self.index.outlines);
         outlines.resize_with(catalog.depots.len(), Arc::default);
-        self.depots.resize_with(catalog.depots.len(), Depot::default);
+        self.depots.grow_to(catalog.depots.len());
         self.hubs.resize(catalog.hubs.len(), HubRecord::new(self.now));
 
         let (same, others): (Vec<_>, Vec<_>) =

@@ -23,7 +23,7 @@ use tiertrack_protocol::{Covered, Shared};
 const USUAL_EDIT: usize = 3000;
 
 /// How far each depot is covered, by depot id.
-pub(crate) type Coverage = Vec<Covered>;
+pub(crate) type Coverage = super::paged::Paged<Covered>;
 
 /// What the command being applied has changed so far.
 #[derive(Clone, Debug, Default)]
@@ -48,7 +48,7 @@ pub(crate) struct Holds {
     coverage: BTreeMap<u64, Shared<Coverage>>,
     /// Each depot's last coverage before it heard of new sensors, oldest first, for as long as any row is held or it
     /// is looking back.
-    before_sensors: Shared<BTreeMap<DepotId, Coverage>>,
+    before_sensors: Shared<BTreeMap<DepotId, Vec<Covered>>>,
 }
 
 impl Holds {
@@ -82,6 +82,11 @@ impl Holds {
     fn held_for_good(&self, key: Key<Cell>) -> Option<u64> {
         let (window, ranges) = (key.window?, self.ranges.get(&key.id)?);
         ranges.iter().find(|(windows, _)| windows.contains(&window)).map(|&(_, version)| version)
+    }
+
+    /// Whether any of a cell's rows is held by itself.
+    pub fn has_cell(&self, id: Cell) -> bool {
+        self.rows.range(Key { id, window: None }..).next().is_some_and(|(key, _)| key.id == id)
     }
 
     fn has_ranking(&self, query: QueryId) -> bool {
@@ -171,6 +176,12 @@ impl State {
         self.part_moved(key, old, span);
     }
 
+    /// No key may come twice.
+    pub(super) fn set_parts(&mut self, cohort: CohortId, parts: tiertrack_protocol::Changes<Cell>) {
+        let olds = self.cohort(cohort).intervals.set_all(&parts);
+        parts.into_iter().zip(olds).for_each(|((key, new), old)| self.part_moved(key, old, new));
+    }
+
     /// Adds to an ended window for good.
     pub(super) fn enter(&mut self, key: Key<Cell>, span: Span) {
         if let (Some(Rule { fold, every: Some(every), .. }), Some(window)) = (self.rule(key.id), key.window)
@@ -226,6 +237,7 @@ impl State {
 
     /// Ends a command: holds the rows that it made too wide, and frees those that it narrowed.
     pub(super) fn publish(&mut self) {
+        self.file_depots();
         let mut edit = std::mem::take(&mut self.edit);
         for key in edit.rescan {
             self.totals.set(key, self.find_extreme(key));
@@ -244,12 +256,13 @@ impl State {
             } else if query.is_ranked {
                 rankings.extend((!is_provable || self.holds.has_ranking(key.id.query)).then_some(key.id.query));
             } else if is_provable {
-                if self.holds.rows.remove(&key).is_some() {
+                if self.holds.rows.contains_key(&key) {
+                    self.holds.rows.remove(&key);
                     key.window.into_iter().for_each(|window| self.backlog.amend(key.id.query, window, self.version));
                     freed = true;
                 }
-            } else if let std::collections::btree_map::Entry::Vacant(row) = self.holds.rows.entry(key) {
-                row.insert((before, self.version));
+            } else if !self.holds.rows.contains_key(&key) {
+                self.holds.rows.insert(key, (before, self.version));
                 self.unsettled.insert(key.id);
                 held = true;
             }
@@ -381,7 +394,7 @@ impl State {
             totals.set(key, total.filter(|&total| total != Span::ZERO || fold.is_extreme()));
         };
         self.cohorts.values().flat_map(|cohort| cohort.intervals.iter()).for_each(|(key, span)| add(key, span));
-        for (id, Depot { reported, .. }) in (0..).zip(&self.depots) {
+        for (id, Depot { reported, .. }) in (0..).zip(self.depots.iter()) {
             let parts = self.index.by_cell(id, reported.cursor.covered(), reported.per_depot.iter());
             parts.for_each(|(key, span)| add(key, span));
         }

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Shared, Spans, Time};
 
+use super::depots::List;
 use crate::State;
 use crate::state::alarms::expired::Expired;
 use tiertrack_protocol::message::{BacklogId, CohortId, HubReport, Staging};
@@ -107,9 +108,10 @@ impl State {
         if let Some(staged) = staged {
             let depot = staged.id.depot;
             self.depots[depot as usize].staged = Some(staged);
-            let all = Vec::from_iter(self.depots.iter_mut().map(|it| &mut it.staged).filter(|it| it.is_some()));
-            if all.len() > ASIDE_FOR_A_HUB * self.hubs.len() {
-                all.into_iter().min_by_key(|it| it.as_ref().map(|it| it.sent)).and_then(Option::take);
+            let size = |id: DepotId| Some((self.depots[id as usize].staged.as_ref()?.sent, id));
+            let all = Vec::from_iter(self.depots.list(List::Staged).into_iter().filter_map(size));
+            if let Some(&(_, least)) = all.iter().min().filter(|_| all.len() > ASIDE_FOR_A_HUB * self.hubs.len()) {
+                self.depots[least as usize].staged = None;
             }
         }
     }

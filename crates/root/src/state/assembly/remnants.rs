@@ -49,7 +49,8 @@ impl State {
             then.iter().rev().filter(|it| it.withholds(cell)).map(|it| (it.depot, it.covered())).collect()
         });
         for id in BTreeSet::from_iter(remnants.iter().filter_map(|remnant| remnant.cohort)) {
-            self.drop_residue(id);
+            let residue = self.cohorts[&id].intervals.keys().filter(|&key| self.is_residue(id, key));
+            self.set_parts(id, residue.map(|key| (key, None)).collect());
         }
         self.version += 1;
         self.publish();

@@ -1,0 +1,76 @@
+//! A command's cost follows what it changes. Each story is told in two fleets, and its counted work must be the same in both.
+
+mod rig;
+
+use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::{Split, Tuning};
+
+use self::rig::Rig;
+use super::work;
+use crate::LinkEvent;
+
+/// The first four hubs have 20 depots each. The fifth has 400, and then ten times as many. `story` returns the work that matters.
+#[track_caller]
+fn assert_same_work(tuning: Tuning, story: impl Fn(&mut Rig) -> Vec<usize>) {
+    let [small, large] = [400, 4000].map(|size| {
+        let mut rig = Rig::running(&[20, 20, 20, 20, size], tuning);
+        let work = story(&mut rig);
+        rig.state.assert_invariants();
+        work
+    });
+    assert_eq!(small, large);
+}
+
+/// Routine reviews are left out, since they grow with a fleet until they reach their bound.
+fn without_allowances() -> Tuning {
+    Tuning { split: Split::Exact, ..Tuning::default() }
+}
+
+#[test]
+fn a_report_a_tick_and_a_snapshot_cost_the_same_in_any_fleet() {
+    assert_same_work(without_allowances(), |rig| {
+        let version = rig.state.version();
+        let report = (rig.report(0, 0..20), rig.work).1;
+        assert!(report > 0 && rig.state.depots_changed_since(version).unwrap().eq(0..20));
+        let tick = (rig.tick(), rig.work).1;
+        drop((rig.state.capture(), rig.state.digest()));
+        vec![report, tick, work::take()]
+    });
+}
+
+#[test]
+fn a_hubs_death_and_return_cost_the_same_in_any_fleet() {
+    assert_same_work(without_allowances(), |rig| {
+        let death = (rig.happen(2, LinkEvent::Silent), rig.work).1;
+        assert_eq!(rig.placed_at(3, 40..60), 20);
+        let steps: [fn(&mut Rig); 4] = [
+            |rig| rig.tick(),
+            |rig| rig.adopt(3, 40..60),
+            |rig| rig.tick(),
+            |rig| rig.say(2, HubToRoot::Hello { run: 2, seeking: None }),
+        ];
+        steps.iter().map(|step| (step(rig), rig.work).1).chain([death]).collect()
+    });
+}
+
+#[test]
+fn depots_that_stay_with_a_dead_hub_cost_a_tick_nothing() {
+    assert_same_work(without_allowances(), |rig| {
+        (0..2).for_each(|hub| rig.state.placement.forget_hub(hub));
+        rig.happen(4, LinkEvent::Closed);
+        (0..4).for_each(|_| rig.tick());
+        assert!(rig.state.hubs[4].is_down());
+        vec![rig.work]
+    });
+}
+
+#[test]
+fn a_reader_that_is_far_behind_is_told_to_read_every_depot() {
+    let mut rig = Rig::running(&[20, 20, 20], Tuning::default());
+    let version = rig.state.version();
+    (0..7).for_each(|_| rig.report(0, 0..20));
+    assert!(rig.state.depots_changed_since(version).is_none());
+    let restored = crate::State::restore(&rig.state.snapshot()).unwrap();
+    assert_eq!(restored.depots_changed_since(version).map(Iterator::count), Some(60));
+    assert_eq!(restored.digest()(), rig.state.digest()());
+}

@@ -1,0 +1,226 @@
+//! Every depot's record, and the lists that spare a command from looking at them all.
+//!
+//! Whoever borrows a record to change it has touched it, and touched depots are filed again before any list is read. So no change
+//! can leave a list out of date, and a new list needs only a line in [`Filing::of`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::Cursor;
+use tiertrack_protocol::message::CohortId;
+use tiertrack_query::{Catalog, DepotId, HubId};
+
+use super::State;
+use super::cohort::Depot;
+use super::holders::Holders;
+use super::paged::Paged;
+use super::rows::Coverage;
+
+/// The depots that are in some rare condition.
+#[derive(Clone, Copy)]
+pub(super) enum List {
+    /// It is retired or must break, and has yet to be let go.
+    Leaving,
+    /// It has been placed at some hub since its last adoption.
+    Placed,
+    /// A second process has asked for its place.
+    Contested,
+    /// Part of a backlog of its own is set aside.
+    Staged,
+}
+
+/// Only the records are saved.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct Depots {
+    records: Paged<Depot>,
+    #[serde(skip)]
+    files: Files,
+}
+
+#[derive(Debug, Default)]
+struct Files {
+    /// By depot id, as each was last filed.
+    filings: Vec<Filing>,
+    coverage: Coverage,
+    touched: Vec<DepotId>,
+    lists: [BTreeSet<DepotId>; 4],
+    /// By home, how many are in no cohort.
+    unplaced: BTreeMap<HubId, u32>,
+    holders: Holders,
+    /// The depots that were touched, oldest first, each with the state's version then. It has all that followed `known_from`.
+    changes: VecDeque<(u64, DepotId)>,
+    known_from: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Filing {
+    is_touched: bool,
+    /// By [`List`].
+    is_in: [bool; 4],
+    unplaced_at: Option<HubId>,
+}
+
+impl Filing {
+    fn of(id: DepotId, depot: &Depot, catalog: &Catalog) -> Filing {
+        let entry = &catalog.depots[id as usize];
+        let is_leaving = match entry.retired_at {
+            Some(_) => !depot.released,
+            None => depot.breaks_at == Some(depot.reported.cursor.time),
+        };
+        let is_placed = depot.ownership.placed_at().next().is_some();
+        Filing {
+            is_touched: false,
+            is_in: [is_leaving, is_placed, depot.ownership.is_contested(), depot.staged.is_some()],
+            unplaced_at: (depot.cohort.is_none() && !depot.released).then_some(entry.home),
+        }
+    }
+}
+
+impl Depots {
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn get(&self, at: usize) -> Option<&Depot> {
+        self.records.get(at)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Depot> + Clone {
+        self.records.iter()
+    }
+
+    /// A copy of the records alone. It takes a pointer for each page.
+    pub fn saved(&self) -> Depots {
+        Depots { records: self.records.clone(), files: Files::default() }
+    }
+
+    pub(super) fn get_mut(&mut self, at: usize) -> Option<&mut Depot> {
+        (at < self.len()).then(|| &mut self[at])
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Depot> {
+        self.touch_all();
+        self.records.iter_mut()
+    }
+
+    pub(super) fn grow_to(&mut self, count: usize) {
+        self.records.extend((self.len()..count).map(|_| Depot::default()));
+        let (files, known) = (&mut self.files, self.records.len());
+        let new = files.filings.len()..known;
+        files.coverage.extend(new.clone().map(|_| Cursor::START.covered()));
+        files.filings.resize(known, Filing { is_touched: true, ..Filing::default() });
+        files.touched.extend(new.map(|at| at as DepotId));
+    }
+
+    /// Call when the fleet has changed, or the records have been read from a snapshot.
+    pub(super) fn touch_all(&mut self) {
+        self.grow_to(self.len());
+        (0..self.len()).for_each(|at| self.touch(at));
+    }
+
+    fn touch(&mut self, at: usize) {
+        if !std::mem::replace(&mut self.files.filings[at].is_touched, true) {
+            self.files.touched.push(at as DepotId);
+        }
+    }
+
+    /// In order. It may name others too, that have been touched since they were last filed.
+    pub(super) fn list(&self, list: List) -> Vec<DepotId> {
+        let mut all = Vec::from_iter(self.files.lists[list as usize].iter().chain(&self.files.touched).copied());
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
+    fn file(&mut self, catalog: &Catalog, version: u64) {
+        let files = &mut self.files;
+        for id in files.touched.drain(..) {
+            let depot = &self.records[id as usize];
+            let new = Filing::of(id, depot, catalog);
+            let old = std::mem::replace(&mut files.filings[id as usize], new);
+            for (no, list) in files.lists.iter_mut().enumerate().filter(|&(no, _)| old.is_in[no] != new.is_in[no]) {
+                _ = if new.is_in[no] { list.insert(id) } else { list.remove(&id) };
+            }
+            old.unplaced_at.into_iter().for_each(|home| *files.unplaced.entry(home).or_default() -= 1);
+            new.unplaced_at.into_iter().for_each(|home| *files.unplaced.entry(home).or_default() += 1);
+            files.holders.seat(id, seat_of(depot));
+            files.coverage[id as usize] = depot.reported.cursor.covered();
+            files.changes.push_back((version, id));
+        }
+        // A reader that is further behind than this may as well read them all.
+        while files.changes.len() > 2 * self.records.len() {
+            files.known_from = files.changes.pop_front().map_or(version, |oldest| oldest.0);
+        }
+    }
+}
+
+fn seat_of(depot: &Depot) -> Option<Option<CohortId>> {
+    (!depot.released).then_some(depot.cohort)
+}
+
+impl Index<usize> for Depots {
+    type Output = Depot;
+
+    fn index(&self, at: usize) -> &Depot {
+        &self.records[at]
+    }
+}
+
+impl IndexMut<usize> for Depots {
+    fn index_mut(&mut self, at: usize) -> &mut Depot {
+        self.touch(at);
+        &mut self.records[at]
+    }
+}
+
+impl State {
+    /// The depots whose records may have changed since the state had this version, perhaps with repeats. `None` if that is too long ago.
+    pub fn depots_changed_since(&self, version: u64) -> Option<impl Iterator<Item = DepotId>> {
+        let Files { changes, touched, known_from, .. } = &self.depots.files;
+        let later = changes.range(changes.partition_point(|it| it.0 <= version)..).map(|it| it.1);
+        (*known_from..=self.version).contains(&version).then(|| later.chain(touched.iter().copied()))
+    }
+
+    pub(super) fn file_depots(&mut self) {
+        self.depots.file(&self.catalog, self.version);
+    }
+
+    fn files(&mut self) -> &mut Files {
+        self.file_depots();
+        &mut self.depots.files
+    }
+
+    pub(super) fn coverage(&mut self) -> Coverage {
+        self.files().coverage.clone()
+    }
+
+    /// How many of the depots with this home are in no cohort.
+    pub(super) fn unplaced(&self, home: HubId) -> u32 {
+        debug_assert!(self.depots.files.touched.is_empty(), "depots are filed before they are counted");
+        self.depots.files.unplaced.get(&home).copied().unwrap_or(0)
+    }
+
+    /// The cohorts of one of the index's sets of depots.
+    pub(super) fn holders(&mut self, set: usize) -> super::holders::Counts {
+        self.file_depots();
+        self.depots.files.holders.of(set, &self.index.sets[set])
+    }
+
+    pub(super) fn count_holders(&self, depots: &[DepotId]) -> super::holders::Counts {
+        self.depots.files.holders.count(depots)
+    }
+
+    pub(super) fn assert_depots_are_filed(&self) {
+        let files = &self.depots.files;
+        for (id, depot) in (0..).zip(self.depots.iter()).filter(|&(id, _)| !files.filings[id as usize].is_touched) {
+            assert_eq!(
+                files.filings[id as usize],
+                Filing::of(id, depot, &self.catalog),
+                "depot {id} is filed as it is"
+            );
+        }
+        files.holders.assert_counts();
+    }
+}
