@@ -311,7 +311,13 @@ impl Ruling {
                     cursor.is_past_end_of(terms).then(|| truth.end_of(terms, trail.covered_to, end.cursors_reported));
                 end.check_step(scene.now, truth, until.unwrap_or(truth.covered_to))?;
                 if let Some(until) = until {
-                    end.check_place(truth, until, own.any(|monitor| monitor.is_periodic))?;
+                    // No period confirms anything once the log has heard that its sensor is retired.
+                    let last = truth.log.iter().rfind(|it| it.0 < until).and_then(|it| truth.events.written.get(it.1));
+                    let (fleet, sensors) = (last.map_or(0, |line| line.fleet), &scene.roster.depots[depot].sensors);
+                    let works = |&no: &u16| {
+                        sensors.get(usize::from(no)).and_then(|it| it.retired_in).is_none_or(|it| it > fleet)
+                    };
+                    end.check_place(truth, until, own.any(|it| it.is_periodic && it.sensors.iter().any(works)))?;
                 }
                 trail.until = until;
             }
