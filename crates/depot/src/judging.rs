@@ -222,12 +222,13 @@ impl<'a, L: Log> Judge<'a, L> {
         }
     }
 
-    /// A run is followed only as far as a gap. So one within a rule's `for` of a late reading is fetched first, if that can be done.
+    /// A run is followed only as far as a gap. So one within a rule's `for` of the reading before a late one is fetched first, if that can be done.
     fn fetch_for_rules(&mut self, Reading { sensor, time, .. }: Reading) -> io::Result<()> {
         let (log, numbering) = (&self.depot.log, &self.depot.numbering);
         let longest = || numbering.layout.monitors.iter().map(|it| it.terms.held_for).max();
+        let before = |time| log.reading_before(numbering.relabels.stay(&sensor), time, Time::MAX);
         if let Some(held_for) = *self.rules_reach.get_or_insert_with(|| longest().filter(|_| !log.gaps().is_empty()))
-            && let Err(error) = log.reading_before(numbering.relabels.stay(&sensor), time - held_for, Time::MAX)
+            && let Err(error) = before(time).and_then(|it| before(it.map_or(time, |it| it.time) - held_for))
         {
             self.draft.rules_lack = self.draft.rules_lack.max(Some(gap_in(&error, log).ok_or(error)?));
         }

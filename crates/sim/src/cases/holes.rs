@@ -3,9 +3,13 @@
 use tiertrack_depot::Receipt;
 use tiertrack_query::{Log, Reading, Time};
 
-use super::fixtures::{BACKUP, CUT, DEPOT, MEND, RESTORE, START, WIPE, hushed, now, plan, play, read, running, source};
+use super::fixtures::{
+    BACKUP, COLD, CUT, DEPOT, MEND, RESTORE, START, WARM, WIPE, hushed, now, plan, play, put_rule, read, running,
+    source,
+};
 use super::{HOME, after, calm};
 use crate::action::Action;
+use crate::clock::HOUR;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
@@ -159,4 +163,22 @@ fn known_issue_an_old_disks_readings_are_not_archived_if_a_hole_hides_that_they_
     read(&mut world, 0, 1, 5000);
     let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (lose, 0), (HOME_RETURNS, 0), (START, 200_000)]);
+}
+
+/// The judge of excursions sees that the run is listed. Only its first readings are in the gap, and they are over `for` before the late one.
+#[test]
+fn a_late_reading_has_the_run_of_its_far_neighbour_fetched() {
+    let mut world = hushed(Plan { retention: 20_000, ..plan() });
+    put_rule(&mut world, 5000);
+    world.run_for(20_000).unwrap();
+    [COLD, WARM, WARM].into_iter().for_each(|value| read(&mut world, 0, value, 1000));
+    world.run_for(10_000).unwrap();
+    let late = now(&world) + 10_000;
+    play(&mut world, &[(Action::Reboot { depot: 1, error: HOUR }, 17_000), (WIPE, 0), (START, 10_000)]);
+    read(&mut world, 0, COLD, 3000);
+    while send(&mut world, late).is_none() {
+        world.run_for(1000).unwrap();
+    }
+    world.run_for(10_000).unwrap();
+    assert_eq!(source(&mut world).readings, 5);
 }
