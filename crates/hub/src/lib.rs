@@ -15,6 +15,7 @@ mod depots;
 mod enrolment;
 mod fetch;
 mod history;
+mod indexed;
 mod inquiries;
 mod neighbours;
 mod relay;
@@ -38,13 +39,16 @@ use self::depots::DepotLink;
 use self::depots::accounts::Account;
 use self::depots::heavy_frames::HeavyFrames;
 pub use self::depots::heavy_frames::{DecodedFrame, HeavyFrame};
+use self::depots::index::{Links, MemberIndex, Members};
 use self::depots::presence::Announcer;
+use self::depots::review::LinkReview;
 use self::depots::rivals::Rivals;
 use self::enrolment::Enrolment;
 pub use self::enrolment::least_certificate_life;
 use self::fetch::Fetching;
 pub use self::fetch::{LookedUp, Rebuild, WalkId};
 use self::history::KeptHistory;
+use self::indexed::ALL_TIME;
 use self::inquiries::PendingInquiry;
 pub use self::neighbours::{hubs_in_order, to_watch, watchers_of};
 use self::relay::Relay;
@@ -116,9 +120,12 @@ pub struct Hub {
     /// Empty unless the hub is retired.
     signposts: Vec<(Home, Vec<String>)>,
 
-    links: BTreeMap<Conn, DepotLink>,
-    members: BTreeMap<DepotId, Member>,
+    links: Links,
+    members: Members,
+    link_review: LinkReview,
     arriving: BTreeMap<DepotId, Arriving>,
+    /// None of those has been idle for too long before this.
+    arriving_until: Mono,
     accounts: BTreeMap<DepotId, Account>,
     announcer: Announcer,
     heavy_frames: Option<HeavyFrames>,
@@ -169,9 +176,11 @@ impl Hub {
             stream: None,
             revisions: Vec::new(),
             signposts: Vec::new(),
-            links: BTreeMap::new(),
-            members: BTreeMap::new(),
+            links: Links::default(),
+            members: Members::default(),
+            link_review: LinkReview::default(),
             arriving: BTreeMap::new(),
+            arriving_until: clock,
             accounts: BTreeMap::new(),
             announcer: Announcer::default(),
             heavy_frames: None,
@@ -241,7 +250,7 @@ impl Hub {
     pub fn status(&self) -> Status {
         Status {
             root: self.uplink.root().filter(|_| !self.has_no_root()).map(str::to_owned),
-            members: self.members.values().filter(|member| member.is_adopted()).count(),
+            members: self.members.len() - self.members.count(MemberIndex::Unadopted),
             links: self.links.len(),
             throttled: self.uplink.is_blocked(),
         }
@@ -309,7 +318,6 @@ impl Hub {
             self.send_enrolment();
         }
         self.look_for_copies();
-        self.show_the_way();
         self.send_history();
         self.send_held();
         let (announce_at, adopt_at) = (self.announce_if_due(), self.adopt_if_due());
@@ -318,7 +326,7 @@ impl Hub {
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
         self.revise_if_due();
         self.fetch_configs();
-        self.resume_members();
+        let reviewed = self.review_changed_links();
         self.send_enrolment();
         self.send_archive_news();
         self.send_values();
@@ -330,15 +338,17 @@ impl Hub {
                 self.uplink.send(&HubToRoot::Suspect(name), &mut self.out);
             }
         }
-        let deadlines = [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(), self.store_if_due()];
+        let deadlines =
+            [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(reviewed), self.store_if_due()];
         let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at), Mono::min);
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
     /// Panics if its parts disagree. The simulator calls this after every step.
     pub fn assert_invariants(&self) {
-        self.members.values().for_each(Member::assert_invariants);
-        let awaits_sync = self.members.values().any(|member| member.is_adoption_sent() || member.is_parking());
+        self.members.uncounted_values().for_each(Member::assert_invariants);
+        let awaits_sync =
+            self.members.uncounted_values().any(|member| member.is_adoption_sent() || member.is_parking());
         assert!(!awaits_sync || self.stream.is_none(), "nothing is reported while the cohort is being changed");
     }
 
@@ -373,7 +383,10 @@ impl Hub {
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
             RootToHub::Stranded(depots) => self.strand(&depots),
             RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
-            RootToHub::Signposts(signposts) => self.signposts = signposts,
+            RootToHub::Signposts(signposts) => {
+                self.signposts = signposts;
+                self.link_review.review_all();
+            }
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
             RootToHub::Ask { id, question, depots, sensor, may_have_moved } => {
@@ -420,7 +433,7 @@ impl Hub {
         for (depot, time) in
             self.stream.as_mut().map(|stream| stream.acknowledged(heartbeat.applied)).unwrap_or_default()
         {
-            self.members.entry(depot).and_modify(|member| member.note_applied(time));
+            self.members.modify(depot, |member| member.note_applied(time));
         }
         if self.leaders.replace(heartbeat.leaders).is_some_and(|leaders| leaders < heartbeat.leaders) {
             self.hurry_depots();
@@ -432,11 +445,8 @@ impl Hub {
         if !self.uplink.is_free() {
             return;
         }
-        let depots: Vec<_> = self
-            .members
-            .iter_mut()
-            .filter_map(|(&depot, member)| member.take_config_request().then_some(depot))
-            .collect();
+        let depots = self.members.find(MemberIndex::NeedsConfig, ALL_TIME);
+        depots.iter().for_each(|&depot| self.members.modify(depot, Member::note_config_request));
         if !depots.is_empty() {
             self.uplink.send(&HubToRoot::Fetch(depots), &mut self.out);
         }
@@ -465,10 +475,11 @@ impl Hub {
         if is_foreign {
             tracing::warn!("the root's copy of this hub's cohort is not one that it sent; starting afresh");
             self.members.clear();
-            for conn in std::mem::take(&mut self.links).into_keys() {
+            for conn in self.conns(|_| true) {
                 self.out.close(conn);
                 self.close_copy(conn);
             }
+            self.links.clear();
             // A new link has nothing in flight, so it can be kept. After a restore, every hub's handshakes would empty the budget.
             if !is_first || !self.uplink.is_free() {
                 return self.uplink.start_afresh(self.clock, &mut self.out);
@@ -486,7 +497,7 @@ impl Hub {
         let (mut gone, mut brought_back, mut leaving) = (Vec::new(), Vec::new(), Vec::new());
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
         let mut has_news = answered;
-        for (&depot, member) in &mut self.members {
+        for (&depot, member) in self.members.iter_mut() {
             if let Some(membership) = sync.members.remove(&depot) {
                 if !member.is_adopted() {
                     self.announcer.forget(Some(member.name()));

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use tiertrack_query::QueryId;
 
 use super::Hub;
+use crate::depots::index::MemberIndex;
+use crate::indexed::ALL_TIME;
 use tiertrack_protocol::DepotConfig;
 use tiertrack_protocol::message::{LayoutChange, MemberRevision, Revision};
 
@@ -48,10 +50,14 @@ impl Hub {
     /// A member that has reported past a sensor's move must do that stretch again. Were it to carry on, its next report would be merged
     /// with those, and hide from the root that they were made before it had heard.
     pub(super) fn take_back_past_moves(&mut self) {
-        let members = self.members.iter_mut().filter(|_| self.stream.is_some());
-        for depot in Vec::from_iter(members.filter_map(|(&depot, it)| it.go_back_before_move().then_some(depot))) {
-            self.allowances.reconsider();
-            self.invite(depot);
+        if self.stream.is_none() {
+            return;
+        }
+        for depot in self.members.find(MemberIndex::OutrunsMove, ALL_TIME) {
+            if self.members.get_mut(&depot).is_some_and(|member| member.go_back_before_move()) {
+                self.allowances.reconsider();
+                self.invite(depot);
+            }
         }
     }
 }

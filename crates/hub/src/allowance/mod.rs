@@ -16,6 +16,7 @@ use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, Quer
 
 use self::planning::Planner;
 use super::cohort::member::Member;
+use crate::depots::index::Members;
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::rebalance::Motion;
 use tiertrack_protocol::time::Mono;
@@ -141,7 +142,7 @@ impl Allowances {
         self.planner.rebalance_budget.earn(bytes);
     }
 
-    pub fn review_if_due(&mut self, clock: Mono, tuning: Tuning, members: &mut BTreeMap<DepotId, Member>) {
+    pub fn review_if_due(&mut self, clock: Mono, tuning: Tuning, members: &mut Members) {
         self.planner.review_if_due(clock, tuning, &self.grants, members);
     }
 
@@ -153,7 +154,7 @@ impl Allowances {
     }
 
     /// Adds up what is lent, and confirms the latest grant if that is within it.
-    pub fn tally(&mut self, members: &BTreeMap<DepotId, Member>, tuning: Tuning) {
+    pub fn tally(&mut self, members: &Members, tuning: Tuning) {
         self.accounts.clear();
         for member in members.values().filter(|member| member.is_adopted()) {
             for (measure, &reserve) in member.config().layout.measures.iter().zip(&member.loan.reserves) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tiertrack_query::{Allowance, Cell, DepotId, MeasureNo, Rule};
 
-use crate::cohort::member::Member;
+use crate::depots::index::Members;
 use tiertrack_protocol::rebalance::{Motion, Party, RebalanceBudget, improve};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::REBALANCE_EVERY;
@@ -57,7 +57,7 @@ impl Planner {
         clock: Mono,
         tuning: Tuning,
         grants: &foldhash::HashMap<Cell, Allowance>,
-        members: &mut BTreeMap<DepotId, Member>,
+        members: &mut Members,
     ) {
         if tuning.split != Split::Adaptive || clock < self.due_at {
             return;

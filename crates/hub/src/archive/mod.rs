@@ -119,7 +119,7 @@ impl Hub {
         if id.is_some() && self.archive_id.is_expected && self.archive.is_none() {
             self.archive = Some(Archiving::default());
             // They were told that there is none, and would trim what is not archived.
-            self.hang_up_on(|_, link| link.was_welcomed());
+            self.hang_up(self.conns(|link| link.was_welcomed()));
         }
     }
 

@@ -91,7 +91,7 @@ impl Hub {
 
     /// A retired depot has no session, and is asked for its last pieces without one.
     pub(crate) fn drain(&mut self, Drain { name, depot, cursor, sensors }: Drain) {
-        let conns = self.conns(|link| self.archive.is_some() && link.name() == name && link.is_unknown());
+        let conns = self.conns_named(&name, |link| self.archive.is_some() && link.is_unknown());
         for &conn in &conns {
             let sensors = sensors.clone();
             self.send(conn, &HubToDepot::Drain { cursor: cursor.into(), sensors });
@@ -209,8 +209,9 @@ impl Hub {
             }
             tracing::warn!(depot = name, "a piece for the archive is malformed");
             progress.note_refused(outcome);
-            let conns = progress.conns.clone();
-            self.hang_up_on(|conn, _| outcome.is_supplied && conns.contains(&conn));
+            let mut conns = progress.conns.clone();
+            conns.retain(|conn| outcome.is_supplied && self.links.contains_key(conn));
+            self.hang_up(conns);
         }
     }
 

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use tiertrack_query::{Span, Spans};
 
 use crate::Hub;
+use crate::depots::index::MemberIndex;
+use crate::indexed::ALL_TIME;
 use crate::uplink::schedule::Burst;
 
 use tiertrack_protocol::intervals::merge_into;
@@ -18,6 +20,8 @@ pub(crate) struct Arrivals {
     pub peers: BTreeMap<Option<CohortId>, u32>,
     /// And how many of those are not quiet.
     pub prompt_peers: BTreeMap<Option<CohortId>, u32>,
+    /// Those who wait to be adopted are not counted again before this.
+    count_at: Mono,
 }
 
 impl Hub {
@@ -26,9 +30,13 @@ impl Hub {
         if self.arrivals.burst.due_at(true, false).is_none() {
             return Mono::NEVER;
         }
+        if self.clock < self.arrivals.count_at {
+            return self.arrivals.count_at;
+        }
+        self.arrivals.count_at = self.clock + self.scan_gap();
         let mut groups: BTreeMap<Option<CohortId>, u32> = BTreeMap::new();
         let (mut prompt, mut can_wait) = (groups.clone(), true);
-        for member in self.members.values() {
+        for member in self.members.find(MemberIndex::Unadopted, ALL_TIME).iter().map(|depot| &self.members[depot]) {
             let Some((cohort, time)) = member.adopting_from() else { continue };
             *groups.entry(cohort).or_default() += 1;
             *prompt.entry(cohort).or_default() += u32::from(!member.is_quiet());
@@ -71,7 +79,8 @@ impl Hub {
         *left = left.saturating_sub(count);
 
         let (mut depots, mut values) = (Vec::new(), Spans::new());
-        for (&depot, member) in &mut self.members {
+        for depot in self.members.find(MemberIndex::Unadopted, ALL_TIME) {
+            let member = self.members.get_mut(&depot).expect("it was there a moment ago");
             let Some((_, time)) = member.adopting_from().filter(|&(cohort, _)| cohort == from) else { continue };
 
             depots.push((depot, time));

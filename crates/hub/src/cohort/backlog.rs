@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::member::Member;
 use crate::Hub;
+use crate::depots::index::MemberIndex;
+use crate::indexed::ALL_TIME;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{BacklogId, HubToRoot, Received};
 use tiertrack_protocol::retention::oldest_kept;
@@ -138,23 +140,26 @@ impl Hub {
     pub(crate) fn stage_backlog(&mut self) {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
         self.spare_at = if has_spare { clock } else { self.spare_at };
-        if self.arriving.values().any(|arriving| clock - arriving.heard_at >= PIECES_KEPT) {
+        if clock >= self.arriving_until {
             let idle = self.arriving.extract_if(.., |_, arriving| clock - arriving.heard_at >= PIECES_KEPT);
             // Its next report would lack them.
             for (depot, _) in Vec::from_iter(idle) {
-                self.hang_up_on(|_, link| link.speaks_for(depot));
+                self.hang_up(self.conns_of(depot));
             }
+            self.arriving_until = self.arriving.values().map(|it| it.heard_at).min().unwrap_or(clock) + PIECES_KEPT;
         }
         let Some(stream) = self.stream.as_mut().filter(|stream| !stream.has_piece_in_flight()) else { return };
-        if self.members.values().any(|member| member.published().is_some()) {
+        if self.members.first(MemberIndex::Published).is_some() {
             return;
         }
         let sent = |id| stream.staged.filter(|staged| staged.0 == id).map_or(0, |staged| staged.1);
-        let members = self.members.values_mut().filter(|member| member.is_adopted());
+        let staging = self.members.find(MemberIndex::Staging, ALL_TIME);
+        let members = staging.iter().map(|depot| &self.members[depot]).filter(|member| member.is_adopted());
         let waiting = members.filter_map(|member| Some((member.backlog.as_ref()?.id, member)));
-        let Some((id, member)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
+        let Some((id, _)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
             return;
         };
+        let member = self.members.get_mut(&id.depot).expect("it was there a moment ago");
         let Some(Backlog { items, piece, moved_at, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
         if sent(id) >= items.len() {
             return self.publish_if_due(id);

@@ -366,7 +366,7 @@ impl Member {
         true
     }
 
-    pub(super) fn published(&self) -> Option<BacklogId> {
+    pub fn published(&self) -> Option<BacklogId> {
         self.published
     }
 
@@ -458,7 +458,7 @@ impl Member {
     }
 
     /// Whether the root would refuse a step to this cursor of its own, which may count a reading that belongs to another depot.
-    fn outruns_a_move(&self, cursor: Cursor) -> bool {
+    pub fn outruns_a_move(&self, cursor: Cursor) -> bool {
         let layout = &self.config.layout;
         cursor.version < layout.version
             && cursor.time > self.acknowledged
@@ -475,11 +475,13 @@ impl Member {
         *self.awaited_since.get_or_insert(clock)
     }
 
-    /// Whether the root has a newer config for it, and has to be asked. If so, the caller must ask.
-    pub fn take_config_request(&mut self) -> bool {
-        let is_needed = !self.has_latest_config() && !self.is_fetching;
-        self.is_fetching |= is_needed;
-        is_needed
+    /// Whether the root has a newer config for it, and has to be asked.
+    pub fn needs_config(&self) -> bool {
+        !self.has_latest_config() && !self.is_fetching
+    }
+
+    pub fn note_config_request(&mut self) {
+        self.is_fetching = true;
     }
 
     /// The entries that the root has not been sent in this generation.
@@ -678,8 +680,11 @@ impl Member {
             return None;
         }
         // The greatest age that fits is long stale, so it can stand for any greater.
-        let age =
-            self.confirmed.map(|at| (clock - at) + (clock - at) / DRIFT).map_or(i64::MAX, |age| age / AGE_UNIT + 1);
+        let age = self
+            .confirmed
+            .filter(|&at| at > Mono::ZERO)
+            .map(|at| (clock - at) + (clock - at) / DRIFT)
+            .map_or(i64::MAX, |age| age / AGE_UNIT + 1);
         let excursions = self.untold_excursions().copied().collect();
         Some(MemberReport {
             depot,

@@ -176,7 +176,7 @@ impl Hub {
         }
         for &(depot, _) in &report.parked {
             self.stop_hearing(depot);
-            self.members.entry(depot).and_modify(Member::start_parking);
+            self.members.modify(depot, Member::start_parking);
             self.parked_at = self.clock;
             self.stream = None;
         }

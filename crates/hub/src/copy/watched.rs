@@ -13,8 +13,7 @@ use super::watchers::Tip;
 use super::{Purpose, Push, SEED};
 use crate::Hub;
 
-/// Twice as many as the links that a hub takes.
-const MOST_DEPOTS: usize = 8192;
+const MOST_DEPOTS: usize = 2 * crate::depots::MOST_LINKS;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ack {

@@ -84,9 +84,13 @@ impl Application {
         self.retry_at.is_none()
     }
 
+    pub fn has_untold_withdrawal(&self) -> bool {
+        self.withdrawal == Some(Withdrawal::Untold)
+    }
+
     /// All that the hub has to say of its links has left.
     pub fn note_told(&mut self, clock: Mono) {
-        if self.withdrawal == Some(Withdrawal::Untold) {
+        if self.has_untold_withdrawal() {
             self.withdrawal = Some(Withdrawal::SentAt(clock));
         }
     }
@@ -101,8 +105,12 @@ impl Application {
         (self.need, self.called_at) = (Need::Standby, None);
     }
 
-    pub fn take_arrival(&mut self) -> bool {
-        std::mem::take(&mut self.has_just_arrived)
+    pub fn has_just_arrived(&self) -> bool {
+        self.has_just_arrived
+    }
+
+    pub fn forget_arrival(&mut self) {
+        self.has_just_arrived = false;
     }
 
     pub fn note_opening(&mut self) {
@@ -132,9 +140,8 @@ impl Application {
         }
     }
 
-    /// Returns whether its wait has just ended.
-    pub fn end_wait(&mut self, clock: Mono) -> bool {
-        self.retry_at.take_if(|at| *at <= clock).is_some()
+    pub fn end_wait(&mut self) {
+        self.retry_at = None;
     }
 }
 

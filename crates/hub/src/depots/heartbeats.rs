@@ -1,8 +1,12 @@
 //! Heartbeats, which answer a depot's questions and tell it whether to hold or to look elsewhere.
 
+use std::collections::BTreeSet;
+
+use super::index::{LinkIndex, MemberIndex};
 use super::{DepotLink, Stage};
 use crate::Hub;
 use crate::cohort::member::Member;
+use crate::indexed::ALL_TIME;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubHeartbeat, HubToDepot};
 use tiertrack_protocol::time::Mono;
@@ -14,7 +18,7 @@ pub(super) struct Heartbeats {
     told: News,
     is_owed: bool,
     /// Until when it is told that this hub has no root, on the root's own word.
-    stranded_until: Mono,
+    stranded_until: Option<Mono>,
 }
 
 /// What a depot is told at once when it changes.
@@ -35,6 +39,14 @@ impl Heartbeats {
         (self.told.hold, self.is_owed) = (true, true);
     }
 
+    pub fn stranded_until(&self) -> Option<Mono> {
+        self.stranded_until
+    }
+
+    pub fn strand_until(&mut self, until: Option<Mono>) {
+        self.stranded_until = until;
+    }
+
     pub fn is_holding(&self) -> bool {
         self.told.hold
     }
@@ -42,17 +54,26 @@ impl Heartbeats {
 
 impl Hub {
     /// Sends the heartbeats that are owed or have news, and closes links that have gone quiet. Returns when to call again.
-    pub(crate) fn heartbeat(&mut self) -> Mono {
+    pub(crate) fn heartbeat(&mut self, mut reviewed: BTreeSet<Conn>) -> Mono {
         let clock = self.clock;
-        self.hang_up_on(|_, link| link.expires_at() <= clock);
-        self.past_entries = self.share_out_past_entries();
+        self.hang_up(self.links.find(LinkIndex::ExpiresAt, Mono::LONG_AGO..=clock));
+        let changed = self.take_changed_links();
+        reviewed.extend(&changed);
+        // The next review must see them too.
+        changed.into_iter().for_each(|conn| self.links.modify(conn, |_| ()));
+        let past_entries = self.share_out_past_entries();
+        if std::mem::replace(&mut self.past_entries, past_entries) != past_entries {
+            reviewed
+                .extend(self.members.find(MemberIndex::Filling, ALL_TIME).into_iter().flat_map(|it| self.conns_of(it)));
+        }
         let has_news = |link: &DepotLink| link.heartbeats.is_owed || link.heartbeats.told != self.news(link);
-        for conn in self.conns(|link| link.stage() != Stage::New && has_news(link)) {
+        reviewed.retain(|conn| self.links.get(conn).is_some_and(|link| link.stage() != Stage::New && has_news(link)));
+        for conn in reviewed {
             // The depot needs only a lower bound, and a round one is nearly free to send.
             let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
             self.send(conn, &HubToDepot::Heartbeat(heartbeat));
         }
-        self.links.values().map(DepotLink::expires_at).min().unwrap_or(Mono::NEVER)
+        self.links.first(LinkIndex::ExpiresAt).unwrap_or(Mono::NEVER)
     }
 
     pub(super) fn make_heartbeat(&mut self, conn: Conn) -> HubHeartbeat {
@@ -88,13 +109,13 @@ impl Hub {
             past_entries: member.filter(|it| it.cursor().filling.is_owed).map_or(0, |_| self.past_entries),
             no_root: self.has_no_root()
                 || link.stage() == Stage::Unknown
-                || self.clock < link.heartbeats.stranded_until,
+                || Some(self.clock) < link.heartbeats.stranded_until,
         }
     }
 
     /// What each member that is filling in a query's past may send of that in a beat. It is a power of two, so that it is seldom news.
     fn share_out_past_entries(&self) -> u16 {
-        let filling = self.members.values().filter(|member| member.cursor().filling.is_owed).count();
+        let filling = self.members.count(MemberIndex::Filling);
         // While there is spare budget, about a tenth of a minute's share. Otherwise a trickle, so that a sliding row is answered in the end.
         let part = if self.has_spare_budget() { 24 } else { 600 };
         let each = (self.share as usize / part / filling.max(1)).clamp(1, tiertrack_protocol::backlog::MOST_OLD);
@@ -108,7 +129,8 @@ impl Hub {
 
     /// Sends members looking for another hub, for long enough to find that their standbys are dead and to dial past them.
     pub(crate) fn strand(&mut self, depots: &[DepotId]) {
-        let links = self.links.values_mut().filter(|link| link.depot().is_some_and(|depot| depots.contains(&depot)));
-        links.for_each(|link| link.heartbeats.stranded_until = self.clock + GIVE_UP);
+        for conn in Vec::from_iter(depots.iter().flat_map(|&depot| self.conns_of(depot))) {
+            self.links.modify(conn, |link| link.heartbeats.strand_until(Some(self.clock + GIVE_UP)));
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! Tells the root of depots that its catalog cannot account for. Each is welcomed again now and then, in case it has come to.
 
+use super::index::LinkIndex;
 use crate::Hub;
+use crate::indexed::ALL_TIME;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubToRoot, tag};
 
@@ -22,6 +24,8 @@ impl Hub {
 
     /// Call when the catalog has changed.
     pub(crate) fn retry_held(&mut self) {
-        self.links.values_mut().for_each(|link| link.application.retry_if_held(self.clock));
+        for conn in self.links.find(LinkIndex::RetryAt, ALL_TIME) {
+            self.links.modify(conn, |link| link.application.retry_if_held(self.clock));
+        }
     }
 }

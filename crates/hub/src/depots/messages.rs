@@ -3,14 +3,13 @@
 use super::channel::Messages;
 use super::{DepotLink, Hello, Stage};
 use crate::Hub;
-use crate::cohort::member::Member;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, Need};
 use tiertrack_protocol::validate::Fault;
 
 impl Hub {
     pub(crate) fn receive(&mut self, conn: Conn, bytes: &[u8]) {
-        self.links.entry(conn).and_modify(|link| link.liveness.note_bytes(self.clock));
+        self.links.modify(conn, |link| link.liveness.note_bytes(self.clock));
         if let Some(decoded) = self.decode_light_frames(conn, bytes) {
             self.hear_decoded(conn, decoded);
         }
@@ -41,7 +40,7 @@ impl Hub {
     pub(crate) fn close_if_faulty(&mut self, conn: Conn, heard: Result<(), String>) {
         if let Err(why) = heard {
             tracing::warn!(depot = self.links[&conn].peer.name, why, "closing the link");
-            self.hang_up_on(|other, _| other == conn);
+            self.hang_up(vec![conn]);
         }
     }
 
@@ -118,24 +117,18 @@ impl Hub {
     /// A process keeps its newest link. Of other processes with the same key, only the member's own keeps one.
     fn replace_older_links(&mut self, conn: Conn) -> Result<(), Fault> {
         let DepotLink { peer, hello: Hello { process, serial, .. }, .. } = &self.links[&conn];
-        let (name, process, serial) = (peer.name.clone(), *process, *serial);
-        let is_rival =
-            |other: Conn, link: &DepotLink| other != conn && link.name() == name && link.stage() != Stage::New;
-        if self
-            .links
-            .iter()
-            .any(|(&other, it)| is_rival(other, it) && it.hello.process == process && it.hello.serial > serial)
-        {
+        let rivals =
+            || self.links.named(&peer.name).filter(|&(other, link)| other != conn && link.stage() != Stage::New);
+        if rivals().any(|(_, it)| it.hello.process == *process && it.hello.serial > *serial) {
             return Err("the depot has dialled again since");
         }
         // A depot and a copy of it may both stand by here, and would otherwise take turns at closing each other's links.
-        let is_idle_rival =
-            |link: &DepotLink| link.name() == name && link.hello.process != process && link.depot().is_none();
-        let spared = self.conns(|link| is_idle_rival(link) && link.stage() != Stage::New).pop();
-        self.hang_up_on(|other, link| {
-            is_rival(other, link)
-                && (link.hello.process == process || (link.depot().is_none() && Some(other) != spared))
-        });
+        let spared = rivals().rfind(|(_, it)| it.hello.process != *process && it.depot().is_none()).map(|it| it.0);
+        let is_unwanted = |&(other, link): &(Conn, &DepotLink)| {
+            link.hello.process == *process || (link.depot().is_none() && Some(other) != spared)
+        };
+        let unwanted = rivals().filter(is_unwanted).map(|it| it.0).collect();
+        self.hang_up(unwanted);
         Ok(())
     }
 
@@ -148,8 +141,10 @@ impl Hub {
         if matches!(link.application.need(), Need::Called(_)) {
             self.announcer.repeat(link.name());
         }
-        let is_holder = |member: &Member| member.is_run_by(link.name(), link.hello.process);
-        if (was_seeking || link.application.is_asking()) && !self.members.values().any(is_holder) {
+        let link = &self.links[&conn];
+        if (was_seeking || link.application.is_asking())
+            && self.member_run_by(link.name(), link.hello.process).is_none()
+        {
             self.announcer.requests.note(self.clock);
         }
     }

@@ -10,16 +10,17 @@ mod heartbeats;
 pub mod heavy_frames;
 mod held;
 mod homes;
+pub mod index;
 mod liveness;
 mod messages;
 pub mod presence;
 mod quiet;
 mod reports;
+pub mod review;
 pub mod rivals;
 mod session;
 mod welcomes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tiertrack_query::{DepotId, Time};
@@ -27,18 +28,18 @@ use tiertrack_query::{DepotId, Time};
 use self::application::Application;
 use self::channel::Channel;
 use self::heartbeats::Heartbeats;
+use self::index::Members;
 use self::liveness::Liveness;
 use self::session::{Session, Stage};
 use super::Hub;
-use super::cohort::member::Member;
 use tiertrack_protocol::archival::Legend;
 use tiertrack_protocol::message::{Home, HubToDepot, Need, ProcessId};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{GIVE_UP, KEEPALIVE};
 use tiertrack_protocol::{Conn, DepotConfig, Digest, Peer};
 
-/// Enough for a whole country to fall back on one hub.
-const MOST_LINKS: usize = 4096;
+/// Enough for 3,000 depots and the standbys of four more such hubs. An idle link takes about 50 kB.
+pub(crate) const MOST_LINKS: usize = 16_384;
 
 pub(crate) struct DepotLink {
     peer: Peer,
@@ -95,7 +96,7 @@ impl DepotLink {
     }
 
     /// Whether the root has placed it here, or does not know it. Either way there is nothing new to say of it.
-    pub fn is_arriving(&self, members: &BTreeMap<DepotId, Member>) -> bool {
+    pub fn is_arriving(&self, members: &Members) -> bool {
         let is_unadopted =
             self.depot().and_then(|depot| members.get(&depot)).is_some_and(|member| !member.is_adopted());
         self.session.place().is_some() || is_unadopted || self.stage() == Stage::Unknown
@@ -142,9 +143,9 @@ impl Hub {
         }
         // A dial that was given up on can still arrive late, so an older link goes only once this one says hello. Dials
         // overlap too, and the depot may have chosen the one before this.
-        let unspoken = |link: &DepotLink| link.peer.name == peer.name && link.stage() == Stage::New;
-        let previous = self.conns(unspoken).pop();
-        self.hang_up_on(|other, link| unspoken(link) && Some(other) != previous);
+        let mut unspoken = self.conns_named(&peer.name, |link| link.stage() == Stage::New);
+        unspoken.pop();
+        self.hang_up(unspoken);
         if self.links.len() >= MOST_LINKS {
             return self.out.close(conn);
         }
@@ -170,19 +171,19 @@ impl Hub {
         self.close_copy(conn);
         // A process that was waiting for this one to go may now be alone.
         if let Some(gone) = self.links.remove(&conn)
-            && self.links.values().any(|link| link.name() == gone.name() && link.application.is_asking())
+            && self.links.named(gone.name()).any(|(_, link)| link.application.is_asking())
         {
             self.announcer.requests.note(self.clock);
         }
     }
 
+    /// It looks at every link. [`index`] has the ways that do not.
     pub(super) fn conns(&self, is_wanted: impl Fn(&DepotLink) -> bool) -> Vec<Conn> {
         self.links.iter().filter(|(_, link)| is_wanted(link)).map(|(&conn, _)| conn).collect()
     }
 
-    pub(super) fn hang_up_on(&mut self, unwanted: impl Fn(Conn, &DepotLink) -> bool) {
-        let conns = self.links.iter().filter(|(conn, link)| unwanted(**conn, link)).map(|(&conn, _)| conn);
-        for conn in conns.collect::<Vec<_>>() {
+    pub(super) fn hang_up(&mut self, conns: Vec<Conn>) {
+        for conn in conns {
             self.out.close(conn);
             self.forget_link(conn);
         }
@@ -190,18 +191,16 @@ impl Hub {
 
     /// Acts on what a sync or a revision may have changed: revocations and the fleet.
     pub(super) fn review_links(&mut self) {
-        let revoked = std::mem::take(&mut self.revoked);
-        self.hang_up_on(|_, link| revoked.contains(&link.peer.serial));
-        self.revoked = revoked;
-        for link in self.links.values_mut().filter(|link| link.stage() == Stage::Unknown) {
-            link.session.stand_by();
-            self.announcer.forget(Some(&link.peer.name));
+        self.hang_up(self.conns(|link| self.revoked.contains(&link.peer.serial)));
+        for conn in self.conns(DepotLink::is_unknown) {
+            self.links.modify(conn, |link| link.session.stand_by());
+            self.announcer.forget(Some(self.links[&conn].name()));
             self.announcer.requests.note(self.clock);
         }
     }
 
     pub(super) fn reporting_link(&self, depot: DepotId) -> Option<Conn> {
-        self.links.iter().find(|(_, link)| link.depot() == Some(depot) && link.is_reporting()).map(|(&conn, _)| conn)
+        self.conns_of(depot).into_iter().find(|conn| self.links[conn].is_reporting())
     }
 
     pub(super) fn send(&mut self, conn: Conn, message: &HubToDepot) {

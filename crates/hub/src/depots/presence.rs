@@ -5,12 +5,14 @@
 //!
 //! A depot is named twice in one message if two processes are asking under its name, and both are certainly running.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiertrack_query::DepotId;
 
+use super::index::LinkIndex;
 use super::{DepotLink, MOST_LINKS, Stage};
 use crate::Hub;
+use crate::indexed::ALL_TIME;
 use crate::uplink::schedule::Burst;
 use tiertrack_protocol::message::{
     Applicant, HubToDepot, HubToRoot, Need, Place, Presence, ProcessId, Request, Standby, Verdict, tag,
@@ -30,7 +32,10 @@ pub(crate) struct Announcer {
 impl Announcer {
     /// The root has forgotten this depot's link, or every link.
     pub fn forget(&mut self, name: Option<&str>) {
-        self.told.retain(|other, _| name.is_some_and(|name| other != name));
+        match name {
+            Some(name) => drop(self.told.remove(name)),
+            None => self.told.clear(),
+        }
     }
 
     /// The root has answered this depot's request, to no effect, and must be told how things stand now.
@@ -42,23 +47,19 @@ impl Announcer {
 impl Hub {
     /// Returns when to call again.
     pub(crate) fn announce_if_due(&mut self) -> Mono {
-        let mut due = Mono::NEVER;
-        let is_told = self.uplink.is_free() && self.announcer.requests.due_at(true, false).is_none();
-        for link in self.links.values_mut() {
-            if is_told {
-                link.application.note_told(self.clock);
+        let clock = self.clock;
+        if self.uplink.is_free() && self.announcer.requests.due_at(true, false).is_none() {
+            for conn in self.links.find(LinkIndex::UntoldWithdrawal, ALL_TIME) {
+                self.links.modify(conn, |link| link.application.note_told(clock));
             }
-            if link.application.end_wait(self.clock) {
-                self.announcer.requests.note(self.clock);
-            }
-            due = due.min(link.application.retry_at().unwrap_or(due));
         }
-        let is_complete = !self
-            .links
-            .values()
-            .any(|link| link.application.called_at().is_some_and(|at| self.clock - at < BURST_WAIT));
-        let mut asking = self.links.values().filter(|link| link.stage() == Stage::Idle && link.application.is_asking());
-        let are_newcomers = asking.all(|link| link.application.need() == Need::Seeking(None));
+        for conn in self.links.find(LinkIndex::RetryAt, Mono::LONG_AGO..=clock) {
+            self.links.modify(conn, |link| link.application.end_wait());
+            self.announcer.requests.note(clock);
+        }
+        let mut due = self.links.first(LinkIndex::RetryAt).unwrap_or(Mono::NEVER);
+        let is_complete = !self.links.has_any_after(LinkIndex::CalledAt, clock - BURST_WAIT);
+        let are_newcomers = self.links.first(LinkIndex::Returning).is_none();
         match self.announcer.requests.due_at(is_complete, are_newcomers) {
             Some(at) if at > self.clock => due = due.min(at),
             Some(_) => self.announce(),
@@ -78,8 +79,8 @@ impl Hub {
         for link in self.links.values().filter(|link| link.stage() != Stage::New) {
             let (name, holder) = (link.name(), holders.get(link.name()));
             if link.stage() == Stage::Idle && holder != Some(&Some(link.hello.process)) {
-                let has_holder = |other: &DepotLink| other.name() == name && holder == Some(&Some(other.hello.process));
-                let is_alone = holder.is_some() && !self.links.values().any(has_holder);
+                let has_holder = |(_, other): (_, &DepotLink)| holder == Some(&Some(other.hello.process));
+                let is_alone = holder.is_some() && !self.links.named(name).any(has_holder);
                 let standby = link.standby(is_alone, !self.announcer.refused.contains(&link.hello.process), self.clock);
                 let known = present.entry(name.to_owned()).or_default();
                 if standby.request.is_some()
@@ -124,15 +125,14 @@ impl Hub {
     /// Asks depots whether they can come to this hub.
     pub(crate) fn call(&mut self, names: &[String]) {
         // One whose word of a hole is on the way will ask again at once.
-        let crossing = self.links.values_mut().filter(|link| link.stage() == Stage::Welcomed);
-        for link in crossing.filter(|link| names.iter().any(|name| name == link.name())) {
-            link.application.forgive_losses();
-        }
-        let is_called = |link: &DepotLink| link.stage() == Stage::Idle && names.iter().any(|name| name == link.name());
+        let [crossing, called] = [Stage::Welcomed, Stage::Idle].map(|stage| {
+            BTreeSet::from_iter(names.iter().flat_map(|name| self.conns_named(name, |link| link.stage() == stage)))
+        });
+        crossing.into_iter().for_each(|conn| self.links.modify(conn, |link| link.application.forgive_losses()));
         // A move takes the root's word twice, so a hub that hears the root slowly is no better for a depot that has another.
         let round_trip = self.uplink.slow_round_trip(self.clock, &mut self.out).unwrap_or_default();
         let called_at = self.clock - self.root_delay.max(round_trip).min(2 * ANSWER);
-        for conn in self.conns(is_called) {
+        for conn in called {
             let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             if link.application.call(self.clock, called_at) {
                 self.send(conn, &HubToDepot::Call);
@@ -147,12 +147,13 @@ impl Hub {
             return;
         };
         member.admit(process);
-        self.hang_up_on(|_, link| link.speaks_for(depot) && link.hello.process != process);
+        self.hang_up(self.conns_of(depot).into_iter().filter(|it| self.links[it].hello.process != process).collect());
     }
 
     /// Passes up how far retired depots have logged. They are asked again after a sync, in case that is lost.
     pub(crate) fn send_last_words(&mut self) {
-        for link in self.links.values_mut() {
+        for conn in self.links.find(LinkIndex::LastWords, ALL_TIME) {
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             let is_free = || self.stream.is_some() && self.uplink.is_free();
             if let Some((depot, Some(time))) = link.retired.take_if(|it| it.1.is_some() && is_free()) {
                 self.uplink.send(&HubToRoot::LoggedTo(depot, time), &mut self.out);
@@ -168,7 +169,7 @@ impl Hub {
             tracing::warn!(depot = name, "this depot is not in the fleet");
             // The root has kept nothing, so the depot's next link is news even if it looks like this one.
             self.announcer.repeat(name);
-            for conn in self.conns(|link| link.name() == name && link.stage() == Stage::Idle) {
+            for conn in self.conns_named(name, |link| link.stage() == Stage::Idle) {
                 let link = self.links.get_mut(&conn).expect("it was there a moment ago");
                 link.session.disown();
                 link.retired = retired;
@@ -182,8 +183,8 @@ impl Hub {
             self.take_up_revisions();
             return place.config.into_iter().for_each(|config| self.reconfigure(place.depot, config));
         };
-        let is_named = |link: &DepotLink| link.name() == name && link.stage() != Stage::New;
-        let conn = self.conns(|link| is_named(link) && link.hello.process == process).pop();
+        let has_spoken = |link: &DepotLink| link.stage() != Stage::New;
+        let conn = self.conns_named(name, |link| has_spoken(link) && link.hello.process == process).pop();
         if verdict == Verdict::Copy {
             tracing::warn!(depot = name, "refusing a second process with this depot's key");
             if let Some(conn) = conn {
@@ -193,7 +194,7 @@ impl Hub {
             self.announcer.refused.push_front(process);
             self.announcer.refused.truncate(MOST_LINKS);
             self.announcer.repeat(name);
-            return self.hang_up_on(|other, _| Some(other) == conn);
+            return self.hang_up(Vec::from_iter(conn));
         }
         // The root takes the request as answered.
         if let Some(Some(told)) = self.announcer.told.get_mut(name) {
@@ -215,7 +216,7 @@ impl Hub {
             Some(member) if member.is_adopted() => {
                 member.admit(process);
                 self.announcer.forget(Some(name));
-                return self.hang_up_on(|_, link| is_named(link) && link.hello.process != process);
+                return self.hang_up(self.conns_named(name, |link| has_spoken(link) && link.hello.process != process));
             }
             // The answer to its adoption is on the way.
             Some(member) if member.is_adoption_sent() => return,
@@ -223,7 +224,7 @@ impl Hub {
         };
         let Some((conn, link)) = conn.and_then(|conn| Some((conn, self.links.get_mut(&conn)?))) else {
             // Another process may stand by under that name. To announce it again would only bring the same place again.
-            if self.links.values().any(|link| is_named(link) && !link.application.is_asking()) {
+            if self.links.named(name).any(|(_, link)| has_spoken(link) && !link.application.is_asking()) {
                 return self.call(&[name.to_owned()]);
             }
             self.announcer.repeat(name);
@@ -247,7 +248,9 @@ impl Hub {
         self.arrivals.prompt_peers.insert(place.cohort, place.peers.saturating_sub(place.quiet_peers));
         link.session.set_place(place);
         self.welcome(conn, None);
-        self.hang_up_on(|_, link| is_named(link) && link.hello.process != process && link.stage() != Stage::Idle);
+        self.hang_up(self.conns_named(name, |link| {
+            has_spoken(link) && link.hello.process != process && link.stage() != Stage::Idle
+        }));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Sessions that are open: their reports, and the slices that those are made under.
 
 use super::Stage;
+use super::index::{LinkIndex, beat_as_time};
 use crate::Hub;
 use crate::cohort::member::Member;
 use tiertrack_protocol::Conn;
@@ -52,21 +53,23 @@ impl Hub {
             return;
         }
         for conn in self.conns(|link| link.is_flowing() && !link.is_quiet() && !link.heartbeats.is_holding()) {
-            self.links.entry(conn).and_modify(|link| link.session.hurry(self.clock));
+            self.links.modify(conn, |link| link.session.hurry(self.clock));
             self.send(conn, &HubToDepot::Hurry);
         }
     }
 
     /// Whether every depot that reported in the last beat has reported in this one.
     pub(crate) fn has_gathered(&self) -> bool {
-        !self.links.values().any(|link| link.stage() == Stage::Flowing && link.session.has_reported_in(self.beat() - 1))
+        let last = beat_as_time(self.beat() - 1);
+        self.links.first_since(LinkIndex::ReportedIn, last) != Some(last)
     }
 
     /// Adjusts the slices of the depots that are reporting.
     pub(crate) fn lend(&mut self) {
         self.allowances.review_if_due(self.clock, self.tuning, &mut self.members);
         let mut messages = Vec::new();
-        for (&conn, link) in self.links.iter_mut().filter(|(_, link)| link.is_reporting() && !link.is_quiet()) {
+        for conn in self.conns(|link| link.is_reporting() && !link.is_quiet()) {
+            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
             let Some(depot) = link.depot() else { continue };
             let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
             // The reports that are held back carry their own copy of the loan.

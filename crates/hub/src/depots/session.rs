@@ -62,6 +62,10 @@ impl Session {
         self.prompted_at
     }
 
+    pub fn last_beat(&self) -> Option<i64> {
+        self.beat
+    }
+
     pub fn has_reported_in(&self, beat: i64) -> bool {
         self.beat == Some(beat)
     }

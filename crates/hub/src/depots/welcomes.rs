@@ -1,5 +1,6 @@
 //! Starting and ending sessions.
 
+use super::index::LinkIndex;
 use super::{DepotLink, Stage};
 use crate::Hub;
 use crate::cohort::member::Member;
@@ -13,17 +14,15 @@ use tiertrack_query::DepotId;
 use tiertrack_query::{MeasureNo, Spans};
 
 impl Hub {
-    /// Welcomes the members that ask to resume. The root need not be asked, since it has them here already.
-    pub(crate) fn resume_members(&mut self) {
-        if self.uplink.active().is_none() {
-            return;
-        }
-        for conn in self.conns(|link| link.stage() == Stage::Idle && link.application.is_due()) {
-            let link = &self.links[&conn];
-            let is_ready = |member: &Member| member.is_run_by(link.name(), link.hello.process) && member.can_resume();
-            if let Some((&depot, _)) = self.members.iter().find(|(_, member)| is_ready(member)) {
-                self.welcome(conn, Some(depot));
-            }
+    /// Welcomes a member that asks to resume. The root need not be asked, since it has it here already.
+    pub(super) fn resume_if_member(&mut self, conn: Conn) {
+        let link = &self.links[&conn];
+        if link.stage() == Stage::Idle
+            && link.application.is_due()
+            && self.uplink.active().is_some()
+            && let Some((depot, _)) = self.member_run_by(link.name(), link.hello.process).filter(|it| it.1.can_resume())
+        {
+            self.welcome(conn, Some(depot));
         }
     }
 
@@ -130,7 +129,7 @@ impl Hub {
 
     /// Has a member welcomed again, if it is here.
     pub(crate) fn invite(&mut self, depot: DepotId) {
-        self.links.values_mut().filter(|link| link.depot() == Some(depot)).for_each(DepotLink::invite);
+        self.conns_of(depot).into_iter().for_each(|conn| self.links.modify(conn, DepotLink::invite));
     }
 
     /// A depot that leaves before its adoption was even asked for is none of this hub's business.
@@ -149,7 +148,7 @@ impl Hub {
 
     /// Ends the session of a member that is leaving, so that the hub's last word of it stands.
     pub(crate) fn stop_hearing(&mut self, depot: DepotId) {
-        for conn in self.conns(|link| link.depot() == Some(depot)) {
+        for conn in self.conns_of(depot) {
             self.end_session(conn);
             self.send(conn, &HubToDepot::Released);
         }
@@ -172,16 +171,14 @@ impl Hub {
             self.announcer.repeat(&name);
             self.announcer.requests.note(self.clock);
         }
-        if self.links.values().any(|link| link.name() == name && link.application.is_asking()) {
+        if self.links.named(&name).any(|(_, link)| link.application.is_asking()) {
             self.announcer.requests.note(self.clock);
         }
     }
 
     /// Whether depots have been welcomed or hurried, and may yet report in time to go with the others.
     pub(crate) fn is_expecting(&self) -> bool {
-        let is_recent =
-            |link: &DepotLink| !link.is_quiet() && self.clock - link.session.prompted_at() < BURST_WAIT + GATHER / 4;
-        self.links.values().any(|link| matches!(link.stage(), Stage::Welcomed | Stage::Opened) && is_recent(link))
+        self.links.has_any_after(LinkIndex::PromptedAt, self.clock - (BURST_WAIT + GATHER / 4))
     }
 
     /// Whether a member has had time to answer its last welcome, and has not.
@@ -189,6 +186,6 @@ impl Hub {
         let is_late = |link: &DepotLink| {
             link.stage() == Stage::Welcomed && self.clock - link.session.prompted_at() >= ANSWER + GATHER
         };
-        self.links.values().any(|link| link.depot() == Some(depot) && is_late(link))
+        self.conns_of(depot).iter().any(|conn| is_late(&self.links[conn]))
     }
 }

@@ -13,6 +13,7 @@ use tiertrack_records::fetch::{Answer, Ask};
 
 use super::search::{Client, Tier};
 use crate::Hub;
+use crate::depots::DepotLink;
 
 /// Asks from one depot that are unanswered. An honest one has a few, while the archive is slow.
 const MOST_ASKS: usize = 16;
@@ -123,8 +124,9 @@ impl Hub {
 
     /// Has one depot or all of them ask again what is held under their names.
     pub(crate) fn tell_of_more_copies(&mut self, depot: Option<&str>) {
-        for conn in self.conns(|link| link.has_fetched && depot.is_none_or(|depot| link.name() == depot)) {
-            self.links.entry(conn).and_modify(|link| link.has_fetched = false);
+        let has_fetched = |link: &DepotLink| link.has_fetched;
+        for conn in depot.map_or_else(|| self.conns(has_fetched), |depot| self.conns_named(depot, has_fetched)) {
+            self.links.modify(conn, |link| link.has_fetched = false);
             self.send(conn, &HubToDepot::MoreCopies);
         }
     }

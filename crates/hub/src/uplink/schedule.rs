@@ -22,6 +22,8 @@ pub(crate) struct Schedule {
     is_hurried: bool,
     /// When the last two beats' reports were made, the latest first.
     reported_at: [Mono; 2],
+    /// A report that could not be made is not tried again before this.
+    retry_at: Mono,
 }
 
 impl Schedule {
@@ -106,8 +108,9 @@ impl Hub {
     /// under that rule is taken back to the root's cursor, so that it holds up no other. Returns when the next has had its time.
     fn give_up_on_outrunners(&mut self) -> Mono {
         let (clock, mut next, mut taken_back) = (self.clock, Mono::NEVER, Vec::new());
-        let outrunners = self.members.iter_mut().filter(|(_, it)| it.has_latest_config() && it.outruns_a_rule());
-        for (&depot, member) in outrunners.filter(|_| self.stream.is_some()) {
+        let outrunners = self.members.iter().filter(|(_, it)| it.has_latest_config() && it.outruns_a_rule());
+        for depot in Vec::from_iter(outrunners.filter(|_| self.stream.is_some()).map(|it| *it.0)) {
+            let member = self.members.get_mut(&depot).expect("it was there a moment ago");
             let until = member.awaited_since(clock) + RULE_REPORT_WAIT;
             let is_away = member.is_quiet() || clock - member.reported_at() >= self.tuning.beat + GATHER;
             if clock < until && !is_away {
@@ -131,6 +134,9 @@ impl Hub {
         let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
         if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
             return next;
+        }
+        if self.clock < self.schedule.retry_at {
+            return next.min(self.schedule.retry_at);
         }
         self.tell_of_rivals();
         if !self.uplink.is_free() {
@@ -159,6 +165,8 @@ impl Hub {
                 self.schedule.reported_at = [self.clock, self.schedule.reported_at[0]];
             }
             self.lend();
+        } else {
+            self.schedule.retry_at = self.clock + self.scan_gap();
         }
         if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {
             let stamp = self.uplink.root_clock().map(|root| root.at(self.clock));

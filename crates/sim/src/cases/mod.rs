@@ -28,6 +28,7 @@ mod future_readings;
 mod holes;
 mod hub_disks;
 mod judges;
+mod large_hubs;
 mod listings;
 mod loans;
 mod looking_back;
@@ -301,7 +302,8 @@ fn a_move_just_after_a_change_of_leader_does_not_make_a_depot_stale_early() {
 
 #[test]
 fn depots_that_are_called_home_one_after_another_do_not_keep_the_first_from_being_adopted() {
-    assert!(super::trial::run(&Plan::random(755).with_copy().with_rules().with_archive(), false).is_ok());
+    let outcome = super::trial::run(&Plan::random(755).with_copy().with_rules().with_archive(), false);
+    assert_eq!(outcome.err().map(|it| it.details), None);
 }
 
 /// The heartbeat that lacked three reports acknowledged the one before them, and passed for an answer.
