@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::common::{Network, now, succeeded, until};
+use crate::common::{Network, eventually, now, succeeded, until};
 
 /// Images the disk of `d1`, for a node named `copy` that differs from it only in its folder and the port of its API.
 fn image(network: &mut Network) {
@@ -47,15 +47,22 @@ fn an_old_image_and_the_original_take_turns_and_what_either_is_sent_counts_once(
     assert_eq!((&source["readings"], &source["reset_at"]), (&json!(3), &Value::Null));
 
     // Both are sent one reading, and each one of its own.
-    let batch = json!([{"sensor": "t1", "time": now(), "value": 9}]);
-    for node in ["copy", "d1"] {
-        until("it has taken the batch", || network.api(node).post("/api/v1/readings", &batch).is_ok());
-        network.log(node, "t1", 4.0);
-    }
-    network.await_source("d1", "has counted the original's", |it| it["readings"] == 5);
-    // A turn lasts a minute, unless the owner falls silent.
-    network.pause("d1");
-    network.await_source("d1", "has counted the copy's", |it| it["readings"] == 6 && !it["reset_at"].is_null());
+    let time = now();
+    let receipts = [("copy", time + 1), ("d1", time + 2)].map(|(node, own)| {
+        let batch = json!([{"sensor": "t1", "time": time, "value": 9}, {"sensor": "t1", "time": own, "value": 4}]);
+        (node, eventually("it has taken the batch", || network.api(node).post("/api/v1/readings", &batch).ok()))
+    });
+    // The copy's first turn may have begun with the alarm, so only the receipts tell whose it is.
+    let holder = |source: &Value| {
+        let is_covered =
+            |it: &Value| it["log"] == source["log"] && it["through"].as_i64() <= source["covered_to"].as_i64();
+        receipts.iter().find(|(_, receipt)| is_covered(receipt)).map(|(node, _)| *node)
+    };
+    let source = network.await_source("d1", "has counted the holder's", |it| holder(it).is_some());
+    assert_eq!(source["readings"], 5);
+    // A turn lasts a minute, unless the holder falls silent.
+    network.pause(holder(&source).unwrap());
+    network.await_source("d1", "has counted the other's", |it| it["readings"] == 6 && !it["reset_at"].is_null());
     network.kill("copy");
     network.restart("d1");
     network.await_ready("d1");
