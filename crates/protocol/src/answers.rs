@@ -25,7 +25,34 @@ pub struct Answers {
     pub answers: Vec<Answer>,
 }
 
-// Every depot's is made five times a second, so its names are kept in place.
+/// The sources in brief, for a screen that cannot take them all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Summary {
+    pub homes: Vec<HomeSummary>,
+    /// How many depots are stale, have silent sensors or are away from home.
+    pub troubled: usize,
+    /// The first hundred of those, in that order.
+    pub worst: Vec<Source>,
+}
+
+/// The depots whose home is one hub.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HomeSummary {
+    pub hub: String,
+    pub depots: u32,
+    pub stale: u32,
+    /// How many last reported through another hub, and how many of other hubs through this one.
+    pub away: u32,
+    pub guests: u32,
+    /// Among those that are not stale: how many have silent sensors, and how many such sensors they have.
+    pub with_silent: u32,
+    pub silent_sensors: u32,
+    pub readings: u64,
+    /// The least among those that have reported, and that have the usual `stale_after`.
+    pub covered_to: Option<i64>,
+}
+
+// Every depot's is made each second, so its names are kept in place.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Source {
     #[schema(value_type = String)]

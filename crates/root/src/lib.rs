@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! hub bytes -> Sessions -> Sequencer -> Command -> (replicate) -> State::apply -> Applied -> Sessions -> hub bytes
-//!                                                                 State::read_snapshot -> ReadSnapshot::answers -> operators
+//!                                                                 Reader::snapshot -> ReadSnapshot::answers -> operators
 //! ```
 //!
 //! | Module | Runs on | Holds |
@@ -35,7 +35,8 @@ pub use self::leader::{Forward, LeaderClock, Receipt, Sequencer};
 pub use self::links::encode_queue::Job;
 pub use self::links::sessions::Sessions;
 pub use self::read::answers::{Lifetime, Position};
-pub use self::read::snapshot::{ReadSnapshot, Selection, SelectionError};
+pub use self::read::snapshot::{ReadSnapshot, Reader, Selection, SelectionError};
+pub use self::read::sources::Sources;
 pub use self::solo::Solo;
 pub use self::state::access::TokenEntry;
 pub use self::state::alarms::{

@@ -18,8 +18,8 @@ use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now};
 use tiertrack_query::{Millis, Time};
 use tiertrack_root::{
-    Applied, Change, ClockVerdict, Command, Forward, LeaderClock, Selection, Sequencer, Sessions, State, Timekeeper,
-    Trouble,
+    Applied, Change, ClockVerdict, Command, Forward, LeaderClock, Reader, Selection, Sequencer, Sessions, State,
+    Timekeeper, Trouble,
 };
 
 use self::shift::Shift;
@@ -87,6 +87,7 @@ pub struct Proposal {
 pub struct ControlRoom {
     rng: Rng,
     pub state: State,
+    reader: Reader,
     pub roots: Vec<Root>,
     pub leader: Option<usize>,
     sequencer: Option<Sequencer>,
@@ -115,6 +116,7 @@ impl ControlRoom {
             shift: Shift::new(rng.get_seed()),
             rng,
             state,
+            reader: Reader::default(),
             roots,
             leader: None,
             sequencer: None,
@@ -334,6 +336,8 @@ impl ControlRoom {
         let (all, time) = (Selection { from: Some(0), ..Selection::default() }, self.time(at));
         let answers = |state: &State| state.read_snapshot(&all, time, &[]).map(|snapshot| snapshot.answers());
         ensure!(answers(&restored) == answers(&self.state), "a restored root answers differently: at {time}");
+        let followed = self.reader.snapshot(&self.state, &all, time, &[]).map(|snapshot| snapshot.answers());
+        ensure!(followed == answers(&restored), "a reader has missed a change: at {time}");
         ensure!(restored.snapshot() == self.state.snapshot(), "a restored root's state differs: at {time}");
         ensure!(restored.digest()() == self.state.digest()(), "a restored root's digest differs: at {time}");
         self.state = restored;
@@ -342,7 +346,7 @@ impl ControlRoom {
 
     /// Call while no root is running. A state that has just been founded needs no `restore_id`.
     pub fn restore(&mut self, backup: &[u8], restore_id: Option<u64>) -> Result<()> {
-        self.state = State::restore(backup)?;
+        (self.state, self.reader) = (State::restore(backup)?, Reader::default());
         restore_id.into_iter().for_each(|id| self.state.branch(id));
         (self.snapshot, self.journal, self.proposed) = (self.state.snapshot(), Vec::new(), VecDeque::new());
         self.shift.restored(&self.state)
@@ -386,12 +390,12 @@ impl ControlRoom {
         let Some(root) = self.leader.map(|leader| &mut self.roots[leader]) else { return false };
         let (time, has_time) = (root.time(at), root.keeper.check().is_ok());
         let clocks = self.leader_clocks(at);
-        has_time && self.state.can_judge(time, &clocks)
+        has_time && self.reader.can_judge(&self.state, time, &clocks)
     }
 
     /// With no leader there would be a 503, but what the state would show must be true all the same.
     pub fn answers(&mut self, at: Instant, from: Option<Time>) -> Result<Answers> {
         let (clocks, time) = (self.leader_clocks(at), self.time(at));
-        Ok(self.state.read_snapshot(&Selection { from, ..Selection::default() }, time, &clocks)?.answers())
+        Ok(self.reader.snapshot(&self.state, &Selection { from, ..Selection::default() }, time, &clocks)?.answers())
     }
 }

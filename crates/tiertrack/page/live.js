@@ -8,7 +8,9 @@
 import { NO_ANSWER, events, get, token } from "./api.js";
 import { setOwner } from "./drafts.js";
 import { route } from "./route.js";
+import { fetchSources } from "./sources.js";
 import { store } from "./store.js";
+import { pins } from "./views/pins.js";
 
 /** A depot is stale at the root within 7 s. This and a redraw are the rest of the 10 s that are promised. */
 const LOST_MS = 2500;
@@ -21,6 +23,9 @@ const POLL_MS = 1000;
 const NODES_POLL_MS = 15000;
 /** Of each sort. The counts say how many more there are. */
 const MOST_EXCURSIONS = 100;
+/** A network with more depots or rows than this is not followed whole. Coldway has 1,500 and about 7,000. */
+const [MOST_DEPOTS, MOST_ROWS] = [2500, 50_000];
+const WATCHDOG_MS = 100;
 /** Whatever is still out of range comes before whatever is over, and what needs nobody comes last. */
 export const SORTS = {
   open: { open: true, acknowledged: false, explained: false },
@@ -35,11 +40,13 @@ export const link = {
   alarmsAt: -Infinity,
   excursionsAt: -Infinity,
   statusAt: -Infinity,
+  sourcesAt: -Infinity,
+  nodesAt: -Infinity,
   /** Why the last attempt ended. */
   trouble: null,
   /** Why the last token was turned down. */
   refusal: null,
-  age: () => performance.now() - link.currentAt,
+  age: () => performance.now() - Math.min(link.currentAt, store.isLarge ? link.sourcesAt + POLL_MS / 2 : Infinity),
   isLive: () => link.age() < LOST_MS,
   /** The alarms come by requests of their own, which can fail while the stream lives. */
   hasAlarms: () => performance.now() - link.alarmsAt < POLL_MS + 2 * LOST_MS,
@@ -52,10 +59,11 @@ const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 export function connect() {
   repeat(identify, POLL_MS / 5);
   repeat(follow, RETRY_MS);
+  repeat(pollSources, POLL_MS / 2);
   repeat(pollExcursions, POLL_MS);
   repeat(pollAlarms, POLL_MS);
   repeat(pollTraffic, POLL_MS);
-  repeat(pollNodes, NODES_POLL_MS);
+  repeat(pollNodes, POLL_MS / 2);
 }
 
 export async function repeat(work, gap) {
@@ -83,11 +91,29 @@ export async function identify() {
 }
 
 async function follow() {
+  const [{ total }, rows] = await Promise.all([get("sources", { limit: 0 }, AbortSignal.timeout(ABANDON_MS)), loadQueries()]);
+  store.isLarge = total > MOST_DEPOTS || rows > MOST_ROWS;
+  for (let path; path !== streamPath(); ) {
+    path = streamPath();
+    await read(path).catch((error) => path !== streamPath() || Promise.reject(error));
+  }
+}
+
+function streamPath() {
+  if (!store.isLarge) return "answers/stream?summary=true";
+  const shown = [...new Set([...pins.names(), route().query])].filter((name) => store.texts.has(name));
+  const queries = shown.length ? shown.map((name) => ["query", name]) : [["answers", false]];
+  return `answers/stream?summary=true&sources=false&${new URLSearchParams(queries)}`;
+}
+
+/** Ends when the stream falls behind, or another is wanted. */
+async function read(path) {
   const [attempt, started] = [new AbortController(), performance.now()];
   let [heardAt, offset, behind] = [started, null, null];
-  const watchdog = setInterval(() => performance.now() - heardAt > ABANDON_MS && attempt.abort(), RETRY_MS);
+  const isOver = () => performance.now() - heardAt > ABANDON_MS || path !== streamPath();
+  const watchdog = setInterval(() => isOver() && attempt.abort(), WATCHDOG_MS);
   try {
-    for await (const event of events("answers/stream", attempt.signal)) {
+    for await (const event of events(path, attempt.signal)) {
       store.apply(event, offset === null);
       heardAt = performance.now();
       offset = Math.min(offset ?? started - event.time, heardAt - event.time);
@@ -103,14 +129,22 @@ async function follow() {
   }
 }
 
+async function pollSources() {
+  const askedAt = performance.now();
+  await fetchSources();
+  link.sourcesAt = askedAt;
+}
+
 async function pollAlarms() {
   store.alarms = await get("alarms", null, AbortSignal.timeout(ABANDON_MS));
   link.alarmsAt = performance.now();
 }
 
 async function pollNodes() {
+  if (route().view !== "network" || performance.now() - link.nodesAt < NODES_POLL_MS) return;
   const { nodes } = await get("nodes", null, AbortSignal.timeout(ABANDON_MS));
   store.nodes = new Map(nodes.map((node) => [node.name, node]));
+  link.nodesAt = performance.now();
 }
 
 export async function pollExcursions() {
@@ -131,7 +165,10 @@ async function pollTraffic() {
   if (store.lacksTexts()) await loadQueries();
 }
 
+/** Returns how many rows they have. */
 export async function loadQueries() {
   const askedAt = performance.now();
-  store.setTexts((await get("queries", null, AbortSignal.timeout(ABANDON_MS))).queries, askedAt);
+  const { queries, rows } = await get("queries", null, AbortSignal.timeout(ABANDON_MS));
+  store.setTexts(queries, askedAt);
+  return rows;
 }

@@ -60,6 +60,9 @@ class Store {
   /** The root's clock at the last event. */
   time = null;
   throttled = [];
+  /** A large network's stream has no sources, and only the queries that are on show. */
+  isLarge = false;
+  summary = { homes: [], troubled: 0, worst: [] };
   sources = new Map();
   answers = new Map();
   /** Each query as its author wrote it, by name. */
@@ -97,7 +100,7 @@ class Store {
       this.answers.set(change.query, answer);
     }
     const isNewStep = stepOf(event.time) !== stepOf(this.time);
-    [this.time, this.throttled] = [event.time, event.throttled];
+    [this.time, this.throttled, this.summary] = [event.time, event.throttled, event.summary];
     if (isNewStep) this.#sample();
     // Coverage ages and catches up once a second, so each step keeps its worst, not a phase that happens to be kind.
     const oldest = this.oldest();
@@ -115,9 +118,18 @@ class Store {
     }
   }
 
+  /** One of the summary's counts, over the whole fleet. */
+  total(count) {
+    return this.summary.homes.reduce((sum, home) => sum + home[count], 0);
+  }
+
+  queryNames() {
+    return [...(this.isLarge ? this.texts : this.answers).keys()];
+  }
+
   /** The greatest age among the depots that have reported. */
   oldest() {
-    const ages = [...this.sources.values()].map((source) => this.age(source)).filter((age) => age !== null);
+    const ages = this.summary.homes.map((home) => this.age(home)).filter((age) => age !== null);
     return ages.length ? ages.reduce((a, b) => Math.max(a, b)) : null;
   }
 
@@ -153,7 +165,7 @@ class Store {
   lacksTexts() {
     const isUnknown = ({ name, id }) => this.texts.get(name)?.id !== id;
     const isOld = performance.now() - this.#textsAt > 10_000;
-    return isOld || this.texts.size !== this.answers.size || [...this.answers.values()].some(isUnknown);
+    return isOld || this.texts.size !== this.queryNames().length || [...this.answers.values()].some(isUnknown);
   }
 }
 

@@ -36,7 +36,11 @@ impl AuthFlag {
 }
 
 /// A bound port.
-pub struct CappedListener(TcpListener);
+pub struct CappedListener {
+    port: TcpListener,
+    /// So many connections whose clients have authenticated do not count towards the cap.
+    pub uncounted: usize,
+}
 
 struct Slot {
     from: IpAddr,
@@ -54,18 +58,18 @@ impl CappedListener {
             socket.listen(BACKLOG)
         };
         crate::predecessor::outwait(listen)
-            .map(Self)
+            .map(|port| Self { port, uncounted: 0 })
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
     }
 
     /// Has every connection start with its acknowledgements riding on replies, even before it is accepted.
     pub fn delay_acks(&self) -> io::Result<()> {
-        socket2::SockRef::from(&self.0).set_tcp_quickack(false)
+        socket2::SockRef::from(&self.port).set_tcp_quickack(false)
     }
 
     /// The address, with the port that the kernel chose if it was zero.
     pub fn address(&self) -> SocketAddr {
-        self.0.local_addr().expect("a bound socket has an address")
+        self.port.local_addr().expect("a bound socket has an address")
     }
 
     /// Runs `attend` as a task for each connection, `limit` at most. Dropping the future ends them all.
@@ -83,9 +87,10 @@ impl CappedListener {
                     let id = ended.map_or_else(|error| error.id(), |(id, ())| id);
                     arrivals.remove(&id).and_then(|arrival| slots.remove(&arrival));
                 }
-                accepted = self.0.accept() => match accepted {
+                accepted = self.port.accept() => match accepted {
                     Ok((stream, from)) => {
-                        if slots.len() >= limit {
+                        let known = slots.values().filter(|slot| slot.authenticated.is_set()).take(self.uncounted);
+                        if slots.len() >= limit && slots.len() - known.count() >= limit {
                             evict_one(&mut slots);
                         }
                         let authenticated = AuthFlag::default();

@@ -2,18 +2,18 @@
 
 mod answer;
 
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tiertrack_query::{Cell, DepotId, Filled, Key, Query, QueryId, Readout, SensorNo, Time, Version};
+use tiertrack_query::{Cell, DepotId, Filled, Key, Query, QueryId, Readout, Time, Version};
 
-use super::snapshot::ReadSnapshot;
+use super::snapshot::{QueryView, ReadSnapshot};
 use crate::state::derived::index::{Group, SensorVersions};
 use crate::state::rows::Coverage;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row, Source};
+use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row};
 
 /// How far [`ReadSnapshot::next_rows`] has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +48,7 @@ struct CoverageSummary {
     depots: u32,
     stale: u32,
     any_released: bool,
+    any_broke: bool,
 }
 
 struct View<'a> {
@@ -55,11 +56,10 @@ struct View<'a> {
     /// The depots, not mute themselves, that have a silent sensor which can contribute. In order. A ranking has
     /// those of all its cells under the first.
     silent: HashMap<Cell, Vec<DepotId>>,
-    /// By depot id, as if it were a set by itself; and by set number, once a row has needed it.
+    /// By depot id. It is empty if the rows need only a few.
     depots: Vec<CoverageSummary>,
-    sets: Vec<OnceCell<CoverageSummary>>,
-    /// The depots that have ever broken.
-    reset: Vec<DepotId>,
+    /// By set number, once a row has needed it.
+    sets: RefCell<HashMap<usize, CoverageSummary>>,
 }
 
 impl CoverageSummary {
@@ -71,6 +71,7 @@ impl CoverageSummary {
         depots: 0,
         stale: 0,
         any_released: false,
+        any_broke: false,
     };
 
     fn and(self, other: CoverageSummary) -> CoverageSummary {
@@ -82,16 +83,18 @@ impl CoverageSummary {
             depots: self.depots + other.depots,
             stale: self.stale + other.stale,
             any_released: self.any_released | other.any_released,
+            any_broke: self.any_broke | other.any_broke,
         }
     }
 }
 
 impl ReadSnapshot {
     pub fn answers(&self) -> Answers {
-        let view = View::new(self);
-        let answers =
-            self.query_views.iter().map(|query_view| view.answer(query_view, 0..query_view.windows.len())).collect();
-        Answers { answers, ..self.sources() }
+        Answers { answers: self.all_rows(), ..self.sources.all() }
+    }
+
+    pub fn all_rows(&self) -> Vec<Answer> {
+        self.next_rows(&mut Position::default(), usize::MAX)
     }
 
     /// The next rows, in whole windows, stopping once there are `enough`. An answer may be split over several calls.
@@ -99,7 +102,7 @@ impl ReadSnapshot {
     pub fn next_rows(&self, position: &mut Position, mut enough: usize) -> Vec<Answer> {
         let (view, mut answers) = (View::new(self), Vec::new());
         while let Some(query_view) = self.query_views.get(position.query_view).filter(|_| enough > 0) {
-            let groups = self.index.groups[&query_view.query].len().max(1);
+            let groups = query_view.rows.as_ref().map_or(self.index.groups[&query_view.query].len(), Vec::len).max(1);
             let slides = self.catalog.queries[&query_view.query].over.is_some();
             let windows = if slides { usize::MAX } else { enough.div_ceil(groups) };
             let end = query_view.windows.len().min(position.window.saturating_add(windows));
@@ -129,7 +132,7 @@ impl ReadSnapshot {
                 let first = depots.clone().filter_map(|&id| self.timeline.first_covered(id)).min();
                 let covered_to = |&id: &DepotId| self.depots[id as usize].cursor.time;
                 let trails = |&&id: &&DepotId| {
-                    self.catalog.depots[id as usize].stale_after.is_quiet() && !self.depots[id as usize].stale
+                    self.catalog.depots[id as usize].stale_after.is_quiet() && !self.sources.is_stale(id)
                 };
                 let (furthest, trails_to) =
                     (depots.clone().map(covered_to).max(), depots.filter(trails).map(covered_to).min());
@@ -159,119 +162,82 @@ impl ReadSnapshot {
         if group.versions.retired == Version::MAX { Time::MAX } else { self.timeline.time_of(group.versions.retired) }
     }
 
-    /// The snapshot without its `answers`.
-    pub fn sources(&self) -> Answers {
-        let sources = |released| {
-            let depots = (0..).zip(&self.depots).filter(move |(_, depot)| depot.released == released);
-            depots.map(|(id, _)| self.source(id)).collect()
-        };
-        let throttled = self.catalog.hubs.iter().zip(&self.throttled).filter(|hub| *hub.1);
-        Answers {
-            version: self.version,
-            time: self.time,
-            throttled: throttled.map(|(hub, _)| hub.name.clone()).collect(),
-            sources: sources(false),
-            retired: sources(true),
-            answers: Vec::new(),
-        }
-    }
-
-    /// A depot's quiet sensors. One that it has not yet been heard to know of has no covered reading, unless it has only
-    /// been relabelled, and is still being logged under its old labels.
-    fn silent(&self, id: DepotId) -> impl Iterator<Item = (SensorNo, Option<Time>)> {
-        let (depot, all) = (&self.depots[id as usize], &self.catalog.depots[id as usize].sensors);
-        let fleet = depot.cursor.fleet;
-        let unheard_of = (fleet < self.catalog.fleet_version).then(|| all.iter().position(|it| it.added > fleet));
-        let known = unheard_of.flatten().unwrap_or(all.len());
-        let outgoing = all.iter().take(if known < all.len() { known } else { 0 }).filter(|it| it.retired > Some(fleet));
-        let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
-        let unknown = (known as SensorNo..=SensorNo::MAX).zip(&all[known..]);
-        let unknown = unknown.filter(move |(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
-        depot.silent.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)))
-    }
-
     /// Whether it is a stale source of every row that it has a part in, as it is if all its sensors are silent.
     fn is_mute(&self, id: DepotId) -> bool {
-        let (depot, silent) = (&self.depots[id as usize], self.depots[id as usize].silent.0.len());
-        depot.stale || (silent > 0 && silent == self.catalog.depots[id as usize].sensors.len())
+        let silent = || self.sources.silent(id).len();
+        self.sources.is_stale(id) || (silent() > 0 && silent() == self.catalog.depots[id as usize].sensors.len())
     }
 
-    fn source(&self, id: DepotId) -> Source {
-        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-        let hub = |hub: u32| self.catalog.hubs[hub as usize].name.as_str().into();
-        let silent = self.silent(id).map(|(no, since)| (entry.sensors[usize::from(no)].name.clone(), since));
-        Source {
-            depot: entry.name.as_str().into(),
-            hub: hub(depot.via.unwrap_or(entry.home)),
-            home: hub(entry.home),
-            covered_to: depot.cursor.covered_to(),
-            log: depot.cursor.log.shown(),
-            fleet: depot.cursor.fleet,
-            looking_back: depot.cursor.reads_the_past(),
-            readings: depot.cursor.readings,
-            stale: depot.stale,
-            stale_after: entry.stale_after,
-            silent: silent.collect(),
-            pending: depot.cursor.pending,
-            hole: depot.cursor.hole,
-            broke_at: depot.cursor.broke_at,
-            reset_at: depot.cursor.reset_at,
-            resumed_at: depot.resumed_at,
-            was_brought_back: depot.was_brought_back,
-            found_uncounted_at: depot.uncounted.map(|it| it.1),
-            lost: depot.lost.iter().copied().chain(depot.uncounted.map(|it| (depot.cursor.time + 1, it.0))).collect(),
-            damaged_files: depot.cursor.damaged_files,
-            rejecting: depot.cursor.rejecting.iter().collect(),
-            copied_to: depot.cursor.copied_to.map(|to| to.clamp(0, depot.cursor.time.max(0))),
-            archived_to: Some(depot.cursor.archival.to).filter(|&to| to >= 0),
-            archiving: depot.cursor.archival.is_on,
-            unarchived: depot.cursor.archival.missed,
+    /// As if the depot were a set by itself.
+    fn summary_of(&self, id: DepotId) -> CoverageSummary {
+        let depot = &self.depots[id as usize];
+        let any_broke = !depot.last_words.is_empty();
+        if depot.released {
+            return CoverageSummary { any_released: true, any_broke, ..CoverageSummary::NOBODY };
         }
+        CoverageSummary {
+            time: depot.cursor.time,
+            version: depot.cursor.looked_back(),
+            fleet: depot.cursor.fleet,
+            filled: depot.cursor.filling.filled,
+            depots: 1,
+            stale: self.is_mute(id).into(),
+            any_released: false,
+            any_broke,
+        }
+    }
+
+    /// The depots that have a part in its rows, in order. `None` may stand for all.
+    fn contributors(&self) -> Option<BTreeSet<DepotId>> {
+        let mut depots = BTreeSet::new();
+        for QueryView { query, rows, .. } in &self.query_views {
+            let (groups, size) = (&self.index.groups[query], self.catalog.queries[query].cells_per_group());
+            depots.extend(rows.as_ref()?.iter().flat_map(|row| self.index.sets[groups[row * size].set].iter()));
+            if depots.len() > self.depots.len() / 2 {
+                return None;
+            }
+        }
+        Some(depots)
     }
 }
 
 impl<'a> View<'a> {
     fn new(snapshot: &'a ReadSnapshot) -> View<'a> {
-        let mut silent: HashMap<Cell, Vec<DepotId>> = HashMap::default();
-        let shown: HashSet<_> = snapshot.query_views.iter().map(|query_view| query_view.query).collect();
-        for id in (0..snapshot.depots.len() as DepotId).filter(|&id| !snapshot.is_mute(id)) {
-            let quiet: BTreeMap<SensorNo, _> = snapshot.silent(id).collect();
-            if !quiet.is_empty() {
-                let outline = snapshot.index.outline(id);
-                for no in outline.measures().filter(|&no| outline.sensors(no).iter().any(|it| quiet.contains_key(it))) {
-                    for Cell { query, group } in outline.feeds(no).filter(|cell| shown.contains(&cell.query)) {
-                        let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { group };
-                        let depots = silent.entry(Cell { query, group }).or_default();
-                        depots.extend((depots.last() != Some(&id)).then_some(id));
-                    }
-                }
-            }
+        let few = snapshot.contributors();
+        let all = 0..if few.is_some() { 0 } else { snapshot.depots.len() as DepotId };
+        let depots = all.clone().map(|id| snapshot.summary_of(id)).collect();
+        let mut view = View { snapshot, silent: HashMap::default(), depots, sets: RefCell::default() };
+        let shown = BTreeSet::from_iter(snapshot.query_views.iter().map(|it| it.query));
+        few.into_iter().flatten().chain(all).for_each(|id| view.note_silent(id, &shown));
+        view
+    }
+
+    fn note_silent(&mut self, id: DepotId, shown: &BTreeSet<QueryId>) {
+        let snapshot = self.snapshot;
+        if self.depot(id).stale > 0 || snapshot.depots[id as usize].released || snapshot.sources.silent(id).is_empty() {
+            return;
         }
-        let depots = (0..).zip(&snapshot.depots).map(|(id, depot)| match depot.released {
-            true => CoverageSummary { any_released: true, ..CoverageSummary::NOBODY },
-            false => CoverageSummary {
-                time: depot.cursor.time,
-                version: depot.cursor.looked_back(),
-                fleet: depot.cursor.fleet,
-                filled: depot.cursor.filling.filled,
-                depots: 1,
-                stale: snapshot.is_mute(id).into(),
-                any_released: false,
-            },
-        });
-        let reset = (0..).zip(&snapshot.depots).filter(|(_, it)| !it.last_words.is_empty()).map(|(id, _)| id).collect();
-        View {
-            snapshot,
-            silent,
-            depots: depots.collect(),
-            sets: vec![OnceCell::new(); snapshot.index.sets.len()],
-            reset,
+        let time = snapshot.depots[id as usize].time_for_silence(snapshot.time, &snapshot.sources.leaders);
+        let mut cells = snapshot.depots[id as usize].silent.cells(&snapshot.catalog, snapshot.index.outline(id));
+        while let Some(&query) = cells.first().and_then(|first| shown.range(first.0.query..).next()) {
+            let [start, end] = [query, query + 1].map(|query| cells.partition_point(|it| it.0.query < query));
+            for (cell, _) in cells[start..end].iter().filter(|(_, from)| *from <= time) {
+                let group = if snapshot.index.rankings.contains_key(&query) { 0 } else { cell.group };
+                let depots = self.silent.entry(Cell { query, group }).or_default();
+                depots.extend((depots.last() != Some(&id)).then_some(id));
+            }
+            cells = &cells[end..];
         }
     }
 
+    fn depot(&self, id: DepotId) -> CoverageSummary {
+        self.depots.get(id as usize).copied().unwrap_or_else(|| self.snapshot.summary_of(id))
+    }
+
     fn summary(&self, group: &Group) -> CoverageSummary {
-        let contributors = self.snapshot.index.sets[group.set].iter().map(|&id| self.depots[id as usize]);
-        *self.sets[group.set].get_or_init(|| contributors.fold(CoverageSummary::NOBODY, CoverageSummary::and))
+        let set = &self.snapshot.index.sets[group.set];
+        let sum = || set.iter().map(|&id| self.depot(id)).fold(CoverageSummary::NOBODY, CoverageSummary::and);
+        if set.len() <= 1 { sum() } else { *self.sets.borrow_mut().entry(group.set).or_insert_with(sum) }
     }
 
     /// Whether all of a group's sensors are retired, and their depots know it.
@@ -315,7 +281,7 @@ impl<'a> View<'a> {
 
         let departed = if held.is_none() { self.departed(group, key.window) } else { Vec::new() };
         let holds_it_back = |id: &DepotId| {
-            let own = self.depots[*id as usize];
+            let own = self.depot(*id);
             own.time == summary.time || own.stale > 0 || silent.binary_search(id).is_ok()
         };
         let is_held_back = departed.iter().any(holds_it_back);
@@ -378,8 +344,9 @@ impl<'a> View<'a> {
             let cursor = &snapshot.depots[*id as usize].cursor;
             was_open((cursor.time, cursor.newest))
         };
+        let CoverageSummary { any_broke, any_released, .. } = summary;
         let lost_before = |time: Time| {
-            let mut reset = self.reset.iter().filter(|id| contributors.binary_search(id).is_ok());
+            let mut reset = contributors.iter().take_while(|_| any_broke).filter(|&&id| self.depot(id).any_broke);
             let is_in_time = |&(at, _): &(Time, Time)| at < time || key.window < Some(time);
             reset.any(|&id| snapshot.depots[id as usize].last_words.iter().copied().filter(is_in_time).any(was_open))
         };
@@ -389,8 +356,9 @@ impl<'a> View<'a> {
         let is_in_doubt = no_readings && readout.has_number() && (lost_before(Time::MAX) || is_owed);
         let no_readings = no_readings && (lacks.is_empty() || !contributors.iter().any(is_cut_short));
         // A fast sensor may also have read into a window that began after its depot was retired, where nothing is lacking.
-        let no_readings =
-            no_readings && !contributors.iter().any(|id| snapshot.depots[*id as usize].released && is_cut_short(id));
+        let no_readings = no_readings
+            && !(any_released
+                && contributors.iter().any(|id| snapshot.depots[*id as usize].released && is_cut_short(id)));
         // Retired sensors cannot contribute once their depots know of it. A depot that was slow to hear may have logged
         // readings for a window that began after the retirement, and such a row keeps its coverage.
         if held.is_none()

@@ -1,4 +1,6 @@
 //! Reading the state for operators: a cheap copy is taken while commands wait, and answers are made from the copy.
 
 pub mod answers;
+mod depots;
 pub mod snapshot;
+pub mod sources;

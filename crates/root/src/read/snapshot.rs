@@ -3,9 +3,13 @@
 //!
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
+use std::collections::BTreeSet;
+
+use foldhash::HashSet;
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time};
 
-use crate::state::cohort::Depot;
+use super::depots::{DepotTable, DepotViews};
+use super::sources::Sources;
 use crate::state::derived::index::Index;
 use crate::state::ledger::Page;
 use crate::state::rows::Holds;
@@ -15,7 +19,6 @@ use tiertrack_protocol::Shared;
 use tiertrack_protocol::retention::KEPT_WINDOWS;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::{COVERAGE_SKEW, TICK};
-use tiertrack_protocol::{Cursor, Silent};
 
 /// About 300 MB of JSON.
 const MOST_ROWS: usize = 2_000_000;
@@ -24,6 +27,8 @@ const MOST_ROWS: usize = 2_000_000;
 pub struct Selection {
     /// `None` for all.
     pub queries: Option<Vec<String>>,
+    /// Only these sources, and the rows that they can contribute to. All queries are then those that group by `depot`.
+    pub depots: Option<Vec<String>>,
     /// Windows that start at this time or later. By default, the current one and the two before.
     pub from: Option<Time>,
     /// And at this time or earlier. By default, up to the current one.
@@ -34,6 +39,8 @@ pub struct Selection {
 pub enum SelectionError {
     #[error("there is no query named {0}")]
     UnknownQuery(String),
+    #[error("there is no depot named {0}")]
+    UnknownDepot(String),
     #[error("that is over {0} rows; name fewer queries, or narrow `from` and `to`")]
     TooManyRows(usize),
     #[error("there is a new leader, whose clock this root has yet to hear")]
@@ -41,7 +48,7 @@ pub enum SelectionError {
 }
 
 pub struct ReadSnapshot {
-    pub(super) version: u64,
+    pub(super) sources: Sources,
     pub(super) time: Time,
     /// A window that ends after this is still open, even if logs that are ahead are covered past it. It never moves back.
     pub(super) latest_end: Time,
@@ -49,37 +56,23 @@ pub struct ReadSnapshot {
     pub(super) index: Shared<Index>,
     pub(super) timeline: Shared<Timeline>,
     pub(super) holds: Shared<Holds>,
-    /// By hub id, and by depot id.
-    pub(super) throttled: Vec<bool>,
-    pub(super) depots: Vec<DepotView>,
+    pub(super) depots: DepotViews,
     /// In order of name.
     pub(super) query_views: Vec<QueryView>,
 }
 
-/// What can be seen of a [`Depot`].
-pub(super) struct DepotView {
-    pub cursor: Cursor,
-    pub silent: Silent,
-    pub stale: bool,
-    pub via: Option<HubId>,
-    pub resumed_at: Option<Time>,
-    /// Of a depot that has been released, and only if it is past the cursor.
-    pub uncounted: Option<(Time, Time)>,
-    pub was_brought_back: bool,
-    pub is_unheard: bool,
-    pub last_words: Vec<(Time, Time)>,
-    pub lost: Vec<tiertrack_protocol::LostRange>,
-    pub released: bool,
-}
-
 /// The parts of one query's rows.
+#[derive(Default)]
 pub(super) struct QueryView {
     pub query: QueryId,
+    /// If only some were asked for: the numbers of those rows, and of this part's cells behind them. In order.
+    pub rows: Option<Vec<usize>>,
+    pub cells: Option<Vec<u32>>,
     /// In order, and what the ledger has of each. Those of a sliding query are the panes of its one window.
     pub windows: Vec<Option<Time>>,
     pub pages: Vec<Option<Shared<Page>>>,
     pub open: Vec<(Key<Cell>, Span)>,
-    /// The same for each further part of a compound query, without the windows.
+    /// The same for each further part of a compound query, without the rows and windows.
     pub parts: Vec<QueryView>,
 }
 
@@ -88,130 +81,93 @@ impl ReadSnapshot {
         &self.catalog
     }
 
+    pub fn sources(&self) -> &Sources {
+        &self.sources
+    }
+
     /// How many rows [`ReadSnapshot::answers`] would make.
     pub fn rows(&self) -> usize {
-        self.query_views
-            .iter()
-            .map(|query_view| most_rows(&self.catalog.queries[&query_view.query], &query_view.windows))
-            .sum()
+        self.query_views.iter().map(|it| it.most_rows(&self.catalog.queries[&it.query])).sum()
     }
 
     /// Roughly the bytes that it holds, apart from those that it shares with the state.
     pub fn size(&self) -> usize {
         let query_view = |it: &QueryView| size_of_val(&*it.windows) + size_of_val(&*it.pages) + size_of_val(&*it.open);
-        let depot = |it: &DepotView| size_of::<DepotView>() + 32 * it.silent.0.len();
         let holds = self.holds.keys().len() * size_of::<(Key<Cell>, Option<Span>, u64)>();
         let parts = self.query_views.iter().flat_map(|it| &it.parts);
-        self.query_views.iter().chain(parts).map(query_view).chain(self.depots.iter().map(depot)).sum::<usize>() + holds
+        self.query_views.iter().chain(parts).map(query_view).sum::<usize>() + holds + self.sources.size()
     }
 }
 
-fn most_rows(query: &Query, windows: &[Option<Time>]) -> usize {
-    query.rows() * if query.over.is_some() { 1 } else { windows.len() }
+impl QueryView {
+    pub fn row_numbers(&self, query: &Query) -> impl Iterator<Item = usize> {
+        self.rows.iter().flatten().copied().chain(0..if self.rows.is_some() { 0 } else { query.groups.len() })
+    }
+
+    /// Among the cells that were read.
+    pub fn place_of(&self, cell: u32) -> Option<usize> {
+        self.cells.as_ref().map_or(Some(cell as usize), |cells| cells.binary_search(&cell).ok())
+    }
+
+    fn most_rows(&self, query: &Query) -> usize {
+        self.rows.as_ref().map_or(query.rows(), Vec::len) * if query.over.is_some() { 1 } else { self.windows.len() }
+    }
 }
 
-impl State {
+/// Takes snapshots of one root's state as it moves on. Each costs only the depots that have changed since the last.
+#[derive(Default)]
+pub struct Reader(DepotTable);
+
+impl Reader {
     /// `time` is this root's steadied wall clock, and `leaders` upper bounds on recent leaders' monotonic clocks.
-    pub fn read_snapshot(
-        &self,
+    pub fn snapshot(
+        &mut self,
+        state: &State,
         selection: &Selection,
         time: Time,
         leaders: &[LeaderClock],
     ) -> Result<ReadSnapshot, SelectionError> {
-        let mut queries: Vec<(QueryId, &Query)> = match &selection.queries {
-            None => self.catalog.standing().collect(),
-            Some(names) => {
-                let find =
-                    |name: &String| self.catalog.query(name).ok_or_else(|| SelectionError::UnknownQuery(name.clone()));
-                names.iter().map(find).collect::<Result<_, _>>()?
-            }
+        let find = |name: &String| {
+            state.index.depots.get(name).copied().ok_or_else(|| SelectionError::UnknownDepot(name.clone()))
         };
-        queries.sort_unstable_by_key(|(_, query)| &query.name);
-        queries.dedup_by_key(|(id, _)| *id);
-        let (mut windows, mut rows) = (Vec::new(), 0);
-        for &(id, query) in &queries {
-            let of_query = self.windows(id, query, selection, time);
-            rows += most_rows(query, &of_query).max(of_query.len());
-            if rows > MOST_ROWS {
-                return Err(SelectionError::TooManyRows(MOST_ROWS));
-            }
-            windows.push(of_query);
-        }
-
-        let is_fresh = |id: DepotId, depot: &Depot| {
-            let limit = depot.reported.cursor.freshness.fresh_for() + self.leeway(id);
-            depot.reported.cursor.covered_to().is_some_and(|covered| Duration::between(covered, time) <= limit)
-                && depot.liveness.confirmed().is_some_and(|LeaderClock { epoch, mono: at }| {
-                    leaders.iter().any(|it| it.epoch == epoch && it.mono.saturating_since(at) <= limit)
-                })
-        };
-        let view_of = |(id, depot): (DepotId, &Depot)| DepotView {
-            cursor: depot.reported.cursor,
-            silent: self.silent_at(id, time, leaders),
-            stale: depot.released || !is_fresh(id, depot),
-            via: depot.via,
-            resumed_at: depot.losses.resumed_at,
-            uncounted: depot.uncounted.filter(|it| depot.released && it.0 > depot.reported.cursor.time),
-            was_brought_back: depot.losses.was_brought_back,
-            is_unheard: depot.is_unheard && !depot.released,
-            last_words: depot.losses.last_words().to_vec(),
-            lost: depot.losses.ranges().to_vec(),
-            released: depot.released,
-        };
-        let part = |query: QueryId, windows: &[Option<Time>]| {
-            let pages = windows.iter().map(|&window| self.ledger.page(query, window?).cloned()).collect();
-            let open = self.totals.of_query(query).collect();
-            QueryView { query, windows: Vec::new(), pages, open, parts: Vec::new() }
-        };
-        let query_view = |(&(id, query), windows): (&(QueryId, &Query), Vec<Option<Time>>)| {
-            let (first, parts) = (part(id, &windows), (id + 1..id + query.parts()).map(|id| part(id, &windows)));
-            QueryView { parts: parts.collect(), windows, ..first }
-        };
-        let depots: Vec<_> = (0..).zip(self.depots.iter()).map(view_of).collect();
-        // A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
-        let mut throttled: Vec<_> = (0..self.hubs.len() as HubId).map(|hub| self.is_throttled(hub)).collect();
-        for (id, depot) in
-            (0..).zip(&depots).filter(|(id, it)| it.stale && !it.released && self.is_held_up_by_limit(*id))
-        {
-            throttled[depot.via.unwrap_or(self.catalog.depots[id as usize].home) as usize] = true;
-        }
-        Ok(ReadSnapshot {
-            version: self.version,
+        let only = selection.depots.as_ref().map(|names| names.iter().map(find).collect::<Result<BTreeSet<_>, _>>());
+        let only = only.transpose()?.map(Vec::from_iter);
+        let query_views = state.query_views(selection, only.as_deref(), time)?;
+        self.0.follow(state);
+        let mut sources = Sources {
+            version: state.version,
             time,
-            latest_end: self.ended_to.max(time) + tiertrack_protocol::timing::CLOCKS_AGREE,
-            catalog: self.catalog.clone(),
-            index: self.index.clone(),
-            timeline: self.timeline.clone(),
-            holds: self.holds.clone(),
-            throttled,
-            depots,
-            query_views: queries.iter().zip(windows).map(query_view).collect(),
+            leaders: leaders.into(),
+            catalog: state.catalog.clone(),
+            index: state.index.clone(),
+            throttled: Vec::new(),
+            depots: self.0.views.clone(),
+            only,
+        };
+        sources.throttled = state.throttled_hubs(&sources);
+        Ok(ReadSnapshot {
+            time,
+            latest_end: state.ended_to.max(time) + tiertrack_protocol::timing::CLOCKS_AGREE,
+            catalog: state.catalog.clone(),
+            index: state.index.clone(),
+            timeline: state.timeline.clone(),
+            holds: state.holds.clone(),
+            depots: sources.depots.clone(),
+            sources,
+            query_views,
         })
     }
 
-    /// The sensors that are shown as silent. A quiet depot lists them as soon as any other, and they have its leeway from then.
-    /// But not if its log is ahead, since they would then seem more recent than they are.
-    fn silent_at(&self, id: DepotId, time: Time, leaders: &[LeaderClock]) -> Silent {
-        let (mut silent, entry) = (self.depots[id as usize].reported.silent.clone(), &self.catalog.depots[id as usize]);
-        let is_ahead = |age| self.cursor(id).time + age > time + 3 * COVERAGE_SKEW;
-        if entry.stale_after.is_quiet() && !self.depots[id as usize].liveness.age(leaders).is_some_and(is_ahead) {
-            silent.0.retain(|&no, silence| {
-                let patience = entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
-                silence.since.is_none_or(|since| time - since > patience)
-            });
-        }
-        silent
-    }
-
-    /// [`State::read_snapshot`] for an answer. A new leader's reports may have been applied since [`State::can_judge`] was asked.
-    pub fn read_for_answer(
-        &self,
+    /// A snapshot for an answer. A new leader's reports may have been applied since [`Reader::can_judge`] was asked.
+    pub fn for_answer(
+        &mut self,
+        state: &State,
         selection: &Selection,
         time: Time,
         leaders: &[LeaderClock],
     ) -> Result<ReadSnapshot, SelectionError> {
-        match self.can_judge(time, leaders) {
-            true => self.read_snapshot(selection, time, leaders),
+        match self.can_judge(state, time, leaders) {
+            true => self.snapshot(state, selection, time, leaders),
             false => Err(SelectionError::UnknownLeader),
         }
     }
@@ -219,20 +175,105 @@ impl State {
     /// False while a depot is too recently covered to be called stale, but confirmed in by a clock that is not among
     /// `leaders`, so that it cannot be called fresh either. Its next report ends that, and so does its turning stale at
     /// every other root. Answering sooner would take away the time that it has to move in.
-    pub fn can_judge(&self, time: Time, leaders: &[LeaderClock]) -> bool {
-        !self.depots.iter().filter(|depot| !depot.released).any(|depot| {
-            let cursor = depot.reported.cursor;
-            // Coverage by a clock that was ahead looks recent long after the depot has gone.
-            let is_long_gone = depot.liveness.has_lapsed(self.now, cursor.freshness.fresh_for() + TICK);
-            !is_long_gone
-                && cursor.covered_to().is_some_and(|covered| {
-                    (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
-                })
-                && depot
-                    .liveness
-                    .confirmed()
-                    .is_some_and(|LeaderClock { epoch, .. }| leaders.iter().all(|leader| leader.epoch != epoch))
-        })
+    pub fn can_judge(&mut self, state: &State, time: Time, leaders: &[LeaderClock]) -> bool {
+        self.0.follow(state);
+        let unknown = self.0.by_leader.iter().filter(|&(&epoch, _)| leaders.iter().all(|it| it.epoch != epoch));
+        !unknown.flat_map(|(_, depots)| depots).any(|&id| state.may_be_fresh(id, time))
+    }
+}
+
+impl State {
+    /// [`Reader::snapshot`] for one who will not read again.
+    pub fn read_snapshot(
+        &self,
+        selection: &Selection,
+        time: Time,
+        leaders: &[LeaderClock],
+    ) -> Result<ReadSnapshot, SelectionError> {
+        Reader::default().snapshot(self, selection, time, leaders)
+    }
+
+    fn may_be_fresh(&self, id: DepotId, time: Time) -> bool {
+        let depot = &self.depots[id as usize];
+        let cursor = &depot.reported.cursor;
+        // Coverage by a clock that was ahead looks recent long after the depot has gone.
+        let is_long_gone = depot.liveness.has_lapsed(self.now, cursor.freshness.fresh_for() + TICK);
+        !is_long_gone
+            && cursor.covered_to().is_some_and(|covered| {
+                (-COVERAGE_SKEW..=cursor.freshness.fresh_for()).contains(&Duration::between(covered, time))
+            })
+    }
+
+    /// By hub id. A depot that is moving is shown under the hub that it is leaving, so that one is named if the move has to wait.
+    fn throttled_hubs(&self, sources: &Sources) -> Vec<bool> {
+        let mut throttled = Vec::from_iter((0..self.hubs.len() as HubId).map(|hub| self.is_throttled(hub)));
+        for id in sources.ids().filter(|&id| sources.is_stale(id) && !sources.depots[id as usize].released) {
+            let is_named = &mut throttled[sources.hub_and_home(id)[0] as usize];
+            *is_named = *is_named || self.is_held_up_by_limit(id);
+        }
+        throttled
+    }
+
+    /// In order of name.
+    fn query_views(
+        &self,
+        selection: &Selection,
+        depots: Option<&[DepotId]>,
+        time: Time,
+    ) -> Result<Vec<QueryView>, SelectionError> {
+        let is_wanted = |(_, query): &(_, &Query)| {
+            depots.is_none() || (query.ranking.is_none() && query.columns.iter().any(|it| it == "depot"))
+        };
+        let find = |name: &String| self.catalog.query(name).ok_or_else(|| SelectionError::UnknownQuery(name.clone()));
+        let mut queries: Vec<(QueryId, &Query)> = match &selection.queries {
+            None => self.catalog.standing().filter(is_wanted).collect(),
+            Some(names) => names.iter().map(find).collect::<Result<_, _>>()?,
+        };
+        queries.sort_unstable_by_key(|(_, query)| &query.name);
+        queries.dedup_by_key(|(id, _)| *id);
+        let fed = depots.map(|depots| {
+            let shown = HashSet::from_iter(queries.iter().map(|(id, _)| *id));
+            let cells = depots.iter().flat_map(|&depot| self.index.outline(depot).cells());
+            BTreeSet::from_iter(cells.filter(|cell| shown.contains(&cell.query)))
+        });
+        let (mut views, mut total) = (Vec::new(), 0);
+        for &(id, query) in &queries {
+            let rows = fed.as_ref().filter(|_| query.ranking.is_none()).map(|fed| {
+                let cells = fed.range(Cell { query: id, group: 0 }..=Cell { query: id, group: u32::MAX });
+                Vec::from_iter(BTreeSet::from_iter(cells.map(|cell| cell.group as usize / query.cells_per_group())))
+            });
+            let view = QueryView {
+                query: id,
+                rows,
+                windows: self.windows(id, query, selection, time),
+                ..QueryView::default()
+            };
+            total += view.most_rows(query).max(view.windows.len());
+            if total > MOST_ROWS {
+                return Err(SelectionError::TooManyRows(MOST_ROWS));
+            }
+            views.push(view);
+        }
+        Ok(views.into_iter().map(|view| self.with_spans(view)).collect())
+    }
+
+    fn with_spans(&self, QueryView { query: first, rows, windows, .. }: QueryView) -> QueryView {
+        let wanted = rows.as_ref().map(|rows| {
+            let shape = self.catalog.row_shape(first);
+            BTreeSet::from_iter(rows.iter().flat_map(|&row| shape.cells(row)))
+        });
+        let part = |query: QueryId| {
+            let own = wanted.as_ref().map(|cells| cells.iter().filter(|cell| cell.query == query));
+            let open = match own.clone() {
+                Some(cells) => cells.flat_map(|&cell| self.totals.of_cell(cell)).collect(),
+                None => self.totals.of_query(query).collect(),
+            };
+            let pages = windows.iter().map(|&window| self.ledger.page(query, window?).cloned()).collect();
+            let cells = own.map(|cells| cells.map(|cell| cell.group).collect());
+            QueryView { query, cells, pages, open, ..QueryView::default() }
+        };
+        let (own, parts) = (part(first), (first + 1..first + self.catalog.queries[&first].parts()).map(part).collect());
+        QueryView { rows, windows, parts, ..own }
     }
 
     fn windows(&self, id: QueryId, query: &Query, selection: &Selection, time: Time) -> Vec<Option<Time>> {

@@ -50,7 +50,7 @@ mod holders;
 mod hubs;
 mod invariants;
 pub(super) mod ledger;
-mod liveness;
+pub(crate) mod liveness;
 mod loss_history;
 mod meter;
 mod moves;

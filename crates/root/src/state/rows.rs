@@ -456,7 +456,7 @@ mod tests {
         let cursor = &mut state.depots[1].reported.cursor;
         (cursor.time, cursor.version, cursor.fleet) = (time, version, version);
         state.publish();
-        let selection = Selection { from: Some(T), to: Some(T), queries: None };
+        let selection = Selection { from: Some(T), to: Some(T), ..Selection::default() };
         let answers = state.read_snapshot(&selection, T + 5000, &[]).unwrap().answers();
         answers.answers[0].rows[0].coverage.get("1").copied().unwrap_or(Some(time))
     }

@@ -217,8 +217,9 @@ fn a_root_that_has_not_heard_the_new_leaders_clock_does_not_show_its_depots_as_s
     after(&mut world, Action::Depose, 5000);
     let (time, present) = (world.control.time(world.now), world.control.leader_clock(world.now));
     let stale = |clock| {
-        let snapshot = world.control.state.read_for_answer(&Selection::default(), time, &[clock]);
-        snapshot.map(|snapshot| snapshot.sources().sources.iter().any(|source| source.stale))
+        let snapshot =
+            tiertrack_root::Reader::default().for_answer(&world.control.state, &Selection::default(), time, &[clock]);
+        snapshot.map(|snapshot| snapshot.sources().all().sources.iter().any(|source| source.stale))
     };
     assert_eq!([stale(heard), stale(present)], [Err(SelectionError::UnknownLeader), Ok(false)]);
 }

@@ -45,15 +45,15 @@ function doubt(rows) {
 
 function Finder({ chosen, search }) {
   const isFound = matcher(search);
-  const matches = ({ name }) => isFound({ name, sql: store.texts.get(name)?.sql ?? "" });
-  const found = [...store.answers.values()].filter(matches).sort((a, b) => byName(a.name, b.name));
+  const matches = (name) => isFound({ name, sql: store.texts.get(name)?.sql ?? "" });
+  const found = store.queryNames().filter(matches).sort(byName);
   const alarmed = new Set(store.alarms?.active.map(({ query }) => query));
-  const entry = (answer) => html`
-    <a key=${answer.name} href=${href({ view: "answers", query: answer.name, search: search || null })}
-      title=${answer.name} aria-current=${answer.name === chosen ? "true" : null}>
-      <span>${answer.name}</span>
-      ${alarmed.has(answer.name) && html`<${Badge} tone="bad">alarm<//>`}
-      ${doubt(answer.rows())}
+  const entry = (name) => html`
+    <a key=${name} href=${href({ view: "answers", query: name, search: search || null })}
+      title=${name} aria-current=${name === chosen ? "true" : null}>
+      <span>${name}</span>
+      ${alarmed.has(name) && html`<${Badge} tone="bad">alarm<//>`}
+      ${doubt(store.answers.get(name)?.rows() ?? [])}
     </a>
   `;
   const draft = ([name]) => html`
@@ -63,7 +63,7 @@ function Finder({ chosen, search }) {
   `;
   const add = store.mayEdit && html`<a class="button" href=${href({ view: "answers", edit: "new" })}>New query</a>`;
   return html`
-    <${Card} class="finder" title="${found.length} of ${plural(store.answers.size, "query", "queries")}" aside=${add}>
+    <${Card} class="finder" title="${found.length} of ${plural(store.queryNames().length, "query", "queries")}" aside=${add}>
       <${SearchBox} name="search" placeholder="Search names and SQL" />
       <nav class="scroll">${queryDrafts.entries().map(draft)}${found.map(entry)}</nav>
     <//>
@@ -76,7 +76,7 @@ function Answer({ answer, text, at }) {
   const chosen = hasWindows && /^\d{1,14}$/.test(at.window) ? Number(at.window) : null;
   // The stream has only the newest three. One that was chosen stays on show when it leaves them.
   const isPast = chosen !== null && !starts.includes(chosen);
-  const wanted = { query: answer.name, from: chosen, to: chosen };
+  const wanted = { query: answer.name, from: chosen, to: chosen, sources: false };
   const past = useFetch(isPast ? "answers" : null, wanted, Math.floor(store.time / REFETCH_MS));
   const all = sorted(isPast ? (past.data?.answers[0].rows ?? []) : answer.rows(chosen ?? starts[0]), at.order);
   const isFound = matcher(at.filter ?? "");

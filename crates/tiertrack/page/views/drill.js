@@ -7,6 +7,7 @@ import { clock, duration, labelled, moment, number, plural, withUnit } from "../
 import { link } from "../live.js";
 import { amended, href, route } from "../route.js";
 import { SensorHistory } from "../sensor-history.js";
+import { sourceOf } from "../sources.js";
 import { store } from "../store.js";
 import { html, useEffect, useMemo, useState } from "../vendor/htm-preact.js";
 import { Badge, Card, More, Table, useFetch } from "./parts.js";
@@ -125,7 +126,7 @@ function useHistory(sensor, span, until) {
 /** The newest readings that the chart has, and how far it can be trusted to have the newest. */
 function Freshness({ sensor, history, unit }) {
   const { data, asOf, step, isFinal } = history;
-  const [newest, source] = [data.points.at(-1), store.sources.get(data.depot)];
+  const [newest, source] = [data.points.at(-1), sourceOf(data.depot)];
   const values = newest && `${newest.min < newest.max ? `${number(newest.min)} to ` : ""}${withUnit(newest.max, unit)}`;
   if (isFinal) return html`<p class="facts freshness"><span>It ends at <b>${moment(history.until)} UTC</b></span></p>`;
   return html`

@@ -5,6 +5,7 @@ import { depot } from "../depot.js";
 import { clock, duration, labelled, moment, number, plural, withUnit } from "../format.js";
 import { SORTS, link } from "../live.js";
 import { amended, href } from "../route.js";
+import { sourceOf } from "../sources.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Readings, Uplink } from "./depot.js";
@@ -43,13 +44,11 @@ export function Excursions({ at }) {
 
 /** How much of the fleet the list speaks for. */
 function Reporting() {
-  const sources = [...store.sources.values()];
-  const stale = sources.filter((source) => source.stale).length;
-  const silent = sources.reduce((sum, source) => sum + (source.stale ? 0 : Object.keys(source.silent).length), 0);
+  const [depots, stale, silent] = ["depots", "stale", "silent_sensors"].map((count) => store.total(count));
   return html`
     <a href="#/network">
       <${Badge} tone=${stale ? "warn" : "good"}>
-        ${number(sources.length - stale)} of ${plural(sources.length, "depot")} reporting
+        ${number(depots - stale)} of ${plural(depots, "depot")} reporting
       <//>
       ${silent > 0 && html`<${Badge} tone="warn">${plural(silent, "silent sensor")}<//>`}
     </a>
@@ -147,7 +146,7 @@ function Line({ it, isChosen }) {
   const isAnswering = noteDrafts.get(it.id) !== null;
   const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`);
   const [large, small] = reading(it);
-  const isBlind = it.end === null && (depot.silent.has(it.sensor) || store.sources.get(it.depot)?.stale || it.sensor in (store.sources.get(it.depot)?.silent ?? {}));
+  const isBlind = it.end === null && (depot.silent.has(it.sensor) || sourceOf(it.depot)?.stale || it.sensor in (sourceOf(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
   return html`
     <div class="excursion ${it.end === null ? "open" : ""} ${acknowledged || it.explained ? "answered" : ""}" aria-selected=${isChosen}>

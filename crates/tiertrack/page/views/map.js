@@ -1,10 +1,13 @@
 // Every depot as one mark under its home hub. Marks keep their places when depots move, so the eye learns the map.
 
-import { byName, duration, plural } from "../format.js";
+import { byName, duration, number, plural } from "../format.js";
 import { href } from "../route.js";
+import { findSources } from "../sources.js";
 import { LATE_MS, leeway, store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Badge } from "./parts.js";
+
+const MOST_MARKS = 5000;
 
 /** Each state's class, which gives it a shape of its own, and its name and tone. */
 export const STATES = {
@@ -34,25 +37,32 @@ export function HubState({ hub }) {
   return store.throttled.includes(hub?.hub) && html`<${Badge} tone="warn">throttled<//>`;
 }
 
-export function NetworkMap({ chosen }) {
-  const sources = [...store.sources.values()];
-  const homes = Map.groupBy(sources, ({ home }) => home);
-  const guests = Map.groupBy(
-    sources.filter(({ hub, home }) => hub !== home),
-    ({ hub }) => hub,
-  );
+/** In a large network only the `open` hub has marks, and each of the others has a bar. */
+export function NetworkMap({ chosen, open }) {
+  const own = Map.groupBy(store.sources.values(), ({ home }) => home);
+  if (store.isLarge && open) own.set(open, findSources({ home: open, limit: MOST_MARKS })?.sources);
   const statuses = new Map(store.status?.hubs.map((status) => [status.hub, status]));
-  const names = [...new Set([...homes.keys(), ...guests.keys()])].sort(byName);
-  const hub = (name) => html`
-    <${Hub} key=${name} name=${name} own=${homes.get(name)} guests=${guests.get(name)}
-      status=${statuses.get(name)} chosen=${chosen} />
+  const homes = store.summary.homes.toSorted((a, b) => byName(a.hub, b.hub));
+  const hub = (home) => html`
+    <${Hub} key=${home.hub} home=${home} own=${own.get(home.hub)} status=${statuses.get(home.hub)} chosen=${chosen} />
   `;
-  return html`<div class="map ${names.length <= 12 ? "roomy" : ""}">${names.map(hub)}</div>`;
+  return html`<div class="map ${homes.length <= 12 && !store.isLarge ? "roomy" : ""}">${homes.map(hub)}</div>`;
 }
 
-function Hub({ name, own = [], guests, status, chosen }) {
-  const ages = own.map((source) => store.age(source));
-  const oldest = ages.includes(null) ? null : Math.max(0, ...ages);
+function Bar({ home: { hub, depots, stale, with_silent, away } }) {
+  const parts = { stale, silent: with_silent, current: depots - stale - with_silent };
+  const part = ([state, count]) => count > 0 && html`<i class=${state} style=${{ flexGrow: count }}></i>`;
+  const troubles = [stale && `${number(stale)} stale`, away && `${number(away)} moved`].filter(Boolean);
+  return html`
+    <a class="bar" href=${href({ view: "network", hub })} title="${number(with_silent)} with silent sensors">
+      <div>${Object.entries(parts).map(part)}</div>
+      ${[plural(depots, "depot"), ...troubles].join(", ")}
+    </a>
+  `;
+}
+
+function Hub({ home, own, status, chosen }) {
+  const { hub: name, guests } = home;
   // Described only when pointed at, since 1,500 ages change with every redraw.
   const describe = ({ target }) => {
     const source = store.sources.get(target.dataset.depot);
@@ -63,14 +73,15 @@ function Hub({ name, own = [], guests, status, chosen }) {
       data-depot=${source.depot} aria-label=${source.depot} href=${href({ view: "network", depot: source.depot })}></a>
   `;
   return html`
-    <div class="hub ${status?.connected === false ? "down" : ""}" data-hub=${name}>
+    <div class="hub ${status?.connected === false ? "down" : ""} ${store.isLarge && own ? "open" : ""}" data-hub=${name}>
       <header>
         <b>${name}</b>
         <${HubState} hub=${status} />
-        ${guests && html`<span class="guests" title="Depots that it has taken in">+${guests.length}</span>`}
-        <span class="dim" title="The oldest coverage among its depots">${duration(oldest)}</span>
+        ${guests > 0 && html`<span class="guests" title="Depots that it has taken in">+${guests}</span>`}
+        <span class="dim" title="The oldest coverage among its depots">${duration(store.age(home))}</span>
       </header>
-      <div class="marks" onMouseOver=${describe}>${own.map(mark)}</div>
+      ${store.isLarge && html`<${Bar} home=${home} />`}
+      <div class="marks" onMouseOver=${describe}>${own?.map(mark)}</div>
     </div>
   `;
 }

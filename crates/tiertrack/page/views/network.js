@@ -2,7 +2,7 @@
 
 import { duration, moment, number, rate } from "../format.js";
 import { href } from "../route.js";
-import { matcher } from "../search.js";
+import { findSources, sourceOf } from "../sources.js";
 import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Latest } from "./drill.js";
@@ -18,16 +18,16 @@ const MOST_DEPOTS_LISTED = 100;
 const MOST_NODES_NAMED = 5;
 
 export function Network({ at }) {
-  const source = store.sources.get(at.depot);
+  const source = sourceOf(at.depot);
   return html`
     <${Vitals} />
     <div class="split ${at.depot ? "chosen" : ""}">
       <div class="stack">
-        <${Card} title="Depots by home hub" aside=${html`<${Legend} />`}><${NetworkMap} chosen=${at.depot} /><//>
+        <${Card} title="Depots by home hub" aside=${html`<${Legend} />`}><${NetworkMap} chosen=${at.depot} open=${at.hub ?? source?.home} /><//>
         ${store.status && html`<${Hubs} status=${store.status} />`}
       </div>
       <div class="stack">
-        ${at.depot && !source && html`<p class="card problem">There is no depot named ${at.depot} in the fleet.</p>`}
+        ${at.depot && source === null && html`<p class="card problem">There is no depot named ${at.depot} in the fleet.</p>`}
         ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
         ${source?.pending > 0 && html`<${Pending} key=${source.depot} source=${source} />`}
         ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
@@ -87,13 +87,16 @@ function Depot({ source }) {
   `;
 }
 
+function troubled(severity) {
+  if (store.isLarge) return { sources: store.summary.worst, total: store.summary.troubled };
+  const sources = [...store.sources.values()].filter(severity);
+  return { sources, total: sources.length };
+}
+
 function Depots({ search }) {
-  const isFound = matcher(search);
-  const matches = ({ depot, hub, home }) => isFound({ depot, hub, home });
   const severity = (source) => Object.keys(STATES).indexOf(stateOf(source));
-  const found = [...store.sources.values()]
-    .filter(search ? matches : severity)
-    .sort((a, b) => severity(b) - severity(a));
+  const listing = search ? findSources({ search, limit: MOST_DEPOTS_LISTED }) : troubled(severity);
+  const found = listing?.sources.toSorted((a, b) => severity(b) - severity(a)) ?? [];
   const line = (source) => html`
     <tr key=${source.depot}>
       <td><a href=${href({ view: "network", depot: source.depot, search: search || null })}>${source.depot}</a></td>
@@ -106,9 +109,9 @@ function Depots({ search }) {
   return html`
     <${Card} title=${search ? "Depots found" : "Depots to watch"}>
       <${SearchBox} name="search" placeholder="Find a depot or hub" />
-      ${found.length === 0 && html`<p class="empty">${search ? "None." : "Every depot is current and at home."}</p>`}
+      ${listing?.total === 0 && html`<p class="empty">${search ? "None." : "Every depot is current and at home."}</p>`}
       ${found.length > 0 && html`<${Table} headings=${["Depot", "Hub", ">Behind", "State"]}>${lines}<//>`}
-      <${More} count=${found.length - MOST_DEPOTS_LISTED} noun="depot" />
+      <${More} count=${(listing?.total ?? 0) - MOST_DEPOTS_LISTED} noun="depot" />
     <//>
   `;
 }

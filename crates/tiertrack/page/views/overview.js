@@ -33,15 +33,12 @@ export function Overview() {
 }
 
 export function Vitals() {
-  const sources = [...store.sources.values()];
-  const count = (test) => sources.filter(test).length;
-  const [stale, moved] = [count((source) => source.stale), count((source) => source.hub !== source.home)];
-  const silent = sources.reduce((sum, source) => sum + Object.keys(source.silent).length, 0);
-  const readings = sources.reduce((sum, source) => sum + source.readings, 0);
+  const counts = ["depots", "stale", "away", "silent_sensors", "readings"];
+  const [depots, stale, moved, silent, readings] = counts.map((count) => store.total(count));
   const lag = store.lag.points(store.time);
   return html`
     <div class="vitals">
-      <${Vital} title="Depots current" figure=${number(sources.length - stale)} unit="of ${number(sources.length)}">
+      <${Vital} title="Depots current" figure=${number(depots - stale)} unit="of ${number(depots)}">
         <p>
           <${Badge} tone=${stale ? "bad" : "good"}>${stale ? `${number(stale)} stale` : "none stale"}<//>
           ${moved > 0 && html`<${Badge} tone="open">${number(moved)} moved<//>`}
@@ -49,7 +46,7 @@ export function Vitals() {
         </p>
       <//>
       <${Vital} title="Readings counted" figure=${number(readings)}>
-        <p>each exactly once, in ${plural(store.answers.size, "standing query", "standing queries")}</p>
+        <p>each exactly once, in ${plural(store.queryNames().length, "standing query", "standing queries")}</p>
       <//>
       <${Vital} title="Oldest coverage" figure=${duration(store.oldest())} unit="behind">
         <p>stale by 10 s, or its stale_after</p>

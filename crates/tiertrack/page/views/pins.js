@@ -9,20 +9,21 @@ const DEFAULT_COUNT = 3;
 /** Those with alarms, and those with the shortest names, which tend to be the broadest. */
 function suggested() {
   const rank = (name) => name.length - (store.texts.get(name)?.alarm ? 1000 : 0);
-  return [...store.answers.keys()].sort((a, b) => rank(a) - rank(b) || byName(a, b)).slice(0, DEFAULT_COUNT);
+  return store.queryNames().sort((a, b) => rank(a) - rank(b) || byName(a, b)).slice(0, DEFAULT_COUNT);
 }
 
 /** The first suggestion is kept, so that a screen on a wall changes only when someone there changes it. */
 function names() {
-  if (localStorage.getItem(PINS) === null && store.hasTexts && store.answers.size > 0) {
+  if (localStorage.getItem(PINS) === null && store.hasTexts && store.queryNames().length > 0) {
     localStorage.setItem(PINS, JSON.stringify(suggested()));
   }
   return JSON.parse(localStorage.getItem(PINS)) ?? [];
 }
 
 export const pins = {
+  names,
   has: (name) => names().includes(name),
-  missing: () => names().filter((name) => !store.answers.has(name)),
+  missing: () => names().filter((name) => !store.queryNames().includes(name)),
   answers: () => names().flatMap((name) => store.answers.get(name) ?? []),
   toggle(name) {
     const others = names().filter((other) => other !== name);

@@ -13,13 +13,27 @@ const DAY_MS = 86_400_000;
 /** A windowed query's chart goes back a day, or less if that would fetch more rows than this. */
 const MOST_PAST_ROWS = 10_000;
 const REFETCH_MS = 30_000;
+const MOST_ORDERS_KEPT = 16;
+
+const orders = new Map();
 
 export function sorted(rows, order) {
   // A ranking comes in its own order.
   if (rows[0]?.certain !== undefined) return rows;
-  const byGroup = (a, b) => byName(groupName(a.group), groupName(b.group));
   const byValue = (a, b) => (b.value ?? -Infinity) - (a.value ?? -Infinity);
-  return rows.toSorted((a, b) => (order === "value" && byValue(a, b)) || byGroup(a, b));
+  return order === "value" ? byGroup(rows).sort(byValue) : byGroup(rows);
+}
+
+/** Comparing names is slow, and a query's groups seldom change. So the order of each long list of them is kept. */
+function byGroup(rows) {
+  const names = rows.map((row) => (row.name ??= groupName(row.group)));
+  let known = orders.get(names.length);
+  if (!known?.names.every((name, at) => name === names[at])) {
+    known = { names, places: [...names.keys()].sort((a, b) => byName(names[a], names[b])) };
+    if (orders.size >= MOST_ORDERS_KEPT) orders.clear();
+    if (names.length > MOST_ROWS_LISTED) orders.set(names.length, known);
+  }
+  return known.places.map((at) => rows[at]);
 }
 
 const alarmLevels = (answer) => Object.values(store.texts.get(answer.name)?.alarm ?? {});
@@ -44,7 +58,7 @@ export function RowChart({ answer, row, height, isRecent }) {
 function Windows({ answer, group, draw }) {
   const [newest, previous = newest] = answer.starts();
   const reach = Math.min(DAY_MS, Math.ceil(MOST_PAST_ROWS / answer.rows().length) * (newest - previous));
-  const wanted = { query: answer.name, from: newest - reach };
+  const wanted = { query: answer.name, from: newest - reach, sources: false };
   const past = useFetch("answers", wanted, Math.floor(store.time / REFETCH_MS)).data?.answers[0];
   const rows = [
     ...(past?.id === answer.id ? past.rows : []),
@@ -85,7 +99,7 @@ export function rangeBar(rows, marks) {
 }
 
 export function RowTable({ answer, rows, chosen }) {
-  const bar = rangeBar(rows, alarmLevels(answer));
+  const bar = rangeBar(rows.slice(0, MOST_ROWS_LISTED), alarmLevels(answer));
   const aliases = Object.keys(rows[0].values ?? {});
   const line = (row) => {
     const address = amended({ group: groupKey(row.group), sensor: null });

@@ -11,7 +11,7 @@ use crate::http::ApiError;
 
 const MOST_LISTED: usize = 500;
 /// Each is looked for in every label of every sensor.
-const MOST_WORDS: usize = 16;
+pub(super) const MOST_WORDS: usize = 16;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -101,13 +101,13 @@ impl Finder {
 }
 
 /// One word of a search, in lower case. `search.js` reads the page's other searches in the same way.
-struct Word {
+pub(super) struct Word {
     whole: String,
     /// Its two sides, if it has an `=`.
     sides: Option<(String, String)>,
 }
 
-fn words(search: &str) -> Vec<Word> {
+pub(super) fn words(search: &str) -> Vec<Word> {
     let tight = Vec::from_iter(search.split('=').map(str::trim)).join("=").to_lowercase();
     let unquoted = |text: &str| text.trim_matches(['\'', '"', '‘', '’', '“', '”']).to_owned();
     let word = |it: &str| Word { whole: unquoted(it), sides: it.split_once('=').map(|(a, b)| (a.into(), unquoted(b))) };
@@ -116,7 +116,7 @@ fn words(search: &str) -> Vec<Word> {
 
 impl Word {
     /// A value may be one word of several, so that `customer=acme foods` finds "Acme Foods".
-    fn is_in(&self, column: &str, text: &str) -> bool {
+    pub(super) fn is_in(&self, column: &str, text: &str) -> bool {
         let is_same = |text: &str, lower: &str| match text.is_ascii() {
             true => text.eq_ignore_ascii_case(lower),
             false => text.to_lowercase() == lower,

@@ -77,6 +77,12 @@ impl Server {
         Ok(Self { listener: CappedListener::bind(args.address)?, tls })
     }
 
+    /// Makes room for so many more connections of clients that have shown a token.
+    pub fn with_room_for(mut self, clients: usize) -> Self {
+        self.listener.uncounted = clients;
+        self
+    }
+
     /// The address, with the port that the kernel chose if it was zero.
     pub fn address(&self) -> SocketAddr {
         self.listener.address()

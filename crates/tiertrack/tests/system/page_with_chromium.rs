@@ -3,6 +3,7 @@
 mod drafts;
 mod finding;
 mod on_site;
+mod large;
 mod truth;
 
 use crate::common::{Browser, Network, Sensors, succeeded, until};

@@ -15,15 +15,16 @@ use crate::state::rows::{Coverage, merge_parts};
 use tiertrack_protocol::answers::{Answer, Numbers, Row};
 
 /// For each part of a query, each cell's span in each of some slots.
-struct Gathered {
+struct Gathered<'a> {
     first: QueryId,
     slots: usize,
-    parts: Vec<Vec<Option<Span>>>,
+    parts: Vec<(&'a QueryView, Vec<Option<Span>>)>,
 }
 
-impl Gathered {
+impl Gathered<'_> {
     fn span(&self, slot: usize, cell: Cell) -> Option<Span> {
-        self.parts[(cell.query - self.first) as usize][cell.group as usize * self.slots + slot]
+        let (part, spans) = &self.parts[(cell.query - self.first) as usize];
+        spans[part.place_of(cell.group)? * self.slots + slot]
     }
 }
 
@@ -53,9 +54,10 @@ impl View<'_> {
     fn plain_rows(&self, query_view: &QueryView, (query, shape): (&Query, &RowShape), part: Range<usize>) -> Vec<Row> {
         let (groups, size) = (&self.snapshot.index.groups[&query_view.query], query.cells_per_group());
         let gathered = self.gather(query_view, part.clone(), part.len(), |window| window);
-        let (mut rows, mut spans) = (Vec::with_capacity(part.len() * query.groups.len()), Vec::new());
+        let (mut rows, mut spans) =
+            (Vec::with_capacity(part.len() * query_view.row_numbers(query).size_hint().0), Vec::new());
         for (slot, &window) in query_view.windows[part].iter().enumerate() {
-            for row in 0..query.groups.len() {
+            for row in query_view.row_numbers(query) {
                 let first = key(query_view.query, row * size, window);
                 let held = self.held_at(first);
                 spans.clear();
@@ -86,7 +88,7 @@ impl View<'_> {
             }));
             self.row(query, &groups[first], key(query_view.query, first, Some(start)), &shape.read(row, &spans), held)
         };
-        (0..query.groups.len()).map(row).collect()
+        query_view.row_numbers(query).map(row).collect()
     }
 
     fn ranked_rows(&self, query_view: &QueryView, (query, shape): (&Query, &RowShape), ranking: Ranking) -> Vec<Row> {
@@ -119,15 +121,15 @@ impl View<'_> {
     }
 
     /// `slot_of` says in which of the `slots` each window of `part` is merged.
-    fn gather(
+    fn gather<'a>(
         &self,
-        query_view: &QueryView,
+        query_view: &'a QueryView,
         part: Range<usize>,
         slots: usize,
         slot_of: impl Fn(usize) -> usize,
-    ) -> Gathered {
+    ) -> Gathered<'a> {
         let (windows, all) = (&query_view.windows[part.clone()], [query_view].into_iter().chain(&query_view.parts));
-        let parts = all.map(|it| self.gather_part(it, (windows, part.clone()), slots, &slot_of));
+        let parts = all.map(|it| (it, self.gather_part(it, (windows, part.clone()), slots, &slot_of)));
         Gathered { first: query_view.query, slots, parts: parts.collect() }
     }
 
@@ -140,17 +142,25 @@ impl View<'_> {
     ) -> Vec<Option<Span>> {
         let pages = &query_view.pages[places];
         let fold = self.snapshot.catalog.queries[&query_view.query].rule.fold;
-        let cells = self.snapshot.index.groups[&query_view.query].len();
+        let cells = query_view.cells.as_ref().map_or(self.snapshot.index.groups[&query_view.query].len(), Vec::len);
         let mut spans = vec![None; slots * cells];
         let mut add = |window: usize, cell: u32, span| {
-            let whole = &mut spans[cell as usize * slots + slot_of(window)];
+            let whole =
+                &mut spans[query_view.place_of(cell).expect("only its own cells are read") * slots + slot_of(window)];
             *whole = merge_parts(fold, *whole, Some(span));
         };
         for &(key, span) in &query_view.open {
             windows.binary_search(&key.window).into_iter().for_each(|window| add(window, key.id.group, span));
         }
         for (window, page) in pages.iter().enumerate().filter_map(|(window, page)| Some((window, page.as_ref()?))) {
-            page.spans().iter().for_each(|(&cell, &span)| add(window, cell, span));
+            let page = page.spans();
+            match &query_view.cells {
+                None => page.iter().for_each(|(&cell, &span)| add(window, cell, span)),
+                Some(cells) => cells
+                    .iter()
+                    .filter_map(|it| page.get_key_value(it))
+                    .for_each(|(&cell, &span)| add(window, cell, span)),
+            }
         }
         spans
     }

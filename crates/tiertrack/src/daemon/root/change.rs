@@ -1,27 +1,19 @@
-//! The difference between two snapshots, in a snapshot's own shape.
+//! The difference between two snapshots' answers, in a snapshot's own shape.
 //!
-//! A screen stays exact if it replaces sources by `depot`, and rows by `query`, `window` and `group`,
-//! and obeys the added fields, which say what has gone. They are left out when nothing has.
+//! A screen stays exact if it replaces rows by `query`, `window` and `group`, and obeys the added fields, which say what has gone.
+//! They are left out when nothing has.
 
 use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
-use tiertrack_protocol::answers::{Answer, Answers, Row, Source};
+use tiertrack_protocol::answers::{Answer, Row};
 
-/// The queries that a client asked for. Empty means all.
-pub type Names = BTreeSet<String>;
+/// The queries that a client asked for, or `None` for all.
+pub type Names = Option<BTreeSet<String>>;
 
-/// A `change` event, or with nothing before it, a snapshot.
+/// The last fields of a `change` event, or with nothing before it, of a snapshot.
 #[derive(Serialize)]
 pub struct Change<'a> {
-    version: u64,
-    time: i64,
-    /// Always complete.
-    throttled: &'a [String],
-    sources: Vec<&'a Source>,
-    /// Depots that have left `sources`.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    retired: Vec<&'a Source>,
     answers: Vec<AnswerChange<'a>>,
     /// Queries that no longer exist.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -49,33 +41,16 @@ struct AnswerChange<'a> {
 }
 
 impl<'a> Change<'a> {
-    pub fn between(old: Option<&'a Answers>, new: &'a Answers, names: &Names) -> Self {
-        let selected = |answer: &&Answer| names.is_empty() || names.contains(&answer.query);
-        let before = old.iter().flat_map(|old| &old.answers).filter(selected);
-        let mut before: HashMap<&str, &Answer> = before.map(|answer| (answer.query.as_str(), answer)).collect();
-        let answers = new.answers.iter().filter(selected);
+    pub fn between(old: &'a [Answer], new: &'a [Answer], names: &Names) -> Self {
+        let selected = |answer: &&Answer| names.as_ref().is_none_or(|names| names.contains(&answer.query));
+        let mut before: HashMap<&str, &Answer> =
+            old.iter().filter(selected).map(|it| (it.query.as_str(), it)).collect();
+        let answers = new.iter().filter(selected);
         let answers = answers.filter_map(|new| AnswerChange::between(before.remove(new.query.as_str()), new)).collect();
         let mut deleted: Vec<&str> = before.into_keys().collect();
         deleted.sort_unstable();
-        Self {
-            version: new.version,
-            time: new.time,
-            throttled: &new.throttled,
-            sources: changed(old.map_or(&[], |old| &old.sources), &new.sources),
-            retired: changed(old.map_or(&[], |old| &old.retired), &new.retired),
-            answers,
-            deleted,
-        }
+        Self { answers, deleted }
     }
-}
-
-fn changed<'a>(old: &[Source], new: &'a [Source]) -> Vec<&'a Source> {
-    // Sources keep their places unless the fleet has changed.
-    if old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old.depot == new.depot) {
-        return old.iter().zip(new).filter(|(old, new)| old != new).map(|(_, new)| new).collect();
-    }
-    let old: HashMap<&str, &Source> = old.iter().map(|source| (source.depot.as_str(), source)).collect();
-    new.iter().filter(|source| old.get(source.depot.as_str()) != Some(source)).collect()
 }
 
 impl<'a> AnswerChange<'a> {
@@ -133,42 +108,37 @@ mod tests {
                "settled": false, "covered_to": 5, "stale_sources": 0, "coverage": {}})
     }
 
-    fn source(depot: &str, readings: u64) -> Value {
-        json!({"depot": depot, "hub": "h", "home": "h", "covered_to": 5, "fleet": 0, "readings": readings, "stale": false,
-               "silent": {}, "pending": 0, "reset_at": null, "lost": [], "log": null, "copied_to": null, "archived_to": null})
-    }
-
     fn answer(query: &str, id: u32, rows: &[Value]) -> Value {
         json!({"query": query, "id": id, "since": null, "rows": rows})
     }
 
-    fn snapshot(sources: &[Value], answers: &[Value]) -> Value {
-        json!({"version": 1, "time": 2, "throttled": [], "sources": sources, "answers": answers})
+    fn snapshot(answers: &[Value]) -> Value {
+        json!({"answers": answers})
     }
 
     fn change(old: Option<&Value>, new: &Value, only: &[&str]) -> Value {
-        let parse = |value: &Value| serde_json::from_value::<Answers>(value.clone()).unwrap();
-        let names = only.iter().map(|name| name.to_string()).collect();
-        serde_json::to_value(Change::between(old.map(parse).as_ref(), &parse(new), &names)).unwrap()
+        let parse = |value: &Value| serde_json::from_value::<Vec<Answer>>(value["answers"].clone()).unwrap();
+        let names = (!only.is_empty()).then(|| only.iter().map(|name| name.to_string()).collect());
+        serde_json::to_value(Change::between(&old.map(parse).unwrap_or_default(), &parse(new), &names)).unwrap()
     }
 
     #[test]
     fn the_change_from_nothing_is_the_snapshot_and_from_itself_is_empty() {
-        let all = snapshot(&[source("d1", 1)], &[answer("a", 0, &[row(0, "x", 1)]), answer("b", 1, &[])]);
+        let all = snapshot(&[answer("a", 0, &[row(0, "x", 1)]), answer("b", 1, &[])]);
         assert_eq!(change(None, &all, &[]), all);
-        assert_eq!(change(None, &all, &["b"]), snapshot(&[source("d1", 1)], &[answer("b", 1, &[])]));
-        assert_eq!(change(Some(&all), &all, &[]), snapshot(&[], &[]));
+        assert_eq!(change(None, &all, &["b"]), snapshot(&[answer("b", 1, &[])]));
+        assert_eq!(change(Some(&all), &all, &[]), snapshot(&[]));
     }
 
     #[test]
     fn a_ranking_is_sent_whole_if_any_of_it_changed() {
         let ranking = |rows: &[Value]| {
-            let mut all = snapshot(&[], &[answer("a", 0, rows)]);
+            let mut all = snapshot(&[answer("a", 0, rows)]);
             all["answers"][0]["ranked"] = json!(true);
             all
         };
         let old = ranking(&[row(0, "x", 2), row(0, "y", 1)]);
-        assert_eq!(change(Some(&old), &old, &[]), snapshot(&[], &[]));
+        assert_eq!(change(Some(&old), &old, &[]), snapshot(&[]));
         for mut new in [ranking(&[row(0, "x", 3), row(0, "y", 1)]), ranking(&[])] {
             let sent = change(Some(&old), &new, &[]);
             new["answers"][0]["replaced"] = json!(true);
@@ -179,21 +149,18 @@ mod tests {
     #[test]
     fn a_change_holds_what_differs_and_names_what_went() {
         let (x, y) = (row(10, "x", 1), row(10, "y", 1));
-        let old = snapshot(
-            &[source("d1", 1), source("d2", 1)],
-            &[
-                answer("amended", 0, &[row(0, "x", 1), x.clone(), y.clone()]),
-                answer("edited", 1, &[row(10, "x", 1)]),
-                answer("gone", 2, &[]),
-                answer("shrunk", 3, &[x.clone(), y]),
-            ],
-        );
+        let old = snapshot(&[
+            answer("amended", 0, &[row(0, "x", 1), x.clone(), y.clone()]),
+            answer("edited", 1, &[row(10, "x", 1)]),
+            answer("gone", 2, &[]),
+            answer("shrunk", 3, &[x.clone(), y]),
+        ]);
         let fresh = [row(10, "y", 2), row(10, "z", 0), row(20, "x", 0)];
         let (edited, shrunk) = (answer("edited", 4, &[row(10, "x", 1)]), answer("shrunk", 3, &[row(10, "x", 1)]));
         let amended = answer("amended", 0, &[&[x], &fresh[..]].concat());
-        let new = snapshot(&[source("d1", 1), source("d2", 2)], &[amended, edited.clone(), shrunk.clone()]);
+        let new = snapshot(&[amended, edited.clone(), shrunk.clone()]);
 
-        let mut expected = snapshot(&[source("d2", 2)], &[answer("amended", 0, &fresh), edited, shrunk]);
+        let mut expected = snapshot(&[answer("amended", 0, &fresh), edited, shrunk]);
         expected["answers"][0]["dropped_windows"] = json!([0]);
         expected["answers"][1]["replaced"] = json!(true);
         expected["answers"][2]["replaced"] = json!(true);

@@ -1,17 +1,19 @@
 //! Server-sent events as bytes, plain or as gzip.
 //!
 //! With many screens nearly all of a root's work is the kernel's, in sending. Answers are repetitive, so compressing
-//! removes most of that, provided that it is not done once for each screen. So each event is deflated by itself, with no
+//! removes most of that, provided that it is not done once for each screen. So each part of an event is deflated by itself, with no
 //! memory of the one before, and ends on a byte. Any run of such [`Piece`]s is then one valid deflate stream, and a
 //! screen has nothing of its own but the checksum.
 
-use std::io::Write;
+use std::io::{self, Write};
+use std::sync::Arc;
 
 use axum::http::HeaderMap;
 use axum::http::header::ACCEPT_ENCODING;
 use bytes::Bytes;
 use flate2::write::DeflateEncoder;
 use flate2::{Compression, Crc};
+use futures_util::{Stream, StreamExt, stream};
 
 use super::memory::{Lease, Pool};
 
@@ -39,16 +41,16 @@ impl Coding {
     }
 }
 
-/// One event, ready for every screen that uses its coding.
+/// Part of an event, ready for every screen that uses its coding.
 pub(super) struct Piece {
-    bytes: Lease<Vec<u8>>,
+    pub bytes: Lease<Vec<u8>>,
     /// Of the text, if it was deflated.
     checksum: Crc,
 }
 
 impl Piece {
-    pub fn new(name: &str, json: &[u8], coding: Coding, pool: &Pool) -> Piece {
-        let (text, mut checksum) = ([b"event: ", name.as_bytes(), b"\ndata: ", json, b"\n\n"].concat(), Crc::new());
+    pub fn new(text: Vec<u8>, coding: Coding, pool: &Pool) -> Piece {
+        let mut checksum = Crc::new();
         if coding == Coding::Plain {
             return Piece { bytes: pool.keep_bytes(text), checksum };
         }
@@ -73,7 +75,11 @@ impl Envelope {
         (Envelope { coding, checksum: Crc::new() }, header.into())
     }
 
-    pub fn add(&mut self, piece: &Piece) -> Lease<Vec<u8>> {
+    pub fn add_all(&mut self, pieces: [Arc<Piece>; 2]) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
+        stream::iter(pieces.map(|piece| self.add(&piece))).flat_map(Lease::slices)
+    }
+
+    fn add(&mut self, piece: &Piece) -> Lease<Vec<u8>> {
         self.checksum.combine(&piece.checksum);
         piece.bytes.clone()
     }
@@ -92,13 +98,13 @@ mod tests {
     fn each_shared_piece_can_be_read_as_it_comes_and_the_whole_is_valid_gzip() {
         let texts = ["[1]".to_owned(), "[2,2]".repeat(50_000), (0..50_000).map(|n| format!("{n:x}")).collect()];
         let pool = Pool::new(usize::MAX, 1);
-        let pieces = texts.each_ref().map(|text| Piece::new("change", text.as_bytes(), Coding::Gzip, &pool));
+        let pieces = texts.each_ref().map(|text| Piece::new(text.clone().into(), Coding::Gzip, &pool));
         let (mut envelope, header) = Envelope::open(Coding::Gzip);
         let (mut reader, mut expected) = (flate2::write::GzDecoder::new(Vec::new()), String::new());
         reader.write_all(&header).unwrap();
         for turn in [1, 0, 2, 1] {
             reader.write_all(&envelope.add(&pieces[turn]).get().unwrap()).and_then(|()| reader.flush()).unwrap();
-            expected += &format!("event: change\ndata: {}\n\n", texts[turn]);
+            expected += &texts[turn];
             assert!(reader.get_ref() == expected.as_bytes());
         }
         reader.write_all(&envelope.close()).unwrap();

@@ -13,7 +13,7 @@ use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::{Now, time};
 use tiertrack_query::Time;
 use tiertrack_root::{Applied, Command, Forward, LeaderClock, Outcome, State};
-use tiertrack_root::{KeptTime, Timekeeper, Told};
+use tiertrack_root::{KeptTime, ReadSnapshot, Reader, Selection, SelectionError, Timekeeper, Told};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::alarms::Health;
@@ -85,6 +85,7 @@ pub struct Root {
     pub(super) registrar: Arc<Registrar>,
     pub(super) history: Arc<KeptHistory>,
     pub(super) turns: Arc<Turns>,
+    reader: Arc<Mutex<Reader>>,
     leaders: Arc<Mutex<Leaders>>,
     inquirers: mpsc::Sender<Inquirer>,
 }
@@ -107,6 +108,7 @@ impl Root {
             clock,
             kept_time: watch::Sender::default(),
             turns: Arc::default(),
+            reader: Arc::default(),
             leaders: Arc::default(),
             inquirers,
             registrar: registrar.into(),
@@ -129,6 +131,14 @@ impl Root {
         self.leaders.lock().at(Instant::now())
     }
 
+    pub(super) fn read_snapshot(&self, state: &State, selection: &Selection) -> Result<ReadSnapshot, SelectionError> {
+        self.reader.lock().snapshot(state, selection, self.time(), &self.leader_clocks())
+    }
+
+    pub(super) fn read_for_answer(&self, state: &State, selection: &Selection) -> Result<ReadSnapshot, SelectionError> {
+        self.reader.lock().for_answer(state, selection, self.time(), &self.leader_clocks())
+    }
+
     /// Whether this root believes that it leads. Two may, briefly.
     pub fn leads(&self) -> bool {
         self.group.leader().borrow().as_ref().is_some_and(|leader| leader.is_self)
@@ -146,8 +156,8 @@ impl Root {
             self.clock.lock().check().map_err(ApiError::unavailable)?;
             self.history.be_offered().await?;
         }
-        let (time, leaders) = (self.time(), self.leader_clocks());
-        match self.glance(move |state| (state.is_founded(), state.can_judge(time, &leaders))).await {
+        let (time, leaders, reader) = (self.time(), self.leader_clocks(), self.reader.clone());
+        match self.glance(move |state| (state.is_founded(), reader.lock().can_judge(state, time, &leaders))).await {
             (false, _) => Err(ApiError::unavailable("the network has not been founded yet")),
             (_, false) => Err(ApiError::unavailable("waiting for depots to confirm in again, after a restart")),
             _ => Ok(sure),

@@ -16,6 +16,7 @@ use tiertrack_root::{Position, ReadSnapshot, Selection};
 use self::sheet::Sheet;
 use super::Root;
 use super::feed::refusal;
+use super::frame::{Edition, SourceDetail};
 use super::memory::Evicted;
 use crate::http::ApiError;
 
@@ -35,13 +36,16 @@ struct Progress {
 
 impl Progress {
     /// The next part, and whether it is the last.
-    fn write(&mut self, snapshot: &ReadSnapshot) -> (Vec<u8>, bool) {
+    fn write(&mut self, snapshot: &ReadSnapshot, detail: SourceDetail) -> (Vec<u8>, bool) {
         let (mut json, is_first) = (Vec::new(), !std::mem::replace(&mut self.has_begun, true));
         let answers = snapshot.next_rows(&mut self.position, ROWS_A_PART);
         let is_last = answers.is_empty();
         match &self.sheet {
             Some(sheet) => return (sheet.write(is_first, &answers), is_last),
-            None if is_first => begin(&mut json, &snapshot.sources()),
+            None if is_first => {
+                detail.write(&mut json, None, snapshot.sources());
+                json.extend(br#","answers":["#);
+            }
             None => {}
         }
         for mut answer in answers {
@@ -75,22 +79,22 @@ impl Root {
     pub(super) async fn history(
         &self,
         selection: Selection,
+        Edition { detail, .. }: Edition,
         as_csv: bool,
     ) -> Result<impl Stream<Item = io::Result<Bytes>> + Send + use<>, ApiError> {
         let root = self.clone();
         let look = move || {
-            let snapshot =
-                root.group.read(|state| state.0.read_for_answer(&selection, root.time(), &root.leader_clocks()))?;
+            let snapshot = root.group.read(|state| root.read_for_answer(&state.0, &selection))?;
             let size = snapshot.size();
             let sheet = as_csv.then(|| Sheet::new(snapshot.catalog(), selection.queries.as_deref()));
             Ok((root.feed.past.keep(snapshot, size), Progress { sheet, ..Progress::default() }))
         };
         let (snapshot, progress) = self.feed.past.in_turn(look).await.map_err(refusal)?;
-        let parts = stream::try_unfold(Some((self.clone(), snapshot, progress)), async |reply| {
+        let parts = stream::try_unfold(Some((self.clone(), snapshot, progress)), move |reply| async move {
             let Some((root, snapshot, mut progress)) = reply else { return Ok(None) };
             let feed = root.feed.clone();
             let write = move || {
-                let (json, is_last) = progress.write(&*snapshot.get()?);
+                let (json, is_last) = progress.write(&*snapshot.get()?, detail);
                 Ok::<_, Evicted>(Some((
                     root.feed.past.keep_bytes(json),
                     (!is_last).then_some((root, snapshot, progress)),

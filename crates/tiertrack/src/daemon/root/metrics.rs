@@ -11,6 +11,7 @@ use tiertrack_protocol::answers::{Answer, Answers, Numbers, Row, Source, Status}
 
 use super::Root;
 use super::api::nodes::ListedNode;
+use super::frame::Shown;
 use super::leader::SharedStatus;
 use crate::utc::rfc3339;
 
@@ -46,10 +47,11 @@ pub(super) fn register(registry: &mut Registry, root: Root, shared_status: Arc<S
 }
 
 /// Adds the figures that need a token.
-pub(super) fn register_answers(registry: &mut Registry, answers: Arc<Answers>, status: Status) {
+pub(super) fn register_answers(registry: &mut Registry, shown: Arc<Shown>, status: Status) {
     registry.register_collector(Box::new(Figures(move |out: &mut DescriptorEncoder| {
-        rows(out, &answers)?;
-        sources(out, &answers)?;
+        let all = shown.sources.all();
+        rows(out, &shown.answers, &all)?;
+        sources(out, &all)?;
         let hubs = |value: fn(&tiertrack_protocol::answers::HubStatus) -> f64| {
             status.hubs.iter().map(move |hub| (vec![label("hub", &hub.hub)], value(hub)))
         };
@@ -77,9 +79,9 @@ pub(super) fn register_nodes(registry: &mut Registry, nodes: Vec<ListedNode>) {
     })));
 }
 
-fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
+fn rows(out: &mut DescriptorEncoder, of_queries: &[Answer], answers: &Answers) -> fmt::Result {
     let mut rows = Vec::new();
-    for answer in &answers.answers {
+    for answer in of_queries {
         // A window's start would make a new series for ever, so windows are counted back from the current one.
         for (ago, window) in answer.rows.chunk_by(|a, b| a.window == b.window).rev().enumerate() {
             // Until its first window starts, a sliding row covers no time at all.
@@ -121,7 +123,7 @@ fn rows(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {
     each("answer_age_seconds", "How far behind the row's coverage is", &|row| age(answers, row.covered_to))?;
     let since = |it: &Answer| Some((vec![label("query", &it.query)], it.since? as f64 / 1000.0));
     let help = "The start of the first window of a query that was added later, in Unix seconds";
-    gauge(out, "answer_since_seconds", help, answers.answers.iter().filter_map(since))
+    gauge(out, "answer_since_seconds", help, of_queries.iter().filter_map(since))
 }
 
 fn sources(out: &mut DescriptorEncoder, answers: &Answers) -> fmt::Result {

@@ -18,6 +18,7 @@ mod change;
 mod effort;
 mod events;
 mod feed;
+mod frame;
 mod handle;
 mod history;
 mod hubs;
@@ -180,7 +181,7 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
         let _inside = consensus.enter();
         listen(args.peer_listen, Role::Root)?
     };
-    let server = Server::bind(&args.node.http)?;
+    let server = Server::bind(&args.node.http)?.with_room_for(feed::MOST_SCREENS);
 
     let (peers, shared_status) = (Arc::new(Peers::new(dialer.clone())), Arc::new(SharedStatus::new()));
     let keeper =

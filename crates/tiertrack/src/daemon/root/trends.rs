@@ -143,12 +143,11 @@ pub(super) async fn sample(root: Root) {
             let short = all.filter(|query| query.tumbles_every().is_none_or(|it| it.length() <= LONGEST_WINDOW));
             let fitting = short.filter(|query| room.checked_sub(query.rows()).map(|left| room = left).is_some());
             let queries = Some(fitting.map(|query| query.name.clone()).collect());
-            let (selection, time) = (Selection { queries, ..Selection::default() }, reader.time());
-            state.read_snapshot(&selection, time, &reader.leader_clocks()).map(|snapshot| (snapshot, time))
+            reader.read_snapshot(state, &Selection { queries, ..Selection::default() })
         });
-        if let Ok((snapshot, time)) = snapshot.await {
+        if let Ok(snapshot) = snapshot.await {
             let trends = root.trends.clone();
-            blocking(move || trends.add(&snapshot.next_rows(&mut Default::default(), usize::MAX), time)).await;
+            blocking(move || trends.add(&snapshot.all_rows(), snapshot.sources().time())).await;
         }
         tracing::trace!(took = ?started.elapsed(), "looked at the rows for their trends");
         rest = (REST_PER_LOOK * started.elapsed()).clamp(LOOK_EVERY, REST_PER_LOOK * LOOK_EVERY);

@@ -1,6 +1,6 @@
 //! One round of judging. The state is read a page of rows at a time, so no number of rows is too many.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_query::{Every, Millis, QueryId, Rule, Time};
@@ -10,7 +10,7 @@ use tiertrack_root::{
 
 use super::judge::Judge;
 use super::rows::Table;
-use super::signs::Signs;
+use super::signs::{Sign, Signs, certificates};
 use crate::daemon::root::Root;
 
 /// About 20 MB while they are judged.
@@ -33,13 +33,23 @@ pub fn judge(root: &Root, judge: &mut Judge) -> Result<Verdicts, SelectionError>
         let waits: Vec<_> = state.awaited_depots().map(|(it, others)| (it.to_owned(), others.join(", "))).collect();
         (nodes, state.status(), (copied, waits), state.alarm_record(), queries, state.unjudged_windows())
     });
-    let sources = nodes?.snapshot.sources();
-    let mut signs =
-        Signs::read(&sources, &status.hubs).with_copies(copied).with_waits(waits).with_roots(root.group.troubles());
+    let standing = record.latest.iter().filter(|(_, it)| it.stands() || it.awaits_proof());
+    let alarmed = HashSet::<&str>::from_iter(standing.filter_map(|(trouble, _)| match trouble.describe().subject {
+        Subject::Depot(name) => Some(name),
+        _ => None,
+    }));
+    let sources = nodes?.snapshot.sources().all();
+    let mut signs = Signs::read_beside(&sources, &status.hubs, |depot| alarmed.contains(depot))
+        .with_copies(copied)
+        .with_waits(waits)
+        .with_roots(root.group.troubles());
     signs.of.extend(root.group.read(|state| super::history::signs(&state.0)));
-    signs.of.extend(super::clocks::signs(root, signs.time));
+    let matters =
+        |(trouble, sign): &(Trouble, Sign)| !matches!(sign, Sign::Absent(_)) || record.latest.contains_key(trouble);
+    signs.of.extend(super::clocks::signs(root, signs.time).filter(matters));
     signs.add_hub_copies(&sources, &status.hubs, &root.group.read(|state| super::copies::disk_faults(&state.0)));
-    signs.add_certificates(crate::daemon::root::api::nodes::listed(root), root.registrar.warning());
+    let nodes = crate::daemon::root::api::nodes::listed(root);
+    signs.of.extend(certificates(nodes, root.registrar.warning(), signs.time).filter(matters));
     // That an Alertmanager is out of reach is one trouble, whichever root leads. It keeps the name of the first to meet it.
     let standing = record.latest.iter().filter(|(_, episode)| episode.stands()).map(|(trouble, _)| trouble);
     let inherited = standing.chain(record.waits.keys()).find(|it| matches!(it, Trouble::Undelivered(_))).cloned();
@@ -146,7 +156,7 @@ fn read_overdue(
             if from > now - kept_for(every) - WINDOWS_SHOWN as Millis * every.length() {
                 run.times.start = run.times.start.max(from);
             }
-            let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), queries: None };
+            let windows = Selection { from: Some(run.times.start.max(from)), to: Some(newest), ..Selection::default() };
             Some(look(root, &state.0, &[run.query], windows))
         });
         let Some(page) = page.transpose()? else { continue };
@@ -173,7 +183,7 @@ struct Page {
 fn look(root: &Root, state: &State, ids: &[QueryId], windows: Selection) -> Result<Page, SelectionError> {
     let names = ids.iter().filter_map(|id| Some(state.catalog().queries.get(id)?.name.clone()));
     let selection = Selection { queries: Some(names.collect()), ..windows };
-    Ok(Page { snapshot: state.read_snapshot(&selection, root.time(), &root.leader_clocks())? })
+    Ok(Page { snapshot: root.read_snapshot(state, &selection)? })
 }
 
 impl Page {

@@ -71,22 +71,30 @@ pub struct Signs {
 }
 
 impl Signs {
+    #[cfg(test)]
     pub fn read(answers: &Answers, hubs: &[HubStatus]) -> Self {
-        // One kind at a time, they come nearly in order, which makes a large fleet's map far quicker to build.
-        let (time, sources) = (answers.time, answers.sources.iter());
-        let stale = sources.clone().map(|it| (Trouble::Stale(it.depot.as_str().into()), staleness(it, time)));
-        let silent = sources.clone().map(|it| (Trouble::Silent(it.depot.as_str().into()), silence(it, time)));
-        let rejecting = sources.clone().map(|it| (Trouble::Rejecting(it.depot.as_str().into()), rejection(it)));
-        let lost = sources.clone().map(|it| (Trouble::ReadingsLost(it.depot.as_str().into()), loss(it)));
-        let holes = sources.clone().map(|it| (Trouble::Hole(it.depot.as_str().into()), hole(it)));
-        let damaged = sources.map(|it| (Trouble::Damaged(it.depot.as_str().into()), damage(it)));
-        let mut signs = Self {
-            time,
-            of: stale.chain(silent).chain(damaged).chain(rejecting).chain(lost).chain(holes).collect(),
-            waiting: Vec::new(),
-        };
-        signs.of.extend(answers.sources.iter().map(|it| (Trouble::Pending(it.depot.as_str().into()), pending(it))));
-        signs.of.extend(answers.sources.iter().map(|it| (Trouble::OnlyLate(it.depot.as_str().into()), only_late(it))));
+        Self::read_beside(answers, hubs, |_| true)
+    }
+
+    /// That a trouble is absent matters only at a depot that `has_alarm`. Nearly all of a large fleet's signs are left out for that.
+    pub fn read_beside(answers: &Answers, hubs: &[HubStatus], has_alarm: impl Fn(&str) -> bool) -> Self {
+        let time = answers.time;
+        let of_depots = answers.sources.iter().flat_map(|source| {
+            let has_alarm = has_alarm(&source.depot);
+            let signs = [
+                (Trouble::Stale as fn(String) -> Trouble, staleness(source, time)),
+                (Trouble::Silent, silence(source, time)),
+                (Trouble::Rejecting, rejection(source)),
+                (Trouble::ReadingsLost, loss(source)),
+                (Trouble::Hole, hole(source)),
+                (Trouble::Damaged, damage(source)),
+                (Trouble::Pending, pending(source)),
+                (Trouble::OnlyLate, only_late(source)),
+            ];
+            let kept = signs.into_iter().filter(move |(_, sign)| has_alarm || !matches!(sign, Sign::Absent(_)));
+            kept.map(|(trouble, sign)| (trouble(source.depot.to_string()), sign))
+        });
+        let mut signs = Self { time, of: of_depots.collect(), waiting: Vec::new() };
         let stranded = |it: &Source| Some((Trouble::ReadingsLost(it.depot.as_str().into()), stranding(it, time)?));
         signs.of.extend(answers.retired.iter().filter_map(stranded));
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
@@ -135,23 +143,6 @@ impl Signs {
         self
     }
 
-    /// Adds each node whose certificate is known. One that ends within `warning` should have been renewed long ago.
-    pub fn add_certificates(&mut self, nodes: Vec<ListedNode>, warning: Duration) {
-        for ListedNode { name, role, certificate_expires_at, .. } in nodes {
-            let Some(end) = certificate_expires_at else { continue };
-            let trouble = match role {
-                Role::Root => Trouble::RootExpiring(name),
-                Role::Hub => Trouble::HubExpiring(name),
-                Role::Depot => Trouble::DepotExpiring(name),
-            };
-            let sign = match end - self.time < warning.as_millis() as Millis {
-                true => Sign::Present { reason: format!("it is valid until {}", rfc3339(end)), patience: STALE_FOR },
-                false => Sign::Absent(self.time),
-            };
-            self.of.insert(trouble, sign);
-        }
-    }
-
     /// Adds each root, with what is wrong with it if anything is.
     pub fn with_roots(mut self, roots: BTreeMap<String, Option<String>>) -> Self {
         for (root, fault) in roots {
@@ -161,6 +152,23 @@ impl Signs {
         }
         self
     }
+}
+
+/// Of each node whose certificate is known. One that ends within `warning` should have been renewed long ago.
+pub fn certificates(nodes: Vec<ListedNode>, warning: Duration, now: Time) -> impl Iterator<Item = (Trouble, Sign)> {
+    nodes.into_iter().filter_map(move |ListedNode { name, role, certificate_expires_at, .. }| {
+        let end = certificate_expires_at?;
+        let trouble = match role {
+            Role::Root => Trouble::RootExpiring(name),
+            Role::Hub => Trouble::HubExpiring(name),
+            Role::Depot => Trouble::DepotExpiring(name),
+        };
+        let sign = match end - now < warning.as_millis() as Millis {
+            true => Sign::Present { reason: format!("it is valid until {}", rfc3339(end)), patience: STALE_FOR },
+            false => Sign::Absent(now),
+        };
+        Some((trouble, sign))
+    })
 }
 
 fn staleness(source: &Source, now: Time) -> Sign {

@@ -1,12 +1,13 @@
 //! The answers, once or as a stream.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::HeaderMap;
-use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
@@ -14,11 +15,11 @@ use tiertrack_protocol::answers::Answers;
 use tiertrack_root::{Selection, SelectionError};
 use utoipa::IntoParams;
 
-use super::{Refusal, Viewer, leased};
+use super::{Refusal, Viewer};
 use crate::daemon::root::Root;
-use crate::daemon::root::change::Names;
 use crate::daemon::root::events::{Coding, Envelope, Piece};
-use crate::daemon::root::feed::{Frame, Seen};
+use crate::daemon::root::frame::{Edition, Format, Frame, Seen, SourceDetail};
+use crate::daemon::root::memory::Lease;
 use crate::http::ApiError;
 
 /// A change that took this long to make is not sent: the root may have been paused meanwhile. The next is allowed twice
@@ -30,7 +31,17 @@ const TOO_OLD: Duration = Duration::from_secs(1);
 pub(super) struct Wanted {
     /// A query's name. Repeat it for several, or leave it out for all.
     #[param(value_type = Option<Vec<String>>)]
-    query: Names,
+    query: BTreeSet<String>,
+    /// A depot's name, which may be repeated. Only these are in `sources`, and only rows that they can contribute to are shown.
+    /// Unless queries are named, those are the rows of the queries that group by `depot`.
+    #[param(value_type = Option<Vec<String>>)]
+    depot: BTreeSet<String>,
+    /// With `false`, `sources` is empty.
+    sources: Option<bool>,
+    /// With `false`, `answers` is empty.
+    answers: Option<bool>,
+    /// With `true`, there is also a `summary` of the sources.
+    summary: Option<bool>,
     /// Show the windows that start at this time or later, instead of the current one and the two before.
     from: Option<i64>,
     /// Show no window that starts later than this.
@@ -48,7 +59,12 @@ impl FromRequestParts<Root> for Wanted {
         for (key, value) in pairs {
             let time =
                 || value.parse().map_err(|_| ApiError::bad_request(format!("`{key}` must be Unix milliseconds")));
+            let flag = || value.parse().map_err(|_| ApiError::bad_request(format!("`{key}` must be true or false")));
             match key.as_str() {
+                "sources" => wanted.sources = Some(flag()?),
+                "answers" => wanted.answers = Some(flag()?),
+                "summary" => wanted.summary = Some(flag()?),
+                "depot" => drop(wanted.depot.insert(value)),
                 "query" => drop(wanted.query.insert(value)),
                 "from" => wanted.from = Some(time()?),
                 "to" => wanted.to = Some(time()?),
@@ -63,16 +79,25 @@ impl FromRequestParts<Root> for Wanted {
 
 impl Wanted {
     fn selection(&self) -> Selection {
-        let queries = (!self.query.is_empty()).then(|| self.query.iter().cloned().collect());
-        Selection { queries, from: self.from, to: self.to }
+        let depots = (!self.depot.is_empty()).then(|| self.depot.iter().cloned().collect());
+        Selection { queries: self.edition().queries.map(Vec::from_iter), depots, from: self.from, to: self.to }
+    }
+
+    fn edition(&self) -> Edition {
+        let queries = match self.answers {
+            Some(false) => Some(BTreeSet::new()),
+            _ => Some(self.query.clone()).filter(|names| !names.is_empty()),
+        };
+        let detail = SourceDetail { has_sources: self.sources != Some(false), has_summary: self.summary == Some(true) };
+        Edition { queries, detail }
     }
 
     /// A frame that has every query named.
     async fn first_frame(&self, root: &Root, viewer: &Viewer) -> Result<Arc<Frame>, ApiError> {
         let frame = root.frame(&self.selection(), viewer.since, viewer.sure).await?;
-        let answers = frame.seen.answers.get()?;
-        let exists = |name: &&String| answers.answers.iter().any(|answer| answer.query == **name);
-        if let Some(name) = self.query.iter().find(|name| !exists(name)) {
+        let shown = frame.seen.shown.get()?;
+        let exists = |name: &&String| shown.answers.iter().any(|answer| answer.query == **name);
+        if let Some(name) = self.edition().queries.iter().flatten().find(|name| !exists(name)) {
             return Err(ApiError::not_found(SelectionError::UnknownQuery(name.clone())));
         }
         Ok(frame)
@@ -93,15 +118,19 @@ pub(super) async fn snapshot(
     let content_type = if as_csv { "text/csv; charset=utf-8" } else { "application/json" };
     let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")];
     if as_csv || wanted.from.is_some() || wanted.to.is_some() {
-        return Ok((headers, Body::from_stream(root.history(wanted.selection(), as_csv).await?)).into_response());
+        return Ok((headers, Body::from_stream(root.history(wanted.selection(), wanted.edition(), as_csv).await?))
+            .into_response());
     }
     let frame = wanted.first_frame(&root, &viewer).await?;
-    Ok((headers, leased(root.feed.json(&frame, &wanted.query).await?)?).into_response())
+    let parts = frame.write(None, &wanted.edition(), Format::Json).await?.map(|piece| piece.bytes.clone());
+    let length = parts[0].get()?.len() + parts[1].get()?.len();
+    Ok((headers, [(CONTENT_LENGTH, length)], Body::from_stream(stream::iter(parts).flat_map(Lease::slices)))
+        .into_response())
 }
 
 /// The answers as server-sent events.
 ///
-/// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. A change
+/// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. With `depot` there is one. A change
 /// may also have `deleted` (queries) and `retired` (sources), and in an answer `replaced` (forget its earlier rows) and
 /// `dropped_windows`. The stream ends when this root cannot be sure of its answers, the token is revoked, or
 /// the client has fallen so far behind that the root needs the memory.
@@ -116,12 +145,12 @@ pub(super) async fn stream(
 ) -> Result<impl IntoResponse, ApiError> {
     let (frame, coding) = (wanted.first_frame(&root, &viewer).await?, Coding::accepted(&request));
     let (mut envelope, header) = Envelope::open(coding);
-    let first = envelope.add(&*root.feed.event(&frame, None, &wanted.query, coding).await?).slices();
+    let first = envelope.add_all(frame.write(None, &wanted.edition(), Format::Event(coding)).await?);
     let screen = Screen { root, viewer, wanted, seen: frame.seen.clone(), envelope };
     let changes = stream::unfold(Some(screen), async |screen| {
         let mut screen = screen?;
         Some(match screen.next_change().await {
-            Ok(piece) => (screen.envelope.add(&piece).slices().left_stream(), Some(screen)),
+            Ok(pieces) => (screen.envelope.add_all(pieces).left_stream(), Some(screen)),
             Err(_) => (stream::iter([Ok(screen.envelope.close())]).right_stream(), None),
         })
     });
@@ -139,16 +168,17 @@ struct Screen {
 }
 
 impl Screen {
-    async fn next_change(&mut self) -> Result<Arc<Piece>, ApiError> {
-        let mut too_old = TOO_OLD;
+    async fn next_change(&mut self) -> Result<[Arc<Piece>; 2], ApiError> {
+        let (selection, mut too_old) = (self.wanted.selection(), TOO_OLD);
         loop {
-            let Viewer { since, sure, .. } = self.viewer.renew(&self.root, self.root.feed.next_beat()).await?;
-            let frame = self.root.frame(&self.wanted.selection(), since, sure).await?;
-            let piece =
-                self.root.feed.event(&frame, Some(&self.seen), &self.wanted.query, self.envelope.coding).await?;
+            let Viewer { since, sure, .. } =
+                self.viewer.renew(&self.root, self.root.feed.next_beat(&selection)).await?;
+            let frame = self.root.frame(&selection, since, sure).await?;
+            let pieces =
+                frame.write(Some(&self.seen), &self.wanted.edition(), Format::Event(self.envelope.coding)).await?;
             if frame.asked.elapsed() < too_old {
                 self.seen = frame.seen.clone();
-                return Ok(piece);
+                return Ok(pieces);
             }
             too_old *= 2;
         }

@@ -19,6 +19,7 @@ pub(super) mod preconditions;
 mod queries;
 pub(crate) mod rules;
 mod sensors;
+mod sources;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::State;
@@ -50,7 +51,7 @@ const SMALL_REPLY: u64 = 64 << 10;
         description = "Times are Unix milliseconds. A refusal is `{\"error\": …}`: 401 for a missing or unknown token, \
                        403 for the wrong role, and 503 when this root cannot be sure of its answer, so ask another."
     ),
-    components(schemas(Refusal))
+    components(schemas(Refusal, tiertrack_protocol::answers::Summary))
 )]
 struct Description;
 
@@ -63,6 +64,7 @@ pub(super) fn router(root: Root, registry: Registry) -> Router {
     let (api, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(answers::snapshot))
         .routes(routes!(answers::stream))
+        .routes(routes!(sources::list))
         .routes(routes!(alarms::list))
         .routes(routes!(queries::list))
         .routes(routes!(queries::get, queries::put, queries::delete))

@@ -40,6 +40,8 @@ pub(super) struct SavedQuery {
 #[derive(Serialize, ToSchema)]
 pub(super) struct QueryList {
     queries: Vec<StandingQuery>,
+    /// How many rows they have together, in one window each.
+    rows: usize,
 }
 
 fn describe((id, query): (QueryId, &Query)) -> StandingQuery {
@@ -54,7 +56,8 @@ pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<QueryList>
     let all = root.read(|state| state.catalog().standing().map(describe).collect());
     let mut queries: Vec<StandingQuery> = all.await;
     queries.sort_by(|a, b| a.name.cmp(&b.name));
-    Json(QueryList { queries })
+    let rows = root.glance(|state| state.catalog().standing().map(|(_, query)| query.rows()).sum()).await;
+    Json(QueryList { queries, rows })
 }
 
 /// One query.

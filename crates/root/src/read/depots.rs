@@ -1,0 +1,208 @@
+//! What can be seen of each depot, kept from one read to the next.
+//!
+//! Reports wait while the state is read, so a read copies only the depots that have changed since the last. Snapshots share the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Index;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::{HashMap, HashSet};
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::timing::COVERAGE_SKEW;
+use tiertrack_protocol::{Cursor, LostRange, Shared, Silent};
+use tiertrack_query::{Catalog, Cell, DepotId, HubId, Outline, SensorNo, Time, Version};
+
+use crate::state::liveness::Liveness;
+use crate::{LeaderClock, State};
+
+/// A change copies its page's pointers, and a snapshot those of the pages.
+const PAGE: usize = 16;
+
+pub(super) struct DepotView {
+    pub cursor: Cursor,
+    pub silent: Arc<SilentSensors>,
+    pub is_quiet: bool,
+    fresh_for: Duration,
+    liveness: Liveness,
+    pub via: Option<HubId>,
+    pub resumed_at: Option<Time>,
+    /// Of a depot that has been released, and only if it is past the cursor.
+    pub uncounted: Option<(Time, Time)>,
+    pub was_brought_back: bool,
+    pub is_unheard: bool,
+    pub last_words: Vec<(Time, Time)>,
+    pub lost: Vec<LostRange>,
+    pub released: bool,
+}
+
+/// A depot's silent sensors. What follows from them is worked out once, when it is first needed.
+pub(super) struct SilentSensors {
+    depot: DepotId,
+    reported: Silent,
+    fleet: Version,
+    all: OnceLock<Box<[SilentSensor]>>,
+    cells: OnceLock<Box<[(Cell, Time)]>>,
+}
+
+pub(super) struct SilentSensor {
+    pub no: SensorNo,
+    /// The log time of its last covered reading.
+    pub since: Option<Time>,
+    shown_from: Time,
+}
+
+/// By depot id.
+#[derive(Clone, Default)]
+pub(super) struct DepotViews(Shared<Vec<Shared<Vec<Arc<DepotView>>>>>);
+
+#[derive(Default)]
+pub(super) struct DepotTable {
+    pub views: DepotViews,
+    /// The depots in the fleet, by the epoch of the leader that they last confirmed in to.
+    pub by_leader: BTreeMap<u64, BTreeSet<DepotId>>,
+    /// Of the state that it shows, and of that state's catalog.
+    versions: Option<(u64, Version)>,
+}
+
+impl DepotTable {
+    pub fn follow(&mut self, state: &State) {
+        let since = self.versions.filter(|it| it.1 == state.catalog.version).map(|it| it.0);
+        match since.and_then(|version| state.depots_changed_since(version)) {
+            Some(changed) => changed.for_each(|id| self.copy(state, id)),
+            None => {
+                *self = DepotTable::default();
+                (0..state.depots.len() as DepotId).for_each(|id| self.copy(state, id));
+            }
+        }
+        self.versions = Some((state.version, state.catalog.version));
+    }
+
+    /// The depot is one that it has, or the next.
+    fn copy(&mut self, state: &State, id: DepotId) {
+        let (pages, place) = (&mut *self.views.0, id as usize);
+        pages.resize_with(pages.len().max(place / PAGE + 1), Shared::default);
+        let page = &mut *pages[place / PAGE];
+        let old = page.get(place % PAGE);
+        let new = DepotView::of(state, id, old.map(|old| &old.silent));
+        let (was, is) = (old.and_then(|old| old.leader()), new.leader());
+        if was != is {
+            was.and_then(|epoch| self.by_leader.get_mut(&epoch)).map(|depots| depots.remove(&id));
+            is.map(|epoch| self.by_leader.entry(epoch).or_default().insert(id));
+            self.by_leader.retain(|_, depots| !depots.is_empty());
+        }
+        match page.get_mut(place % PAGE) {
+            Some(old) => *old = new.into(),
+            None => page.push(new.into()),
+        }
+    }
+}
+
+impl DepotViews {
+    pub fn len(&self) -> usize {
+        self.0.last().map_or(0, |last| (self.0.len() - 1) * PAGE + last.len())
+    }
+
+    pub fn get(&self, place: usize) -> Option<&DepotView> {
+        Some(self.0.get(place / PAGE)?.get(place % PAGE)?)
+    }
+}
+
+impl Index<usize> for DepotViews {
+    type Output = DepotView;
+
+    fn index(&self, place: usize) -> &DepotView {
+        &self.0[place / PAGE][place % PAGE]
+    }
+}
+
+impl DepotView {
+    fn of(state: &State, id: DepotId, known: Option<&Arc<SilentSensors>>) -> DepotView {
+        let depot = &state.depots[id as usize];
+        let (cursor, silent) = (depot.reported.cursor, &depot.reported.silent);
+        let silent =
+            known.filter(|it| it.fleet == cursor.fleet && it.reported == *silent).cloned().unwrap_or_else(|| {
+                let (all, cells) = Default::default();
+                Arc::new(SilentSensors { depot: id, reported: silent.clone(), fleet: cursor.fleet, all, cells })
+            });
+        DepotView {
+            cursor,
+            silent,
+            is_quiet: state.catalog.depots[id as usize].stale_after.is_quiet(),
+            fresh_for: cursor.freshness.fresh_for() + state.leeway(id),
+            liveness: depot.liveness.clone(),
+            via: depot.via,
+            resumed_at: depot.losses.resumed_at,
+            uncounted: depot.uncounted.filter(|it| depot.released && it.0 > cursor.time),
+            was_brought_back: depot.losses.was_brought_back,
+            is_unheard: depot.is_unheard && !depot.released,
+            last_words: depot.losses.last_words().to_vec(),
+            lost: depot.losses.ranges().to_vec(),
+            released: depot.released,
+        }
+    }
+
+    fn leader(&self) -> Option<u64> {
+        self.liveness.confirmed().filter(|_| !self.released).map(|it| it.epoch)
+    }
+
+    /// The time to judge its silent sensors by. If its log is ahead they would seem more recent than they are, so all are shown.
+    pub fn time_for_silence(&self, time: Time, leaders: &[LeaderClock]) -> Time {
+        let is_ahead = |age| self.cursor.time + age > time + 3 * COVERAGE_SKEW;
+        if self.is_quiet && self.liveness.age(leaders).is_some_and(is_ahead) { Time::MAX } else { time }
+    }
+
+    /// Nothing is fresh without proof. `leaders` are upper bounds on recent leaders' monotonic clocks.
+    pub fn is_stale(&self, time: Time, leaders: &[LeaderClock]) -> bool {
+        let limit = self.fresh_for;
+        let is_fresh = self.cursor.covered_to().is_some_and(|covered| Duration::between(covered, time) <= limit)
+            && self.liveness.age(leaders).is_some_and(|age| age <= limit);
+        self.released || !is_fresh
+    }
+}
+
+impl SilentSensors {
+    /// Those that are shown at this time.
+    pub fn at(&self, catalog: &Catalog, time: Time) -> &[SilentSensor] {
+        let all = self.all.get_or_init(|| self.list(catalog));
+        &all[..all.partition_point(|it| it.shown_from <= time)]
+    }
+
+    /// One that the depot has not yet been heard to know of has no covered reading, unless it has only been relabelled, and is still
+    /// being logged under its old labels.
+    fn list(&self, catalog: &Catalog) -> Box<[SilentSensor]> {
+        let (entry, fleet) = (&catalog.depots[self.depot as usize], self.fleet);
+        let unheard_of = entry.sensors.iter().rev().take_while(|it| fleet < catalog.fleet_version && it.added > fleet);
+        let (known, unknown) = entry.sensors.split_at(entry.sensors.len() - unheard_of.count());
+        let outgoing = known.iter().take_while(|_| !unknown.is_empty()).filter(|it| it.retired > Some(fleet));
+        let outgoing: HashSet<_> = outgoing.map(|sensor| &sensor.name).collect();
+        let unknown = (known.len() as SensorNo..=SensorNo::MAX).zip(unknown);
+        let unknown = unknown.filter(|(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
+        let all = self.reported.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)));
+        let mut all = Box::from_iter(all.map(|(no, since)| {
+            // A quiet depot lists them as soon as any other, and they have its leeway from then.
+            let patience = || entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
+            let shown_from = since.filter(|_| entry.stale_after.is_quiet()).map_or(Time::MIN, |it| it + patience() + 1);
+            SilentSensor { no, since, shown_from }
+        }));
+        all.sort_by_key(|it| it.shown_from);
+        all
+    }
+
+    /// The cells that any of them can contribute to, in order, each with the time from which the first of those is shown.
+    pub fn cells(&self, catalog: &Catalog, outline: &Outline) -> &[(Cell, Time)] {
+        self.cells.get_or_init(|| {
+            let silent = HashMap::from_iter(self.at(catalog, Time::MAX).iter().map(|it| (it.no, it.shown_from)));
+            // Many measures share one list of sensors.
+            let (mut lists, mut cells) = (HashMap::default(), Vec::new());
+            for no in outline.measures() {
+                let sensors = outline.sensors(no);
+                let first = || sensors.iter().filter_map(|it| silent.get(it).copied()).min();
+                if let Some(from) = *lists.entry(sensors.as_ptr()).or_insert_with(first) {
+                    cells.extend(outline.feeds(no).map(|cell| (cell, from)));
+                }
+            }
+            cells.sort_unstable();
+            cells.into()
+        })
+    }
+}
