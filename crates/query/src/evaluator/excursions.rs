@@ -121,13 +121,14 @@ struct Track {
     /// The last of the numbers that its runs go on through, and the others.
     sensor: SensorNo,
     #[serde(default)]
-    earlier: Vec<SensorNo>,
+    earlier: Box<[SensorNo]>,
     /// The number of its run's last reading.
     #[serde(default)]
     logged_as: Option<SensorNo>,
     /// An index into the finder's monitors.
     monitor: usize,
-    run: Option<Run>,
+    /// Boxed, since few tracks have one and a depot keeps several copies of them all.
+    run: Option<Box<Run>>,
     /// The log no longer shows whether the root has an open excursion, so the next reading that fails is reported anyway.
     is_in_doubt: bool,
     /// The search for its run came to a gap of the log too soon.
@@ -210,7 +211,8 @@ impl ExcursionFinder {
             let monitor = &monitors[track.monitor];
             match earlier.iter().find_map(|earlier| earlier.track_like(monitor, track)) {
                 Some(it) => {
-                    (track.run, track.logged_as, track.is_in_doubt) = (it.run, Some(it.number()), it.is_in_doubt)
+                    (track.run, track.logged_as, track.is_in_doubt) =
+                        (it.run.clone(), Some(it.number()), it.is_in_doubt)
                 }
                 None => unknown.push(place),
             }
@@ -279,7 +281,7 @@ impl ExcursionFinder {
         for track in &self.tracks {
             let monitor = &self.monitors[track.monitor];
             if let Some(run) =
-                track.run.filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.number())))
+                track.run().filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.number())))
             {
                 track.emit(monitor, self.time, Stage::Confirmed(run.first.time), &mut events);
             }
@@ -328,7 +330,7 @@ impl ExcursionFinder {
             for no @ &sensor in sensors {
                 let mut joined = relabels.stay(no).split(|other| other != no && !relabelled.contains(other));
                 if let Some([earlier @ .., _]) = joined.find(|numbers| numbers.last() == Some(no)) {
-                    let earlier = earlier.to_vec();
+                    let earlier = earlier.into();
                     tracks.push(Track { sensor, earlier, monitor, is_unbroken: true, ..Track::default() });
                 }
             }
@@ -395,6 +397,10 @@ impl Run {
 }
 
 impl Track {
+    fn run(&self) -> Option<Run> {
+        self.run.as_deref().copied()
+    }
+
     fn follows(&self, sensor: SensorNo) -> bool {
         sensor == self.sensor || self.earlier.contains(&sensor)
     }
@@ -414,7 +420,7 @@ impl Track {
             self.end(
                 monitor,
                 reading.logged_at,
-                Stage::Cut(self.run.map_or(reading.time, |run| run.last.time)),
+                Stage::Cut(self.run().map_or(reading.time, |run| run.last.time)),
                 events,
             );
         }
@@ -423,7 +429,7 @@ impl Track {
             self.logged_as = Some(sensor);
         }
         if monitor.predicate.holds(reading, previous) {
-            let run = self.run.get_or_insert(Run::of(reading));
+            let run = self.run.get_or_insert_with(|| Run::of(reading).into());
             let extremes = run.extremes.merge(Extremes::of(reading.value));
             run.is_reported &= extremes == run.extremes;
             (run.last, run.extremes) = (reading, extremes);
@@ -443,7 +449,7 @@ impl Track {
     fn may_be_open(&self, monitor: &Monitor, at: Time) -> bool {
         let is_unsure = || !monitor.has_period(self.sensor, at, at) || monitor.uploads_every.is_some();
         let has_stood = |run: Run| is_unsure() && at > run.first.logged_at + monitor.terms.held_for;
-        self.is_in_doubt || self.run.is_some_and(|run| run.is_confirmed || has_stood(run))
+        self.is_in_doubt || self.run().is_some_and(|run| run.is_confirmed || has_stood(run))
     }
 
     fn end(&mut self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
@@ -481,7 +487,7 @@ impl Track {
     }
 
     fn emit(&self, monitor: &Monitor, at: Time, stage: Stage, events: &mut Events) {
-        let extremes = self.run.map(|run| run.extremes);
+        let extremes = self.run().map(|run| run.extremes);
         events.push(ExcursionEvent { rule: monitor.rule, sensor: self.number(), at, stage, extremes });
     }
 }
@@ -506,7 +512,7 @@ mod tests {
         };
         let at = |time| Logged { logged_at: time, time, value: 1 };
         for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
-            let run = Some(Run::of(at(last)));
+            let run = Some(Run::of(at(last)).into());
             let mut track = Track { run, is_in_doubt, ..Track::default() };
             let mut events = Events::default();
             track.add(&monitor, Numbered { sensor: 0, logged: at(60_000) }, None, &mut events);

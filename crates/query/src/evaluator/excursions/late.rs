@@ -45,9 +45,9 @@ impl Track {
             .held_after
             .into_iter()
             .for_each(|after| self.end_at_first_failure(monitor, changed, (after, now), events));
-        let since = self.run.map(|run| run.first.time);
+        let since = self.run().map(|run| run.first.time);
         let is_long =
-            self.run.is_some_and(|it| it.is_confirmed && it.last.time - it.first.time >= monitor.terms.held_for);
+            self.run().is_some_and(|it| it.is_confirmed && it.last.time - it.first.time >= monitor.terms.held_for);
         let is_mixed =
             since.is_some_and(|since| changed.readings.range(since..).any(|(_, it)| !self.follows(it.0.sensor)));
         if changed.held_after.is_some() || is_mixed || changed.may_move(since, is_long, &monitor.predicate) {
@@ -63,7 +63,7 @@ impl Track {
             // A preview knows of no run until it has seen a reading in order.
             self.is_in_doubt |= is_open;
         }
-        if self.run.is_some_and(|run| !run.is_confirmed && run.confirmed_at(monitor, self.sensor, now).is_some()) {
+        if self.run().is_some_and(|run| !run.is_confirmed && run.confirmed_at(monitor, self.sensor, now).is_some()) {
             self.confirm(monitor, now, events);
         }
         // A listed excursion may take in more than the true run that it ends with.
@@ -75,7 +75,7 @@ impl Track {
     /// search, and seldom an event. Returns whether they all were such.
     fn take_into_run(&mut self, monitor: &Monitor, changed: &Changed, now: Time, events: &mut Events) -> bool {
         let is_known = |run: &Run| run.is_confirmed || run.last.time - run.first.time < monitor.terms.held_for;
-        let Some(mut run) = self.run.filter(is_known) else { return false };
+        let Some(mut run) = self.run().filter(is_known) else { return false };
         let old = run.extremes;
         for &(reading, previous) in changed.readings.values() {
             if reading.sensor != self.number()
@@ -87,7 +87,7 @@ impl Track {
             run.extremes = run.extremes.merge(Extremes::of(reading.value));
             run.last = if reading.time > run.last.time { *Numbered::new(reading, now) } else { run.last };
         }
-        self.run = Some(run);
+        self.run = Some(run.into());
         // A depot that starts again would not look as far back as a late reading may be.
         if run.extremes != old && self.may_be_open(monitor, now) {
             self.emit(monitor, now, Stage::Continuing, events);

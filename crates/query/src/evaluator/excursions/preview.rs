@@ -85,10 +85,12 @@ impl ExcursionFinder {
             let Some((earlier, is_whole)) = search.run_so_far(monitor, track) else { continue };
             track.lacks_start = !is_whole;
             let Some(earlier) = earlier else { continue };
-            track.run = match track.run {
+            track.run = match track.run() {
                 Some(run) if run.is_confirmed => continue,
-                Some(run) => Some(Run { first: earlier.first, extremes: run.extremes.merge(earlier.extremes), ..run }),
-                None => Some(earlier),
+                Some(run) => {
+                    Some(Run { first: earlier.first, extremes: run.extremes.merge(earlier.extremes), ..run }.into())
+                }
+                None => Some(earlier.into()),
             };
         }
     }

@@ -80,13 +80,13 @@ impl RunSearch {
             like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.places_of(no)).find(is_like)?;
         let (track, is_done) =
             (&self.finder.tracks[place], self.is_done() || self.progress[place].is_some_and(|it| it.is_done));
-        Some((track.run, is_done && !track.has_met_gap))
+        Some((track.run(), is_done && !track.has_met_gap))
     }
 
     /// Whether it has read far enough to tell which runs are excursions, though perhaps not where they began.
     pub fn has_decided(&self) -> bool {
         let is_short = |it: &Track| {
-            it.run.is_none_or(|run| run.last.time - run.first.time < self.finder.monitors[it.monitor].terms.held_for)
+            it.run().is_none_or(|run| run.last.time - run.first.time < self.finder.monitors[it.monitor].terms.held_for)
         };
         let mut unfinished =
             self.finder.tracks.iter().zip(&self.progress).filter(|it| it.1.is_some_and(|it| !it.is_done));
@@ -152,8 +152,8 @@ impl Track {
         if !monitor.predicate.holds(reading, before.flatten()) {
             return false;
         }
-        self.logged_as = self.run.and(self.logged_as).or(Some(sensor));
-        let run = self.run.get_or_insert(Run::of(reading));
+        self.logged_as = self.run().and(self.logged_as).or(Some(sensor));
+        let run = self.run.get_or_insert_with(|| Run::of(reading).into());
         let first = Logged { logged_at: run.first.logged_at.min(reading.logged_at), ..reading };
         (run.first, run.extremes) = (first, run.extremes.merge(Extremes::of(reading.value)));
         let length = run.last.time - reading.time;

@@ -81,7 +81,7 @@ impl RunFinder {
 
     /// The start of the run that its last reading is in, however short that is.
     pub fn open_since(&self) -> Option<Time> {
-        self.track.run.map(|run| run.first.time)
+        self.track.run().map(|run| run.first.time)
     }
 
     /// There is no further reading before `time`. An excursion that is open ends there if it `is_cut`.
