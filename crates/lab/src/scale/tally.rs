@@ -79,6 +79,8 @@ struct Watched {
     has_been_stale: bool,
     hub: String,
     is_home: bool,
+    /// It has a `stale_after`, so nothing but its own recovery waits for it.
+    is_quiet: bool,
     /// How many of the diary's batches every row has been seen to cover.
     seen: usize,
     /// When it had no path to the root, or had not had one for long. Readings logged then have no lag.
@@ -128,6 +130,7 @@ impl Tally {
             has_been_stale: false,
             hub: String::new(),
             is_home: true,
+            is_quiet: false,
             seen: 0,
             excused: Vec::new(),
         });
@@ -136,6 +139,11 @@ impl Tally {
 
     pub fn excuse(&mut self, depot: usize, during: Range<Time>) {
         self.depots[depot].excused.push(during);
+    }
+
+    pub fn set_quiet(&mut self, depot: usize) {
+        self.depots[depot].is_quiet = true;
+        self.excuse(depot, 0..Time::MAX);
     }
 
     /// Starts timing the recovery of these depots, and returns the number of that [`Loss`].
@@ -163,7 +171,7 @@ impl Tally {
 
     /// How many depots are under another hub than their home.
     pub fn away(&self) -> usize {
-        self.depots.iter().filter(|depot| !depot.is_home).count()
+        self.depots.iter().filter(|depot| !depot.is_home && !depot.is_quiet).count()
     }
 
     /// How many depots' counts may still lack what a lost disk had.
@@ -179,11 +187,15 @@ impl Tally {
     /// How many depots have yet to be seen covered, in every row, for all that they logged before `time`.
     pub fn short_of(&self, time: Time) -> usize {
         let is_short = |depot: &&Watched| lock(&depot.diary.batches).get(depot.seen).is_some_and(|next| next.0 < time);
-        self.depots.iter().filter(|depot| depot.seen == 0 || is_short(depot)).count()
+        self.depots.iter().filter(|depot| !depot.is_quiet && (depot.seen == 0 || is_short(depot))).count()
+    }
+
+    pub fn stale(&self) -> usize {
+        self.depots.iter().filter(|depot| depot.stale).count()
     }
 
     pub fn summary(&self) -> String {
-        let stale = self.depots.iter().filter(|depot| depot.stale).count();
+        let stale = self.stale();
         let (throttled, held, frames) = (self.throttled, self.behind.len(), self.frames);
         format!("{stale} depots stale, {throttled} hubs throttled, {held} rows held, {frames} events so far")
     }

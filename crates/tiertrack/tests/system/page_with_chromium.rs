@@ -2,8 +2,8 @@
 
 mod drafts;
 mod finding;
-mod on_site;
 mod large;
+mod on_site;
 mod truth;
 
 use crate::common::{Browser, Network, Sensors, succeeded, until};

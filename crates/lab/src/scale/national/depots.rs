@@ -17,8 +17,9 @@ use super::meter::Meter;
 
 pub enum Input {
     Packet(Packet),
-    /// With an empty disk. If it was running, its gateway sends everything again.
+    /// With its image if it has one, or else with an empty disk. If it was running, its gateway sends everything again.
     Start,
+    TakeImage,
     Stop,
     Cut,
     Reconnect,
@@ -33,6 +34,7 @@ pub struct DepotSite {
     endpoint: Endpoint,
     gateway: Gateway,
     machine: Option<Depot<MemoryLog>>,
+    image: Option<MemoryLog>,
     /// Of the earliest tick that is on its way. Extra ticks are harmless, so that is never put off.
     wake_at: Mono,
 }
@@ -48,13 +50,14 @@ pub async fn run(mut depots: Vec<DepotSite>, mut mailbox: Mailbox<(usize, Input)
 
 impl DepotSite {
     pub fn new(number: usize, hubs: Arc<[Route]>, network: Arc<Network>, endpoint: Endpoint, gateway: Gateway) -> Self {
-        DepotSite { number, hubs, network, endpoint, gateway, machine: None, wake_at: Mono::NEVER }
+        DepotSite { number, hubs, network, endpoint, gateway, machine: None, image: None, wake_at: Mono::NEVER }
     }
 
     fn take(&mut self, input: Input) {
         match input {
             Input::Packet(packet) => self.endpoint.receive(packet).iter().for_each(|it| self.step(it.event())),
             Input::Start => self.start(),
+            Input::TakeImage => self.image = self.machine.as_ref().map(|machine| machine.log().clone()),
             Input::Stop => self.machine = None,
             Input::Read if self.machine.is_none() => {}
             Input::Cut => self.endpoint.cut(),
@@ -77,7 +80,8 @@ impl DepotSite {
     fn start(&mut self) {
         let (hubs, look_back) = (self.hubs.to_vec(), Default::default());
         let config = Config { hubs, boot: rand::random(), retention: 86_400_000, longest_for: 0, look_back };
-        let machine = Depot::new(config, MemoryLog::new(), clock::now()).expect("an empty log has no note to misread");
+        let machine = Depot::new(config, self.image.take().unwrap_or_default(), clock::now())
+            .expect("a log in memory can be read");
         match self.machine.replace(machine) {
             Some(_) => self.gateway.send_all_again(),
             None => self.network.tell_depot(self.number, Instant::now(), Input::Read),

@@ -31,6 +31,7 @@ use super::tally::{Tally, lock};
 use super::{Args, narrate};
 
 const SCREEN: [&str; 3] = ["warm_units", "max_temperature", "pallets_in_transit"];
+const DEPOTS_PER_VIEW: usize = 6;
 const FOUND_WITHIN: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
@@ -92,13 +93,24 @@ async fn run(args: &Args, dir: &Path, results: &mut Value) -> Result<bool> {
     let country = Country::start(&fleet, args, dir, &roots, &mut lock(&tally))?;
     let column = fleet.depot_labels.iter().position(|label| label == "stale_after").context("no `stale_after`")?;
     let is_prompt = Vec::from_iter(fleet.depots.iter().map(|depot| depot.labels[column].is_empty()));
-    (0..is_prompt.len()).filter(|&depot| !is_prompt[depot]).for_each(|depot| lock(&tally).excuse(depot, 0..i64::MAX));
+    (0..is_prompt.len()).filter(|&depot| !is_prompt[depot]).for_each(|depot| lock(&tally).set_quiet(depot));
+    let viewed = fleet.depots.iter().step_by(DEPOTS_PER_VIEW).map(|depot| depot.name.clone()).collect();
     drop(fleet);
 
     let shown = if args.screen.is_empty() { SCREEN.map(String::from).into() } else { args.screen.clone() };
     let streams = roots.streams(&shown, roots.leader().await? + 1);
     let tasks = [tokio::spawn(roots::follow(streams, tally.clone())), tokio::spawn(narrate(tally.clone()))];
-    let mut run = Run { args, roots, country, tally, values, is_prompt, is_edited: false };
+    let mut run = Run {
+        args,
+        roots,
+        country,
+        tally,
+        values,
+        is_prompt,
+        is_edited: false,
+        viewed,
+        quiet_loss: Default::default(),
+    };
     let outcome = run.through(&phases, results["phases"].as_array_mut().expect("it is a list")).await;
     tasks.iter().for_each(|task| task.abort());
 

@@ -1,4 +1,5 @@
-//! The faults, and the figures that each gives. Each begins with every depot current, and ends when they all are again.
+//! The faults, and the figures that each gives. Each begins with the depots on the 10 s rule current, and ends when they are again.
+//! The others take minutes to notice some faults, so they are waited for once, at the end.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +16,6 @@ use tokio::time::{Instant, sleep};
 use super::country::Country;
 use super::values::Values;
 use super::{SCREEN, depots, hub, rounded};
-use crate::scale::histogram::Histogram;
 use crate::scale::roots::Roots;
 use crate::scale::tally::{Tally, lock};
 use crate::scale::{Args, await_coverage};
@@ -24,6 +24,9 @@ const READING_BYTES: f64 = 16.0;
 const OUTAGE_SECONDS: u16 = 60;
 const EDITED_SENSORS: usize = 1000;
 const STREAMS_PER_HUB: usize = 2;
+/// Several beats, so that the root is past it.
+const IMAGE_AGE: Duration = Duration::from_secs(5);
+const STALE_AFTER: Duration = Duration::from_secs(300);
 /// So long after a fault, a snapshot is taken of the fleet as it recovers.
 const MID_RECOVERY: Duration = Duration::from_secs(1);
 
@@ -42,11 +45,11 @@ pub enum Phase {
     Leader,
     /// A third of the depots are cut off for --outage seconds, or 60.
     Outage,
-    /// One depot in a hundred loses its disk, and its gateway sends everything again.
+    /// One depot in a hundred loses its disk, or every other time gets an old image back, and its gateway sends everything again.
     Wipe,
     /// A query is added, and then 1,000 sensors are relabelled. No values are checked after that.
     Edits,
-    /// Two more streams for each hub, for --seconds.
+    /// Two more streams for each hub, and a view of one depot in six, for --seconds.
     Screens,
 }
 
@@ -70,6 +73,10 @@ pub struct Run<'a> {
     pub is_prompt: Vec<bool>,
     /// The fleet is no longer the one that values are checked against.
     pub is_edited: bool,
+    /// The depots that get a view.
+    pub viewed: Vec<String>,
+    /// The number of this phase's loss of depots that have a `stale_after`.
+    pub quiet_loss: Mutex<Option<usize>>,
 }
 
 fn now() -> Time {
@@ -79,6 +86,7 @@ fn now() -> Time {
 impl Run<'_> {
     /// Adds each phase's figures to `results`, even those of one that stops the run.
     pub async fn through(&mut self, phases: &[Phase], results: &mut Vec<Value>) -> Result<()> {
+        let mut quiet_losses = Vec::new();
         for &phase in [Phase::Start].iter().chain(phases) {
             let counts = |tally: &Tally| (tally.moves, tally.turned_stale);
             let (mut figures, began, before) = (json!({"phase": phase}), now(), counts(&lock(&self.tally)));
@@ -94,10 +102,17 @@ impl Run<'_> {
             (figures["lag_ms"], figures["took_ms"]) = (tally.reading_lags.summary(), json!(now() - began));
             figures["most_hubs_throttled"] = tally.most_throttled.into();
             eprintln!("{figures}");
+            quiet_losses.extend(lock(&self.quiet_loss).take().map(|loss| (results.len(), loss)));
             results.push(figures);
             outcome.with_context(|| format!("in the phase {}", json!(phase)))?;
         }
-        Ok(())
+        let waiting = |tally: &Tally| quiet_losses.iter().map(|&(_, loss)| tally.loss(loss).waiting.len()).sum();
+        let outcome =
+            self.wait_within(self.patience() + STALE_AFTER, "with a stale_after are not current", waiting).await;
+        for (place, loss) in quiet_losses {
+            results[place]["others_recovery_ms"] = lock(&self.tally).loss(loss).each.summary();
+        }
+        outcome
     }
 
     async fn go_through(&mut self, phase: Phase, figures: &mut Value) -> Result<()> {
@@ -105,6 +120,7 @@ impl Run<'_> {
             Phase::Start => {
                 sleep(Duration::from_secs(self.args.stagger.into())).await;
                 self.recover(&self.depots(|_| true), figures).await?;
+                self.wait_for("are stale", Tally::stale).await?;
                 sleep(Duration::from_secs(self.args.warm_up.into())).await;
                 Ok(())
             }
@@ -145,6 +161,8 @@ impl Run<'_> {
             }
             Phase::Wipe => {
                 let wiped = self.draw(100);
+                self.tell(&Vec::from_iter(wiped.iter().copied().step_by(2)), || depots::Input::TakeImage);
+                sleep(IMAGE_AGE).await;
                 self.tell(&wiped, || depots::Input::Start);
                 // Rows may rightly lack what those disks had, until it has been sent again.
                 self.time_recovery(&wiped, figures).await?;
@@ -179,13 +197,17 @@ impl Run<'_> {
 
     /// Waits until `count` finds no depots.
     async fn wait_for(&self, trouble: &str, count: impl Fn(&Tally) -> usize) -> Result<()> {
+        self.wait_within(self.patience(), trouble, count).await
+    }
+
+    async fn wait_within(&self, patience: Duration, trouble: &str, count: impl Fn(&Tally) -> usize) -> Result<()> {
         let began = Instant::now();
         loop {
             let left = count(&lock(&self.tally));
             if left == 0 {
                 return Ok(());
             }
-            ensure!(began.elapsed() < self.patience(), "{left} depots {trouble} after {:?}", self.patience());
+            ensure!(began.elapsed() < patience, "{left} depots {trouble} after {patience:?}");
             sleep(Duration::from_millis(100)).await;
         }
     }
@@ -201,13 +223,12 @@ impl Run<'_> {
 
     async fn time_recovery(&self, depots: &[usize], figures: &mut Value) -> Result<()> {
         let (prompt, others) = depots.iter().partition(|&&depot| self.is_prompt[depot]);
-        let losses = [prompt, others].map(|depots| lock(&self.tally).await_recovery(now(), depots));
-        let waiting = |tally: &Tally| losses.iter().map(|&loss| tally.loss(loss).waiting.len()).sum();
-        let outcome = self.wait_for("are not current", waiting).await;
+        let [prompt, others] = [prompt, others].map(|depots| lock(&self.tally).await_recovery(now(), depots));
+        *lock(&self.quiet_loss) = Some(others);
+        let outcome = self.wait_for("are not current", |tally| tally.loss(prompt).waiting.len()).await;
         let tally = lock(&self.tally);
-        [figures["recovery_ms"], figures["others_recovery_ms"]] =
-            losses.map(|loss| Histogram::summary(&tally.loss(loss).each));
-        (figures["depots"], figures["not_recovered"]) = (depots.len().into(), waiting(&tally).into());
+        figures["recovery_ms"] = tally.loss(prompt).each.summary();
+        (figures["depots"], figures["not_recovered"]) = (depots.len().into(), tally.loss(prompt).waiting.len().into());
         outcome
     }
 
@@ -290,23 +311,30 @@ impl Run<'_> {
     /// They are read on a thread of their own and not parsed, so that they do not delay the screen that measures lag.
     async fn open_screens(&self, figures: &mut Value) -> Result<()> {
         let (count, length) = (STREAMS_PER_HUB * self.args.shape.hubs, Duration::from_secs(self.args.seconds.into()));
-        let requests = (0..count).map(|root| self.roots.streams(&SCREEN.map(String::from), root).swap_remove(0));
-        let requests = Vec::from_iter(requests.map(|request| request.header("accept-encoding", "gzip")));
+        let streams = (0..count).map(|root| (0, self.roots.streams(&SCREEN.map(String::from), root).swap_remove(0)));
+        let views = self
+            .viewed
+            .iter()
+            .enumerate()
+            .map(|(root, depot)| (1, self.roots.streams(&[], root).swap_remove(0).query(&[("depot", depot)])));
+        let requests = Vec::from_iter(streams.chain(views));
         let read_all = async move {
-            let (bytes, client) = (AtomicU64::new(0), tiertrack::client::builder().no_gzip().build()?);
-            let read = async |request: RequestBuilder| -> Result<()> {
-                let mut reply = client.execute(request.build()?).await?.error_for_status()?;
+            let (bytes, client) = ([0, 0].map(AtomicU64::new), tiertrack::client::builder().no_gzip().build()?);
+            let read = async |(kind, request): (usize, RequestBuilder)| -> Result<()> {
+                let mut reply =
+                    client.execute(request.header("accept-encoding", "gzip").build()?).await?.error_for_status()?;
                 loop {
-                    bytes.fetch_add(reply.chunk().await?.context("a stream ended")?.len() as u64, Relaxed);
+                    bytes[kind].fetch_add(reply.chunk().await?.context("a stream ended")?.len() as u64, Relaxed);
                 }
             };
             let all = futures_util::future::try_join_all(requests.into_iter().map(read));
             tokio::time::timeout(length, all).await.ok().transpose()?;
-            Ok(bytes.load(Relaxed))
+            Ok(bytes.map(AtomicU64::into_inner))
         };
-        let bytes = tokio::task::spawn_blocking(move || tiertrack::node::block_on(read_all)).await??;
-        figures["streams"] = count.into();
-        figures["stream_bytes_per_s"] = (bytes / count as u64 / length.as_secs()).into();
+        let [of_streams, of_views] = tokio::task::spawn_blocking(move || tiertrack::node::block_on(read_all)).await??;
+        (figures["streams"], figures["views"]) = (count.into(), self.viewed.len().into());
+        figures["stream_bytes_per_s"] = (of_streams / count as u64 / length.as_secs()).into();
+        figures["view_bytes_per_s"] = (of_views / self.viewed.len() as u64 / length.as_secs()).into();
         Ok(())
     }
 }
