@@ -76,7 +76,7 @@ impl ControlRoom {
     /// The sources, without any rows.
     pub fn answers(&self, at: Millis) -> Option<Answers> {
         let (clocks, none) = ([self.sequencer.as_ref()?.clock(now(at))], Some(Vec::new()));
-        self.state.can_judge(START + at, &clocks).then_some(())?;
+        tiertrack_root::Reader::default().can_judge(&self.state, START + at, &clocks).then_some(())?;
         let snapshot =
             self.state.read_snapshot(&Selection { queries: none, ..Selection::default() }, START + at, &clocks);
         Some(snapshot.ok()?.answers())
