@@ -118,7 +118,7 @@ impl DepotEntry {
     }
 
     /// Sets those for each of its sensors in turn.
-    pub(crate) fn set_labels_of_all(&mut self, rows: &[Vec<String>]) {
+    pub(crate) fn set_labels_of_all(&mut self, rows: &[&Vec<String>]) {
         let mut until = 0;
         let runs = rows.chunk_by(|a, b| a == b).map(|run| {
             until += run.len();
@@ -178,7 +178,7 @@ impl Catalog {
         let begin =
             |parts: &mut [Query]| crate::past::begin(parts, from, now, most_sensors).map_err(|it| it.problems(name));
         begin(&mut parts)?;
-        let found = self.new_groups(&Vec::from_iter(&parts), &self.depot_ids());
+        let found = self.new_groups(&Vec::from_iter(&parts), &self.depot_ids(), &Catalog::default());
         for (part, groups) in parts.iter_mut().zip(found) {
             part.groups.extend(groups.ok_or_else(|| too_many_groups().problems(name))?);
         }
@@ -287,7 +287,7 @@ impl Catalog {
     pub(crate) fn find_groups(&mut self, before: &Catalog) -> Vec<QueryId> {
         let changed =
             Vec::from_iter(self.depot_ids().into_iter().filter(|&depot| !self.has_same_sensors(before, depot)));
-        let found = self.new_groups(&Vec::from_iter(self.queries.values()), &changed);
+        let found = self.new_groups(&Vec::from_iter(self.queries.values()), &changed, before);
         let mut overfull = Vec::new();
         for ((&id, query), groups) in self.queries.iter_mut().zip(found) {
             match groups {

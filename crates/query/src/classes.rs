@@ -3,6 +3,7 @@
 //! A depot of thousands of sensors has a hundred or so classes, and whatever does not read `sensor` is worked out once for each.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::{DepotEntry, SensorNo};
 
@@ -74,8 +75,16 @@ impl Classes {
 
     /// The members of all these, in order.
     pub fn sensors(&self, classes: impl Iterator<Item = ClassNo>) -> Vec<SensorNo> {
-        let mut sensors = Vec::from_iter(classes.flat_map(|class| self.members(class)));
-        sensors.sort_unstable();
+        let mut sensors = Vec::new();
+        let mut bits = SmallVec::<[u64; 32]>::from_elem(0, self.of_sensor.len().div_ceil(64));
+        classes.flat_map(|class| self.members(class)).for_each(|no| bits[usize::from(no / 64)] |= 1 << (no % 64));
+        sensors.reserve_exact(bits.iter().map(|word| word.count_ones() as usize).sum());
+        for (place, mut word) in bits.into_iter().enumerate() {
+            while word != 0 {
+                sensors.push((64 * place as u32 + word.trailing_zeros()) as SensorNo);
+                word &= word - 1;
+            }
+        }
         sensors
     }
 }

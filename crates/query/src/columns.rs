@@ -95,7 +95,9 @@ impl Catalog {
             let mut before = self.clone();
             before.schema = schema;
             self.carry_labels(fleet, &of_depots, &of_sensors);
-            self.keep_texts(&before);
+            if !diff.columns_dropped.is_empty() || self.depots.iter().any(|depot| !depot.dropped_labels.is_empty()) {
+                self.keep_texts(&before);
+            }
         }
         Ok([of_depots, of_sensors])
     }
@@ -109,15 +111,15 @@ impl Catalog {
     fn carry_labels(&mut self, fleet: &Fleet, of_depots: &Columns, of_sensors: &Columns) {
         let depot_rows: foldhash::HashMap<_, _> = fleet.depots.iter().map(|it| (&it.name, &it.labels)).collect();
         let sensor_rows: foldhash::HashMap<_, _> = fleet.sensors.iter().map(|it| (&it.name, &it.labels)).collect();
-        let mut sets = IndexSet::new();
+        let (mut sets, mut without_row) = (IndexSet::new(), vec![None; self.label_sets.len()]);
         for depot in self.depots.iter_mut().map(|depot| &mut **depot) {
             let row = depot_rows.get(&depot.name).copied();
             let former = depot.former_labels.iter_mut().map(|(_, labels)| labels);
             former.chain([&mut depot.labels]).for_each(|labels| *labels = of_depots.carried(labels, row));
             for (sensor, set) in depot.sensors.iter().zip(&mut depot.label_sets) {
-                let labels =
-                    of_sensors.carried(&self.label_sets[*set as usize], sensor_rows.get(&sensor.name).copied());
-                *set = sets.insert_full(labels).0 as u32;
+                let (old, row) = (*set as usize, sensor_rows.get(&sensor.name).copied());
+                let mut carry = || sets.insert_full(of_sensors.carried(&self.label_sets[old], row)).0 as u32;
+                *set = if row.is_some() { carry() } else { *without_row[old].get_or_insert_with(carry) };
             }
         }
         self.label_sets = sets.into_iter().collect();
@@ -125,35 +127,60 @@ impl Catalog {
 
     /// Gives each sensor back the texts that it has had in the columns that are new, and sets aside those of the ones that are gone.
     fn keep_texts(&mut self, before: &Catalog) {
-        let (mut sets, Schema { sensor_labels, depot_labels }) = (IndexSet::new(), &self.schema);
-        for (depot, id) in self.depots.iter_mut().zip(0..) {
-            let old = std::mem::take(&mut depot.dropped_labels);
-            let dropped_at = old.iter().flat_map(|(texts, sensors)| sensors.iter().map(move |&no| (no, texts)));
-            let dropped_at: foldhash::HashMap<_, _> = dropped_at.collect();
-            let (mut dropped, mut of_depot) = (IndexMap::<_, Vec<_>>::new(), Vec::new());
-            for number in 0..depot.sensors.len() {
-                let no = number as SensorNo;
-                let earlier = dropped_at.get(&no).copied().into_iter().flatten().map(|it| (&*it.0, &*it.1));
-                let (mut own, mut shared) =
-                    (self.label_sets[depot.label_sets[number] as usize].clone(), depot.labels_of(number).to_vec());
-                let mut gone = Vec::new();
-                for (column, text) in earlier.chain(before.labels(id, no)) {
-                    let mut places = sensor_labels.iter().zip(&mut own).chain(depot_labels.iter().zip(&mut shared));
-                    match places.find(|(name, _)| *name == column) {
-                        Some((_, place)) => text.clone_into(place),
-                        None => gone.push((column.to_owned(), text.to_owned())),
-                    }
-                }
-                gone.drain(..gone.len().saturating_sub(MOST_DROPPED));
-                if !gone.is_empty() {
-                    dropped.entry(gone).or_default().push(no);
-                }
-                depot.label_sets[number] = sets.insert_full(own).0 as u32;
-                of_depot.push(shared);
+        let (mut sets, mut outcomes) = (IndexSet::new(), IndexMap::<_, _, foldhash::fast::RandomState>::default());
+        let mut rows = IndexSet::<_, foldhash::fast::RandomState>::default();
+        for ((depot, id), old) in self.depots.iter_mut().map(|depot| &mut **depot).zip(0..).zip(&before.depots) {
+            let mut dropped_at = vec![None; depot.sensors.len()];
+            for (place, (_, sensors)) in old.dropped_labels.iter().enumerate() {
+                sensors.iter().for_each(|&no| dropped_at[usize::from(no)] = Some(place));
             }
+            // What becomes of a sensor is worked out once for all that are alike, whichever depot they are at.
+            let mut own_rows = foldhash::HashMap::default();
+            let of_sensor = Vec::from_iter(dropped_at.into_iter().enumerate().map(|(number, dropped_at)| {
+                let earlier = dropped_at.map_or(&[][..], |place| &old.dropped_labels[place].0);
+                let era = depot.former_labels.iter().position(|(until, _)| number < *until);
+                let row = || rows.insert_full((earlier, old.labels_of(number), depot.labels_of(number).to_vec())).0;
+                let row = *own_rows.entry((dropped_at, era)).or_insert_with(row);
+                let outcome = outcomes.entry((row, old.label_sets[number], depot.label_sets[number]));
+                let place = outcome.index();
+                outcome.or_insert_with(|| {
+                    let mut own = self.label_sets[depot.label_sets[number] as usize].clone();
+                    let mut shared = depot.labels_of(number).to_vec();
+                    let texts = earlier.iter().map(|it| (&*it.0, &*it.1)).chain(before.labels(id, number as SensorNo));
+                    let gone = put_back(&self.schema, [&mut own, &mut shared], texts);
+                    (sets.insert_full(own).0 as u32, shared, gone)
+                });
+                place
+            }));
+            let (mut dropped, mut places) = (IndexMap::<_, Vec<_>>::new(), foldhash::HashMap::default());
+            for (no, &place) in (0..=SensorNo::MAX).zip(&of_sensor).filter(|it| !outcomes[*it.1].2.is_empty()) {
+                let gone = &outcomes[place].2;
+                let add =
+                    || dropped.get_index_of(gone).unwrap_or_else(|| dropped.insert_full(gone.clone(), Vec::new()).0);
+                let place = *places.entry(place).or_insert_with(add);
+                dropped[place].push(no);
+            }
+            depot.label_sets = of_sensor.iter().map(|&place| outcomes[place].0).collect();
             depot.dropped_labels = dropped.into_iter().collect();
-            depot.set_labels_of_all(&of_depot);
+            depot.set_labels_of_all(&Vec::from_iter(of_sensor.iter().map(|&place| &outcomes[place].1)));
         }
         self.label_sets = sets.into_iter().collect();
     }
+}
+
+/// Puts each column's text in a sensor's own labels or its depot's, and returns the last few that have no place there.
+fn put_back<'a>(
+    Schema { sensor_labels, depot_labels }: &Schema,
+    [own, shared]: [&mut [String]; 2],
+    texts: impl Iterator<Item = (&'a str, &'a str)>,
+) -> Vec<(String, String)> {
+    let mut gone = Vec::new();
+    for (column, text) in texts {
+        let mut places = sensor_labels.iter().zip(&mut *own).chain(depot_labels.iter().zip(&mut *shared));
+        match places.find(|(name, _)| *name == column) {
+            Some((_, place)) => text.clone_into(place),
+            None => gone.push((column.to_owned(), text.to_owned())),
+        }
+    }
+    gone.split_off(gone.len().saturating_sub(MOST_DROPPED))
 }

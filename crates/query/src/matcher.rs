@@ -100,7 +100,12 @@ impl<'a> Matcher<'a> {
     }
 
     /// Calls `visit` for each query in turn, with its matches in this depot in order of group and then of class.
-    pub fn scan(&mut self, depot: &'a DepotEntry, mut visit: impl FnMut(&Classes, &[Match])) {
+    pub fn scan(&mut self, depot: &'a DepotEntry, visit: impl FnMut(&Classes, &[Match])) {
+        self.scan_from(depot, 0, visit);
+    }
+
+    /// The same, for only the classes that begin at this sensor or later.
+    pub fn scan_from(&mut self, depot: &'a DepotEntry, first: usize, mut visit: impl FnMut(&Classes, &[Match])) {
         let catalog = self.catalog;
         self.classes[0].sort(depot);
         if self.projections.keys().any(|key| key.0 == 1) {
@@ -110,7 +115,7 @@ impl<'a> Matcher<'a> {
             projection.follow(catalog, depot, columns, &self.classes[*classes]);
         }
 
-        let mut matches = Vec::new();
+        let (mut matches, mut candidates) = (Vec::new(), vec![0; depot.sensors.len()]);
         for Memo { query, classes, filtered_by, predicates, by_cell, grouped_by, groups, finder } in &mut self.memos {
             effort::check();
             matches.clear();
@@ -119,11 +124,14 @@ impl<'a> Matcher<'a> {
             filter.make_room_in(predicates);
             grouping.make_room_in(groups);
             let rows = if finder.is_overfull() { &[] } else { &filter.of_class[..] };
-            for (class, &row) in rows.iter().enumerate() {
-                let predicate = &mut predicates[row as usize];
-                if *predicate == NEVER {
-                    continue;
-                }
+            let (skipped, mut count) = (classes.firsts.partition_point(|&no| usize::from(no) < first), 0_usize);
+            // It has no branch, since which classes pass is as good as random.
+            for (class, &row) in rows.iter().enumerate().skip(skipped) {
+                candidates[count] = class;
+                count = count.wrapping_add(usize::from(predicates[row as usize] != NEVER));
+            }
+            for &class in &candidates[..count] {
+                let predicate = &mut predicates[rows[class] as usize];
                 let sensor = classes.firsts[class];
                 if *predicate == UNKNOWN {
                     effort::check();

@@ -48,14 +48,25 @@ impl<'a> GroupFinder<'a> {
 
 impl Catalog {
     /// For each query, the groups of these depots that it lacks, in order; or `None` if with them it would have too many.
+    /// It had all those of the sensors in `before`.
     /// A revived sensor's readings are logged already and cannot be refused, so its group may go beyond the usual limits.
-    pub(crate) fn new_groups(&self, queries: &[&Query], depots: &[DepotId]) -> Vec<Option<Vec<Vec<String>>>> {
+    pub(crate) fn new_groups(
+        &self,
+        queries: &[&Query],
+        depots: &[DepotId],
+        before: &Catalog,
+    ) -> Vec<Option<Vec<Vec<String>>>> {
+        let has_buckets = queries.iter().any(|query| query.cells_per_group() > 1);
         let shares = in_shares(depots, |share| {
             let (mut matcher, mut are_crowded) =
                 (Matcher::new(self, queries.iter().copied()), vec![false; queries.len()]);
             for &depot in share {
                 let mut each = queries.iter().zip(&mut are_crowded);
-                matcher.scan(&self.depots[depot as usize], |_, matches| {
+                let (entry, old) = (&self.depots[depot as usize], before.depots.get(depot as usize));
+                // Buckets are counted over a whole depot, and queries take in the old sensors of one that is brought back.
+                let old = old
+                    .filter(|old| !has_buckets && (old.retired_at, &old.revived) == (entry.retired_at, &entry.revived));
+                matcher.scan_from(entry, old.map_or(0, |old| old.sensors.len()), |_, matches| {
                     let (query, is_crowded) = each.next().expect("the matcher has as many queries");
                     *is_crowded |= query.cells_per_group() > 1 && has_too_many_buckets(matches);
                 });

@@ -325,6 +325,9 @@ impl Catalog {
         (id, relabels): (DepotId, &'a Relabels),
         sensor: &'a SensorNo,
     ) -> &'a [SensorNo] {
+        if let only @ [_] = relabels.stay(sensor) {
+            return only;
+        }
         let text = |no: SensorNo, label| self.label(&self.depots[id as usize], no.into(), label);
         let reads_alike = |&a: &SensorNo, &b: &SensorNo| match &rule.pinned {
             Some(pinned) => pinned.of(id, a) == pinned.of(id, b),
@@ -366,10 +369,15 @@ impl<'a> MonitorCompiler<'a> {
                 (_, Some(classes)) => residues.among(depot, classes.firsts.iter().copied()).collect(),
                 _ => residues.at(depot).collect(),
             };
-            let owners = predicates.iter().map(|it| it.0);
+            let (owners, mut of_owner) = (predicates.iter().map(|it| it.0), Vec::new());
+            for (owner, predicate) in &predicates {
+                of_owner.resize(usize::from(*owner) + 1, (predicate, None));
+            }
             for sensor in by_class.map_or_else(|| owners.clone().collect(), |classes| classes.sensors(owners.clone())) {
                 let owner = by_class.map_or(sensor, |classes| classes.of_sensor[usize::from(sensor)]);
-                let predicate = &predicates[predicates.partition_point(|it| it.0 < owner)].1;
+                // It also has the first monitor with that predicate, which need not be compared again.
+                let (predicate, ref mut alike) = of_owner[usize::from(owner)];
+                *alike = alike.or_else(|| monitors[first..].iter().position(|it| it.predicate == *predicate));
                 let numbers = self.catalog.run_numbers(whole, (id, &relabels), &sensor);
                 let (last, stay) = (numbers[numbers.len() - 1], relabels.stay(&sensor));
                 let entry = &depot.sensors[usize::from(last)];
@@ -378,11 +386,12 @@ impl<'a> MonitorCompiler<'a> {
                 }
                 let (is_periodic, uploads_every) = (entry.profile().period.is_some(), entry.profile().uploads_every);
                 let before = stay.windows(2).find(|pair| pair[1] == sensor).map(|pair| pair[0]);
-                match monitors[first..].iter_mut().find(|it| {
-                    (&it.predicate, it.is_periodic, it.uploads_every) == (predicate, is_periodic, uploads_every)
+                match monitors[first..].iter_mut().enumerate().find(|(place, it)| {
+                    (Some(*place) == *alike || it.predicate == *predicate)
+                        && (it.is_periodic, it.uploads_every) == (is_periodic, uploads_every)
                         && before.is_none_or(|no| it.sensors.binary_search(&no).is_ok() == numbers.contains(&no))
                 }) {
-                    Some(monitor) => monitor.sensors.push(sensor),
+                    Some((_, monitor)) => monitor.sensors.push(sensor),
                     None => {
                         let (sensors, period_changes) = (vec![sensor], Vec::new());
                         monitors.push(Monitor {

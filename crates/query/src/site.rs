@@ -92,8 +92,8 @@ pub struct SiteLabels {
     columns: u32,
     /// A table of texts' numbers. Its first row has the columns' names, and each class of sensors has a row after that.
     cells: Vec<u32>,
-    /// By sensor.
-    classes: Vec<u16>,
+    /// By sensor. Nothing but their names tells those of one class apart.
+    pub classes: Vec<u16>,
 }
 
 impl SiteLabels {
