@@ -1,24 +1,24 @@
 //! A config, coded against the last one that this link carried.
 //!
-//! A new query leaves nearly every measure as it was, so those are copied. The rest repeat each other: few rules and
-//! few sets of sensors occur, and each query has the same rule at every depot.
+//! A change leaves nearly all of a config as it was, so that is copied.
+
+mod lists;
+mod measures;
+mod sensors;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiertrack_query::{Cell, Feed, Fold, Layout, Measure, Predicate, Recipe, Rule, Scale, Sensor, SensorNo, Site};
+use tiertrack_query::{Allowance, Fold, Layout, Measure, Monitor, Predicate, Recipe, Rule, Scale, Site};
 
+use self::lists::Lists;
 use super::coder::{Coder, Field};
 use super::mixer::{Context, context};
-use super::name;
-use super::table::Id;
 use crate::{DepotConfig, Digest};
 
-/// How far ahead among the old measures to look for the next new one.
-const LOOK_AHEAD: usize = 32;
-/// How many rules, sets of sensors or other old items are searched for a match.
+/// How many recipes or other old items are searched for a match.
 const MOST_SEEN: usize = 512;
 /// A copy is paid for as one item, and one more for this many of its parts.
 const PARTS_PER_ITEM: usize = 16;
@@ -27,6 +27,7 @@ const PARTS_PER_ITEM: usize = 16;
 #[derive(Default)]
 pub(super) struct Common {
     recipes: Vec<Arc<Recipe>>,
+    allowances: Vec<Allowance>,
     predicates: Vec<Predicate>,
 }
 
@@ -63,14 +64,13 @@ pub(super) fn code(
     coder.int(Field::Layout, &[context!(Field::Layout, 10)], old.layout.fleet.into(), &mut fleet);
     edited(coder, 3, &old.layout.mappings, &mut mappings, plainly);
     edited(coder, 0, &old.tokens, &mut tokens, plainly);
-    edited(coder, 1, &old.layout.sensors, &mut sensors, numbered);
+    let is_same_depot = sensors::code(coder, &old.layout.sensors, &mut sensors);
     edited(coder, 2, &old.layout.predicates, &mut predicates, |coder, fresh| {
         coder.usually(context!(Field::Layout, 6), &common.predicates, fresh);
         if !fresh.is_empty() {
             common.predicates.clone_from(fresh);
         }
     });
-    edited(coder, 4, &old.layout.monitors, &mut monitors, plainly);
     coder.usually(context!(Field::Layout, 7), &old.revoked, &mut revoked);
     coder.usually(context!(Field::Layout, 11), &BTreeMap::new(), &mut ended);
     coder.usually(context!(Field::Layout, 12), &old.layout.lineage, &mut lineage);
@@ -81,11 +81,10 @@ pub(super) fn code(
     edited(coder, 5, &Vec::from_iter(old.layout.stays.clone()), &mut listed, plainly);
     stays = listed.into_iter().collect();
     code_site(coder, &old.layout.site, &mut site);
-    let recipes =
-        Some(std::mem::take(&mut common.recipes)).filter(|recipes| recipes.len() < MOST_SEEN).unwrap_or_default();
-    let mut speller = Measures { recipes, ..Measures::default() };
-    speller.code(coder, &old.layout.measures, &mut measures);
-    common.recipes = speller.recipes;
+    let mut lists = Lists::new(&site.labels.classes);
+    code_monitors(coder, &mut lists, &old.layout.monitors, &mut monitors);
+    let old_measures = if is_same_depot { &old.layout.measures[..] } else { &[] };
+    measures::code(coder, (common, lists), old_measures, &mut measures);
 
     let layout = Arc::new(Layout {
         version,
@@ -114,6 +113,50 @@ fn code_site(coder: &mut Coder, old: &Site, Site { depot, numbered_to, rules, un
     coder.usually(context!(Field::Layout, 22), &old.labels, labels);
 }
 
+/// Neighbouring depots' differ in little but their sensors.
+fn code_monitors(coder: &mut Coder, lists: &mut Lists, old: &[Monitor], monitors: &mut Vec<Monitor>) {
+    let (mut rest, old) = after_same_start(coder, 0, old, monitors, |it| it.sensors.len() + bytes_of(&it.predicate));
+    let mut sensors = Vec::from_iter(rest.iter_mut().map(|it| std::mem::take(&mut it.sensors))).into_iter();
+    let old = Vec::from_iter(old.iter().map(|it| Monitor { sensors: Vec::new(), ..it.clone() }));
+    edited(coder, 4, &old, &mut rest, plainly);
+    for monitor in &mut rest {
+        let mut list = sensors.next().unwrap_or_default().into();
+        lists.code(coder, &[context!(9)], &mut list);
+        monitor.sensors = list.to_vec();
+    }
+    monitors.append(&mut rest);
+}
+
+/// Codes how many items the two begin with alike, and leaves `new` with just those. Returns the rest of each. `parts` prices a copy.
+fn after_same_start<'a, T: Clone + PartialEq>(
+    coder: &mut Coder,
+    part: u8,
+    old: &'a [T],
+    new: &mut Vec<T>,
+    parts: impl Fn(&T) -> usize,
+) -> (Vec<T>, &'a [T]) {
+    let alike = old.iter().zip(&*new).take_while(|(old, new)| old == new).count();
+    let (rest, alike) = (new.split_off(alike), count_among(coder, part, old.len(), alike));
+    new.extend(
+        old[..alike].iter().skip(new.len()).take_while(|it| coder.afford(1 + parts(it) / PARTS_PER_ITEM)).cloned(),
+    );
+    (rest, &old[alike..])
+}
+
+/// A count that is likely to be none or `all`.
+fn count_among(coder: &mut Coder, part: u8, all: usize, count: usize) -> usize {
+    let on = [context!(10, part)];
+    if coder.is(Field::Layout, &on, count == all) {
+        all
+    } else {
+        coder.index(Field::Layout, &on, all, Some(count)).unwrap_or(0)
+    }
+}
+
+fn bytes_of(item: &impl Serialize) -> usize {
+    postcard::to_stdvec(item).expect("a config can be serialised").len()
+}
+
 /// Codes where in `old` each item is, and then the items that are not there.
 fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     coder: &mut Coder,
@@ -140,10 +183,7 @@ fn edited<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     });
     spell(coder, &mut fresh);
     let mut fresh = fresh.into_iter();
-    let mut copy = |item: &T| {
-        let size = postcard::to_stdvec(item).expect("a config can be serialised").len();
-        coder.afford(size / PARTS_PER_ITEM).then(|| item.clone())
-    };
+    let mut copy = |item: &T| coder.afford(bytes_of(item) / PARTS_PER_ITEM).then(|| item.clone());
     new.extend(places.into_iter().map_while(|place| place.map_or_else(|| fresh.next(), |place| copy(&old[place]))));
 }
 
@@ -151,113 +191,14 @@ fn plainly<T: Clone + PartialEq + Serialize + DeserializeOwned>(coder: &mut Code
     coder.usually(context!(Field::Layout), &Vec::new(), items);
 }
 
-/// Sensors are mostly numbered in turn. Those that are not go together, so that they can be deflated.
-fn numbered(coder: &mut Coder, sensors: &mut Vec<Sensor>) {
-    let follows = |no: usize| no > 0 && successor(&sensors[no - 1]).as_ref() == Some(&sensors[no]);
-    let mut flags: Vec<bool> = (0..sensors.len()).map(follows).collect();
-    let mut others = sensors.drain(..).zip(&flags).filter(|(_, follows)| !**follows).map(|it| it.0).collect();
-    let on = context!(Field::Layout, 5);
-    coder.list(on, &mut flags, |coder, follows| *follows = coder.is(Field::Layout, &[on], *follows));
-    plainly(coder, &mut others);
-    let mut others = others.into_iter();
-    for follows in flags {
-        let Some(sensor) = (if follows { sensors.last().and_then(successor) } else { others.next() }) else { return };
-        sensors.push(sensor);
-    }
-}
-
-/// The like of a sensor, with the next number at the end of its name.
-fn successor(sensor: &Sensor) -> Option<Sensor> {
-    Some(Sensor { name: name::stepped(&sensor.name, 1)?, ..sensor.clone() })
-}
-
-#[derive(Default)]
-struct Measures {
-    recipes: Vec<Arc<Recipe>>,
-    sets: Vec<Arc<[SensorNo]>>,
-    /// The set that last came in each situation, and whether that was right about the measure before.
-    turns: BTreeMap<Context, Arc<[SensorNo]>>,
-    was_guessed: bool,
-    /// The first cell of the measure before, and hashes of its other parts.
-    cell: Cell,
-    last: [u64; 4],
-}
-
-impl Measures {
-    fn code(&mut self, coder: &mut Coder, mut old: &[Measure], measures: &mut Vec<Measure>) {
-        let mut list: Vec<Option<Measure>> = std::mem::take(measures).into_iter().map(Some).collect();
-        coder.list(context!(Field::Layout), &mut list, |coder, measure| {
-            let near = &old[..old.len().min(LOOK_AHEAD)];
-            let given = near.iter().position(|old| Some(old) == measure.as_ref());
-            match coder.index(Field::Layout, &[context!(3, near.is_empty())], near.len(), given) {
-                Some(skipped) => {
-                    let copy = &near[skipped];
-                    coder.afford((copy.feeds.len() + copy.sensors.len() + copy.filter.len()) / PARTS_PER_ITEM);
-                    self.cell = copy.feeds.first().map_or(self.cell, |feed| feed.cell);
-                    (*measure, old) = (Some(copy.clone()), &old[skipped + 1..]);
-                }
-                None => self.spell(coder, measure.get_or_insert_with(blank)),
-            }
-        });
-        *measures = list.into_iter().flatten().collect();
-        measures.shrink_to_fit();
-    }
-
-    fn spell(&mut self, coder: &mut Coder, measure: &mut Measure) {
-        let Measure { recipe, tightest, feeds, sensors, filter } = measure;
-        let mut previous = None::<Feed>;
-        let mut list: Vec<_> = feeds.iter().map(|&Feed { cell, born }| (cell, born)).collect();
-        coder.list(context!(Field::Layout, 1), &mut list, |coder, (cell, born)| {
-            cell.code(coder, context!(Field::Layout, previous.is_some()), previous.map_or(self.cell, |feed| feed.cell));
-            coder.int(Field::Layout, &[4, context!(4, cell.query)], 0, born);
-            previous = Some(Feed { cell: *cell, born: *born });
-        });
-        *feeds = list.into_iter().map(|(cell, born)| Feed { cell, born }).collect();
-        let cell = feeds.first().map_or(self.cell, |feed| feed.cell);
-        let is_kin = std::mem::replace(&mut self.cell, cell).query == cell.query;
-        let last = self.last;
-        let on =
-            |part: usize| [context!(5, part), context!(5, part, is_kin, last[part]), context!(5, part, cell.query)];
-
-        if !coder.one_of(Field::Layout, &on(0), &self.recipes, recipe) {
-            coder.plain(recipe);
-            remember(&mut self.recipes, recipe);
-        }
-        coder.int(Field::Layout, &on(1), 0, tightest);
-
-        // Queries that group alike go through the same sets in the same order.
-        let turn = context!(cell.group, last[2], is_kin);
-        let guess = self.turns.get(&turn);
-        let on_guess = [context!(8), context!(8, is_kin), context!(8, self.was_guessed), context!(8, cell.query)];
-        let guess = guess.filter(|&guess| coder.is(Field::Layout, &on_guess, guess == sensors));
-        self.was_guessed = guess.map(|guess| sensors.clone_from(guess)).is_some();
-        if self.was_guessed || coder.one_of(Field::Layout, &on(2), &self.sets, sensors) {
-            coder.afford(sensors.len() / PARTS_PER_ITEM);
-        } else {
-            let (mut set, mut previous) = (sensors.to_vec(), 0);
-            coder.list(context!(Field::Layout, 2), &mut set, |coder, sensor| {
-                coder.int(Field::Layout, &[6, context!(6, previous)], previous.into(), sensor);
-                previous = *sensor;
-            });
-            *sensors = set.into();
-            remember(&mut self.sets, sensors);
-        }
-        if self.turns.len() < MOST_SEEN {
-            self.turns.insert(turn, sensors.clone());
-        }
-        let mut predicates = filter.to_vec();
-        coder.list(context!(Field::Layout, 3), &mut predicates, |coder, predicate| {
-            coder.int(Field::Layout, &on(3), 0, predicate);
-        });
-        *filter = predicates[..].into();
-        let (set, predicate) = (sensors.first().copied().unwrap_or(0), filter.first().copied().unwrap_or(0));
-        let rule = context!(recipe.rule.fold, recipe.rule.scale, recipe.rule.every.map_or(0, |it| it.length()));
-        self.last = [rule, *tightest, context!(set, sensors.len()), predicate.into()];
-    }
-}
-
-fn remember<T: Clone>(seen: &mut Vec<T>, value: &T) {
-    if seen.len() < MOST_SEEN {
+/// Codes `value` as one that has been `seen`, or else spells it out and remembers it.
+fn seen_or_plain<T>(coder: &mut Coder, on: &[Context], seen: &mut Vec<T>, value: &mut T)
+where
+    T: Clone + PartialEq + Serialize + DeserializeOwned,
+{
+    if !coder.one_of(Field::Layout, on, seen, value) {
+        coder.plain(value);
+        seen.truncate(if seen.len() < MOST_SEEN { MOST_SEEN } else { 0 });
         seen.push(value.clone());
     }
 }

@@ -3,7 +3,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use serde_json::json;
-use tiertrack_protocol::Tuning;
+use tiertrack_protocol::wire::{Decoder, Encoder};
+use tiertrack_protocol::{DepotConfig, Tuning};
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetPatch, FleetSensor, QueryText};
 
 use super::*;
@@ -110,4 +111,29 @@ fn a_new_query_takes_no_work_for_each_sensor() {
         effort_of(|| change(&mut state, Change::PutQuery { name: "new".into(), text: text(2) }))
     });
     assert!(small >= 20 && large == small, "{small} and {large}");
+}
+
+proptest! {
+    #[test]
+    fn compiled_configs_cross_a_link_whole_whichever_came_before(
+        fleets in vec(btree_map(0..60_usize, (0..2_usize, 0..4_usize), 1..60), 1..4),
+    ) {
+        let mut state = founded(&fleet(fleets[0].clone()), QUERIES.len());
+        let (mut encoder, mut decoder) = (Encoder::<RootToHub>::default(), Decoder::<RootToHub>::default());
+        for (no, sensors) in fleets.into_iter().enumerate() {
+            let rule = serde_json::from_value(json!({"when": format!("kind <> '{no}' AND value > kind"), "for": "5s"}));
+            let rule = Change::PutRule { name: "r".into(), text: rule.unwrap() };
+            let query = Change::PutQuery { name: "q4".into(), text: text(no) };
+            for (depots, next) in [(&[0, 1, 0][..], Change::ApplyFleet(fleet(sensors).into())), (&[0], rule), (&[0], query)] {
+                change(&mut state, next);
+                let layouts = state.catalog.layouts();
+                for layout in depots.iter().filter_map(|&depot: &usize| layouts.get(depot)) {
+                    let config = DepotConfig::new(layout.clone(), Vec::new(), Arc::default());
+                    let member = MemberRevision { layout: LayoutChange::Replaced(Some(config.into())), ..Default::default() };
+                    let sent = RootToHub::Revise(Revision { members: vec![member], ..Revision::default() });
+prop_assert_eq!(&decoder.decode(&encoder.encode(&sent)).unwrap()[0].0, &sent);
+                }
+            }
+        }
+    }
 }
