@@ -111,6 +111,7 @@ pub struct Hub {
     rooted_at: Mono,
     /// How much longer than the quickest the root's last message took to come.
     root_delay: Duration,
+    late_places: depots::withdrawals::LatePlaces,
     /// How many leaders there had been, at the last heartbeat.
     leaders: Option<u64>,
     /// `None` while a sync is awaited.
@@ -172,6 +173,7 @@ impl Hub {
             synced_on: None,
             rooted_at: clock,
             root_delay: Duration::ZERO,
+            late_places: Default::default(),
             leaders: None,
             stream: None,
             revisions: Vec::new(),
@@ -284,6 +286,7 @@ impl Hub {
     pub fn step(&mut self, now: Now, event: Event) -> Effects {
         (self.clock, self.wall) = (now.mono + self.offset, now.wall);
         self.rooted_at = self.uplink.rooted_at(self.clock).unwrap_or(self.rooted_at);
+        self.late_places.note_time(self.clock);
         // The links that a hub dials have odd numbers.
         match event {
             _ if self.watch.hear(self.clock, &event, &mut self.out) => {}
@@ -294,7 +297,7 @@ impl Hub {
             Event::Received(conn, bytes) if conn % 2 == 1 => {
                 for message in self.uplink.receive(self.clock, conn, bytes, &mut self.out) {
                     if self.uplink.active() == Some(conn) || matches!(message, RootToHub::Signposts(_)) {
-                        self.hear_root(conn, message);
+                        self.put_off_places(conn, message).into_iter().for_each(|it| self.hear_root(conn, it));
                     }
                 }
             }
@@ -303,7 +306,7 @@ impl Hub {
             Event::Received(conn, bytes) => self.receive(conn, bytes),
         }
         self.watch.shun(&self.revoked, &mut self.out);
-        let copy_at = self.tend_copy().min(self.tend_fetches());
+        let copy_at = self.tend_copy().min(self.tend_fetches()).min(self.place_if_caught_up());
         let dial_at = self.uplink.tend(self.clock, &mut self.out);
         if self.synced_on.take_if(|conn| Some(*conn) != self.uplink.active()).is_some() {
             self.stream = None;
@@ -341,6 +344,7 @@ impl Hub {
         let deadlines =
             [announce_at, adopt_at, close_at, report_at, watch_at, self.heartbeat(reviewed), self.store_if_due()];
         let wake_at = deadlines.into_iter().fold(dial_at.min(copy_at).min(relay_at), Mono::min);
+        self.late_places.due_at = Some(wake_at.max(self.clock));
         self.out.finish(wake_at.max(self.clock + Duration::from_millis(1)) - self.offset)
     }
 
@@ -381,6 +385,7 @@ impl Hub {
             RootToHub::HistoryTaken => self.hear_history_wanted(None),
             RootToHub::Call(names) => self.call(&names),
             RootToHub::CheckLinks(depots, home) => self.check_links(&depots, &home),
+            RootToHub::Withdrawn(_) => {}
             RootToHub::Stranded(depots) => self.strand(&depots),
             RootToHub::Readdressed(depots, home) => self.readdress(&depots, &home),
             RootToHub::Signposts(signposts) => {

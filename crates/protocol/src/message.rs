@@ -537,6 +537,8 @@ pub enum RootToHub {
     Drain(Box<Drain>),
     /// The root does not hear this hub, and knows of no other for these members. They must look for one.
     Stranded(Vec<DepotId>),
+    /// These depots need no place at this hub after all. It is too late for any that have been welcomed.
+    Withdrawn(std::collections::BTreeSet<String>),
     /// Follows a sync: the home of these members, whose address has changed at some time. The hub may have missed that.
     Readdressed(Vec<DepotId>, Home),
     /// Comes before [`RootToHub::Refused`], if the hub is retired: where the depots that it last spoke for should go. Any other should
@@ -668,6 +670,8 @@ pub struct Place {
     pub digest: Digest,
     /// It has left the fleet, and the other fields mean nothing. A name that the root never knew has no place at all.
     pub retired: bool,
+    /// It only brings up to date a move that is under way here.
+    pub is_renewal: bool,
     /// Left out if the hub has it.
     pub config: Option<Arc<DepotConfig>>,
     /// The hub that its covered log last came through, if that is another.

@@ -89,6 +89,8 @@ pub const HOME_FIRST: Duration = DIAL_EVERY.plus(GATHER);
 /// The same for a depot that is stale already. Thousands may be coming back with it, so its handshake may be slow, and a
 /// needless move costs the root more than anything else. After the 24 s of forty dials, it is still current within 30 s.
 pub const HOME_FIRST_WHEN_STALE: Duration = secs(4);
+/// The same once a crowd is seen to be coming back. With a redial before it and a move after, it is well within promise 6's 30 s.
+pub const HOME_FIRST_IN_A_CROWD: Duration = HOME_FIRST_WHEN_STALE.times(3);
 /// How long a hub must have been well before its depots are sent back to it.
 pub const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.

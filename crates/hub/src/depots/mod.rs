@@ -20,6 +20,7 @@ pub mod review;
 pub mod rivals;
 mod session;
 mod welcomes;
+pub(crate) mod withdrawals;
 
 use std::sync::Arc;
 

@@ -196,6 +196,9 @@ impl Hub {
             self.announcer.repeat(name);
             return self.hang_up(Vec::from_iter(conn));
         }
+        if place.is_renewal && conn.is_none_or(|conn| self.links[&conn].stage() == Stage::Idle) {
+            return;
+        }
         // The root takes the request as answered.
         if let Some(Some(told)) = self.announcer.told.get_mut(name) {
             (told.request, told.config) = (None, Some(tag(place.digest)));

@@ -169,7 +169,9 @@ impl Hub {
             self.schedule.retry_at = self.clock + self.scan_gap();
         }
         if is_routine && std::mem::replace(&mut self.schedule.spoke, beat) < beat {
-            let stamp = self.uplink.root_clock().map(|root| root.at(self.clock));
+            // Dating it from the start of a stall shows the root that this hub is slow.
+            let stall = self.late_places.stalled_at().map_or(Duration::ZERO, |at| self.clock - at);
+            let stamp = self.uplink.root_clock().map(|root| root.at(self.clock) - stall);
             self.uplink.send(&HubToRoot::Idle(stamp), &mut self.out);
         }
         // What the root does not know of it cannot use in a failure, and the news shares the report's packet.

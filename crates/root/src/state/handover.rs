@@ -25,6 +25,8 @@ pub(super) struct Decision {
     /// The time of a cursor at which the depot cannot work out its values.
     pub lost_at: Option<Time>,
     pub has_config: bool,
+    /// As in [`Place`].
+    pub is_renewal: bool,
 }
 
 impl State {
@@ -42,7 +44,7 @@ impl State {
         let cohorts = BTreeSet::from_iter(depots.iter().filter_map(|it| self.depots[it.depot as usize].cohort));
         let quiet_in = |id| self.cohorts[&id].members.iter().filter(|&&it| self.is_quiet(it)).count() as u32;
         let quiet = BTreeMap::from_iter(cohorts.into_iter().map(|id| (id, quiet_in(id))));
-        let place = |Decision { depot, verdict, .. }| {
+        let place = |Decision { depot, verdict, is_renewal, .. }| {
             let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
             let via = self.depots[depot as usize].via.filter(|&via| via != hub);
             let place = Place {
@@ -56,6 +58,7 @@ impl State {
                 home: self.home(depot),
                 digest: self.index.digest(depot),
                 came_through: via.map(|via| self.catalog.hubs[via as usize].name.clone()),
+                is_renewal,
                 until: self.arrears_of(depot),
                 release: self.forgotten_release(depot),
                 staged_through: self.staged_through(depot),
@@ -137,9 +140,10 @@ impl State {
     }
 
     fn adopt(&mut self, to: CohortId, adoption: Adoption) {
+        let hub = self.cohorts[&to].hub.expect("only a hub adopts");
+        self.withdraw_places(adoption.depots.iter().map(|it| it.0), hub);
         for &(depot, _) in &adoption.depots {
             self.transfer(depot, Some(to));
-            let hub = self.cohorts[&to].hub.expect("only a hub adopts");
             self.placement.adopted(depot, hub);
             let opened_at = self.witnessed_at(hub);
             let depot = &mut self.depots[depot as usize];

@@ -215,6 +215,9 @@ impl State {
         arrival: (LeaderClock, Duration),
         is_timely: bool,
     ) {
+        if self.hubs[hub as usize].is_down() {
+            self.withdraw_moves_from(hub);
+        }
         let record = &mut self.hubs[hub as usize];
         let cohort = record.cohort.expect("a linked hub has a cohort");
         if !record.is_up() {
@@ -284,7 +287,9 @@ impl State {
         if is_beat {
             self.take_hubs_word(hub, arrival.1);
         }
-        if is_beat && is_timely {
+        self.renew_places(&reported);
+        // A hub that has been held up speaks before it has read its depots' reports. If others are too, that is nothing to move for.
+        if is_beat && is_timely && !(reported.is_empty() && self.is_starved_with_others(hub)) {
             self.judge_members(hub, &reported);
         }
     }

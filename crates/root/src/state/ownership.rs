@@ -133,7 +133,7 @@ impl Ownership {
     }
 
     /// No hub may adopt it until it has been placed again.
-    pub fn withdraw_places(&mut self) {
+    pub fn forget_places(&mut self) {
         self.placed_at.clear();
     }
 

@@ -10,10 +10,13 @@
 //! A paused hub, a slow one, one that is cut off one way and one that cannot reach the roots are thus all one case.
 //! Nothing here can make an answer wrong: a placement only starts the move that [`super::handover`] carries out.
 
+mod congestion;
+mod outdated;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, HubId};
+use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
 use super::depots::List;
@@ -29,10 +32,8 @@ use tiertrack_protocol::timing::{
     STEADY,
 };
 
-/// No more moves than this are under way, so that each is over before it is given up and made again. The roots compile and
-/// encode this many configs in about a second. A leader that is behind has fewer, so that current depots stay current.
-const MOST_MOVES: usize = 3000;
-const MOVES_WHILE_BEHIND: usize = 600;
+/// A hub is given so many depots whose configs it lacks before their next choice is given as many.
+const MOVES_IN_A_ROUND: usize = 128;
 /// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
 const CALLS_HOME: usize = 120;
 /// How long an empty dial bucket takes to pay for a handshake.
@@ -69,6 +70,12 @@ struct Move {
     at: Mono,
     /// What the hub will spend on acknowledging the depot's config.
     reserved: u64,
+    /// The time of the cursor in its place.
+    #[serde(default)]
+    from_time: Time,
+    /// The depot made a request there.
+    #[serde(default)]
+    was_asked_for: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,6 +96,10 @@ pub(super) struct Placement {
     readdressed: BTreeSet<HubId>,
     /// The depots that may be counting on a hub that is down, or soon could be. `None` until they have all been looked at once.
     in_doubt: Option<BTreeSet<DepotId>>,
+    /// See [`congestion`].
+    crowded_at: Option<Mono>,
+    #[serde(skip)]
+    are_hubs_starved: bool,
 }
 
 impl Placement {
@@ -132,6 +143,10 @@ impl Placement {
     /// Any word of a depot from the hub that it is moving to means that the move has failed. So does a request elsewhere
     /// that is too late to have crossed with the welcome.
     fn set(&mut self, depot: DepotId, hub: HubId, link: Option<StandbyLink>) {
+        // A call cannot have gone through a link that was not known yet.
+        if link.is_some() && !self.links.contains_key(&(depot, hub)) {
+            self.called.entry(depot).and_modify(|at| *at = *at - GIVE_UP);
+        }
         match link {
             Some(link) => (self.links.insert((depot, hub), link), self.by_hub.insert((hub, depot))),
             None => (self.links.remove(&(depot, hub)), self.by_hub.remove(&(hub, depot))),
@@ -326,7 +341,9 @@ impl State {
                 && matches!(self.hubs[entry.home as usize].health(), Health::Up { since } if now - since >= wait);
             let is_wanted = |&(other, link): &(HubId, &StandbyLink)| {
                 let record = &self.hubs[other as usize];
-                let is_better = (depot.liveness.is_overdue() && !link.is_too_new(now, &depot.liveness))
+                let is_better = (depot.liveness.is_overdue()
+                    && !link.is_too_new(now, &depot.liveness)
+                    && !self.is_in_a_crowd(id, other, link))
                     || (other == entry.home && is_home_well);
                 other != hub && is_better && record.is_up() && !record.is_slow() && link.is_idle(now)
             };
@@ -425,19 +442,14 @@ impl State {
         }
         let mut room = self.budget.room(self.now, self.limit()).saturating_sub(self.placement.reserved());
         let mut placed: BTreeMap<HubId, Vec<_>> = BTreeMap::new();
-        // The root that has the hubs' links may be overloaded when the leader is not. Moves then take long.
-        let are_slow = || self.placement.moves.values().any(|it| self.now - it.at > 2 * ANSWER);
-        let is_busy = self.is_behind || (self.placement.moves.len() >= MOVES_WHILE_BEHIND && are_slow());
-        let most_moves = if is_busy { MOVES_WHILE_BEHIND } else { MOST_MOVES };
+        let mut arriving = vec![0; self.hubs.len()];
+        self.placement.moves.values().for_each(|it| arriving[it.to as usize] += 1);
+        self.note_congestion();
         // A process that must wait its turn does not keep the depot from the next place on its list.
         let mut choices: VecDeque<_> = queue.into_iter().map(|(_, depot)| (depot, 0)).collect();
         while let Some((depot, choice)) = choices.pop_front() {
-            let Some(&(hub, standby)) = self.destinations(depot).get(choice) else { continue };
-            // Depots that go to one hub cost far less together, and one that comes back to its own costs nothing.
+            let Some(&(hub, standby)) = self.destinations(depot, &arriving).get(choice) else { continue };
             let is_member = self.hub_of(depot) == Some(hub);
-            if self.placement.moves.len() >= most_moves && !is_member && !placed.contains_key(&hub) {
-                continue;
-            }
             let digest = self.index.digest(depot);
             let has_config = standby.config == Some(tag(digest));
             // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.
@@ -460,12 +472,20 @@ impl State {
             self.placement.set(depot, hub, Some(link).filter(|_| !is_member));
             self.placement.doubt((!is_tried).then_some(depot));
             if verdict == Verdict::Admitted && !is_member {
-                self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved });
+                let (from_time, was_asked_for) = (self.cursor(depot).time, standby.request.is_some());
+                self.placement.moves.insert(depot, Move { to: hub, at: self.now, reserved, from_time, was_asked_for });
+                arriving[hub as usize] += 1;
                 room -= reserved;
             }
             let lost_at = standby.request.and_then(|request| request.lost_at);
             let has_config = has_config || is_member;
-            placed.entry(hub).or_default().push(Decision { depot, verdict: (process, verdict), lost_at, has_config });
+            placed.entry(hub).or_default().push(Decision {
+                depot,
+                verdict: (process, verdict),
+                lost_at,
+                has_config,
+                is_renewal: false,
+            });
         }
         for (hub, mut depots) in placed {
             depots.sort_unstable_by_key(|it| it.depot);
@@ -473,8 +493,8 @@ impl State {
         }
     }
 
-    /// Where a depot should go now, if anywhere, with the best place first.
-    fn destinations(&self, id: DepotId) -> Vec<(HubId, Standby)> {
+    /// Where a depot should go now, if anywhere, with the best place first. So many are `arriving` at each hub already.
+    fn destinations(&self, id: DepotId, arriving: &[usize]) -> Vec<(HubId, Standby)> {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let own = self.hub_of(id).map(|hub| &self.hubs[hub as usize]);
         let is_displaced = self.is_displaced(id);
@@ -512,7 +532,10 @@ impl State {
                         || (has_waited && self.is_quiet(id) && own.is_some_and(|record| record.is_up()))
                 }
             };
-            self.hubs[hub as usize].is_up() && is_due
+            self.hubs[hub as usize].is_up()
+                && is_due
+                && !self.is_in_a_crowd(id, hub, link)
+                && !self.is_starved_like(id, hub)
         };
         // The request of a copy must not stand in the way of the original's.
         let mut requests = self.placement.of(id).filter_map(|(_, link)| link.standby.request);
@@ -522,7 +545,17 @@ impl State {
             let is_invited = link.standby.request.is_some_and(|request| request.is_invited);
             // Only its own hub can tell that a depot has restarted, and has not been copied.
             let is_alone = link.standby.request.is_some_and(|request| request.applicant.is_alone);
-            (has_rival && !is_holder(link), !is_alone, pace(hub), !is_invited, hub != entry.home, link.standby.rank)
+            let has_config = link.standby.config == Some(tag(self.index.digest(id)));
+            let round = if has_config { 0 } else { arriving[hub as usize] / MOVES_IN_A_ROUND };
+            (
+                has_rival && !is_holder(link),
+                !is_alone,
+                pace(hub),
+                !is_invited,
+                hub != entry.home,
+                round,
+                link.standby.rank,
+            )
         };
         let mut open: Vec<_> = self.placement.of(id).filter(|_| self.may_report(id)).filter(is_open).collect();
         open.sort_by_key(preference);

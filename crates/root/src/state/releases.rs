@@ -23,7 +23,7 @@ impl State {
     pub(super) fn recall_release(&mut self, depot: DepotId, release: CoveredRelease) {
         self.depots[depot as usize].release = Some(release.into());
         if self.forgotten_release(depot).is_some() {
-            self.depots[depot as usize].ownership.withdraw_places();
+            self.depots[depot as usize].ownership.forget_places();
             self.hub_of(depot).into_iter().for_each(|hub| self.orphan(hub));
         }
     }

@@ -301,8 +301,7 @@ fn known_issue_with_a_long_beat_a_few_lost_packets_make_a_depot_stale() {
 
 /// Every hub gets a processor for a fifth of the time, so no move can help, and each is work for two of them.
 #[test]
-#[should_panic(expected = "depots are moved between starved hubs")]
-fn known_issue_depots_are_moved_between_hubs_that_are_all_starved() {
+fn depots_are_not_moved_between_hubs_that_are_all_starved() {
     let mut world = super::network(5, 4);
     world.progress.moved_at = None;
     for turn in 0..150 {
@@ -351,8 +350,7 @@ fn known_issue_with_a_long_beat_a_hub_that_hears_nobody_makes_a_depot_stale() {
 
 /// The first depot loses its link to its hub, whose cohort gains the second while the first is on its way to another.
 #[test]
-#[should_panic(expected = "some moves are slow")]
-fn known_issue_a_hubs_only_depot_is_held_up_by_another_that_takes_its_place() {
+fn a_hubs_only_depot_is_not_held_up_by_another_that_takes_its_place() {
     let mut oldest = Vec::new();
     for (seed, delay) in (0..).zip((0..5000).step_by(50)) {
         let mut plan = Plan { seed, commit_delay: 300, ..Plan::quiet(&[1, 3], 2, calm(1, 1).questions) };

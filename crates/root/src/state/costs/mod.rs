@@ -74,3 +74,23 @@ fn a_reader_that_is_far_behind_is_told_to_read_every_depot() {
     assert_eq!(restored.depots_changed_since(version).map(Iterator::count), Some(60));
     assert_eq!(restored.digest()(), rig.state.digest()());
 }
+
+#[test]
+fn a_dead_hubs_depots_are_all_placed_at_once_and_spread_over_their_standbys() {
+    let mut rig = Rig::running(&[4000, 20, 20], Tuning::default());
+    rig.happen(0, LinkEvent::Silent);
+    let placed = [1, 2].map(|hub| rig.placed_at(hub, 0..4000));
+    assert!(placed[0] + placed[1] == 4000 && placed[0].abs_diff(placed[1]) <= 128, "{placed:?}");
+}
+
+#[test]
+fn depots_that_come_back_in_a_crowd_are_left_longer_to_reach_their_own_hub_than_one_that_comes_alone() {
+    let seconds_until_placed = |count| {
+        let mut rig = Rig::running(&[40, 20, 20], Tuning::default());
+        (0..60).for_each(|_| rig.tick());
+        rig.report(0, 0..0);
+        rig.announce(1, 0..count, 1, true);
+        (1..).find(|_| (rig.tick(), rig.placed_at(1, 0..count) > 0).1).unwrap() / 2
+    };
+    assert_eq!([1, 40].map(seconds_until_placed), [4, 12]);
+}
