@@ -30,6 +30,11 @@ impl Retirements {
         sensor.retired.is_some() && self.0.iter().any(|it| it.from <= born && is_over(it))
     }
 
+    /// Whether a sensor's depot had itself been retired, when a rule was `born`.
+    pub fn went_with_depot(&self, sensor: &Sensor, born: Version) -> bool {
+        self.0.iter().any(|it| it.from <= born && it.newest.is_none() && sensor.is_retired_by(it.fleet))
+    }
+
     pub fn retire_depot(&mut self, version: Version) {
         self.0.push(Heard { from: version, fleet: version, newest: None });
     }

@@ -177,9 +177,10 @@ impl ExcursionRule {
         self.terms.ended.is_none()
     }
 
-    /// A revived sensor is in every rule. However old its readings are, they may be logged again after any `since`.
+    /// A retired sensor is in every rule for as long as its depot reports. A clone, an old image or a broker may have readings of its
+    /// to log after any `since`.
     fn leaves_out(&self, depot: &DepotEntry, sensor: SensorNo) -> bool {
-        depot.retirements.leave_out(&depot.sensors[usize::from(sensor)], self.terms.born, None)
+        depot.retirements.went_with_depot(&depot.sensors[usize::from(sensor)], self.terms.born)
             && !depot.revived.contains_key(&sensor)
     }
 

@@ -90,3 +90,15 @@ fn a_depot_that_is_brought_back_makes_up_a_new_querys_window_that_it_had_read_in
         assert_eq!(rows.iter().filter_map(|row| row.value).sum::<f64>(), 1.0, "case {case}");
     }
 }
+
+#[test]
+fn a_new_rule_lists_a_run_that_an_old_image_brings_of_a_sensor_that_was_retired_before() {
+    use super::fixtures::{COLD, CUT, MEND, START, WARM, excursion_starts, hushed, plan, play, put_rule, read};
+    let (mut world, swap) = (hushed(plan()), Action::Swap { depot: 1 });
+    play(&mut world, &[(CUT, 0), (Action::Backup { depot: 1 }, 0)]);
+    [WARM, WARM, COLD].into_iter().for_each(|value| read(&mut world, 0, value, 6000));
+    play(&mut world, &[(swap, 0), (MEND, 0), (START, 30_000), (Action::RetireSensor { depot: 1, sensor: 0 }, 15_000)]);
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (swap, 0), (START, 40_000)]);
+    assert_eq!(excursion_starts(&world).len(), 1);
+}
