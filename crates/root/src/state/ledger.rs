@@ -4,7 +4,7 @@
 //! **unknown part**: the interval that a lost disk left in a window, which can never be made exact.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::LEAD_BELIEVED_AFTER;
 use tiertrack_protocol::{Shared, YEAR_2000};
 
+const MOST_IN_PAGE: u32 = 256;
 /// The last waits 256 weeks, which is longer than any window is kept.
 const SLOWER_CALENDARS: usize = 8;
 
@@ -29,6 +30,11 @@ pub(crate) struct Ledger {
     calendar: Option<(Calendar, Mono)>,
     /// For windows that are kept for longer than that one waits: up to twice as long, four times, and so on.
     slower: Vec<Calendar>,
+    /// The pages that are not wholly packed, and each query's last.
+    #[serde(skip)]
+    open: BTreeSet<(QueryId, Time)>,
+    #[serde(skip)]
+    last_windows: foldhash::HashMap<QueryId, Time>,
 }
 
 /// One window of one query, by group.
@@ -37,6 +43,8 @@ pub(crate) enum Page {
     Open(BTreeMap<u32, Span>),
     /// A tenth of the size. Coldway keeps nine million rows.
     Packed(Box<[u8]>),
+    /// By group over [`MOST_IN_PAGE`], so that an entry does not unpack or copy the rows of a whole fleet.
+    Split(BTreeMap<u32, Shared<Page>>),
 }
 
 impl Page {
@@ -44,6 +52,49 @@ impl Page {
         match self {
             Page::Open(spans) => Cow::Borrowed(spans),
             Page::Packed(bytes) => Cow::Owned(Page::unpack(bytes)),
+            Page::Split(parts) => Cow::Owned(parts.values().flat_map(|part| part.spans().into_owned()).collect()),
+        }
+    }
+
+    pub fn get(&self, group: u32) -> Option<Span> {
+        match self {
+            Page::Split(parts) => parts.get(&(group / MOST_IN_PAGE))?.get(group),
+            page => page.spans().get(&group).copied(),
+        }
+    }
+
+    /// The rows that a group's is among.
+    fn open_at(&mut self, group: u32) -> &mut BTreeMap<u32, Span> {
+        if let Page::Packed(bytes) = self {
+            *self = Page::Open(Page::unpack(bytes));
+        }
+        if let Page::Open(spans) = self
+            && spans.len() > MOST_IN_PAGE as usize
+        {
+            let spans = std::mem::take(spans);
+            *self = Page::Split(BTreeMap::new());
+            spans.into_iter().for_each(|(group, span)| _ = self.open_at(group).insert(group, span));
+        }
+        match self {
+            Page::Open(spans) => spans,
+            Page::Split(parts) => parts.entry(group / MOST_IN_PAGE).or_insert_with(Page::empty).open_at(group),
+            Page::Packed(_) => unreachable!("it has just been unpacked"),
+        }
+    }
+
+    fn empty() -> Shared<Page> {
+        Page::Open(BTreeMap::new()).into()
+    }
+
+    fn close(page: &mut Shared<Page>) {
+        match &**page {
+            Page::Open(spans) => *page = Page::pack(spans).into(),
+            Page::Split(parts) => {
+                let mut parts = parts.clone();
+                parts.values_mut().for_each(Page::close);
+                *page = Page::Split(parts).into();
+            }
+            Page::Packed(_) => {}
         }
     }
 
@@ -54,6 +105,7 @@ impl Page {
 
     fn unpack(bytes: &[u8]) -> BTreeMap<u32, Span> {
         let rows: Vec<(u32, i128, i128, i64)> = postcard::from_bytes(bytes).expect("only `pack` writes a page");
+        super::work::count(rows.len());
         rows.into_iter().map(|(group, low, width, count)| (group, Span { low, high: low + width, count })).collect()
     }
 }
@@ -93,7 +145,8 @@ impl Ledger {
     }
 
     pub fn get(&self, key: Key<Cell>) -> Option<Span> {
-        self.page(key.id.query, key.window?)?.spans().get(&key.id.group).copied()
+        let window = key.window.filter(|window| self.last_windows.get(&key.id.query) >= Some(window))?;
+        self.page(key.id.query, window)?.get(key.id.group)
     }
 
     pub fn page(&self, query: QueryId, window: Time) -> Option<&Shared<Page>> {
@@ -101,21 +154,36 @@ impl Ledger {
     }
 
     pub fn add(&mut self, cell: Cell, window: Time, fold: Fold, span: Span) {
-        let entry = self.open_page(cell.query, window).entry(cell.group);
+        let entry = self.open_page(cell, window).entry(cell.group);
         entry.and_modify(|old| *old = clamped(fold.merge(*old, span))).or_insert(span);
     }
 
-    pub fn open_page(&mut self, query: QueryId, window: Time) -> &mut BTreeMap<u32, Span> {
-        let page = &mut **self.pages.entry((query, window)).or_insert_with(|| Page::Open(BTreeMap::new()).into());
-        if let Page::Packed(bytes) = page {
-            *page = Page::Open(Page::unpack(bytes));
-        }
-        let Page::Open(spans) = page else { unreachable!("it has just been opened") };
-        spans
+    /// The rows that a cell's is among, by group.
+    pub fn open_page(&mut self, cell: Cell, window: Time) -> &mut BTreeMap<u32, Span> {
+        self.note_page(cell.query, window, true);
+        self.pages.entry((cell.query, window)).or_insert_with(Page::empty).open_at(cell.group)
+    }
+
+    fn note_page(&mut self, query: QueryId, window: Time, is_open: bool) {
+        self.open.extend(is_open.then_some((query, window)));
+        self.last_windows.entry(query).and_modify(|last| *last = window.max(*last)).or_insert(window);
+    }
+
+    /// Works out what is not saved.
+    pub fn rederive(&mut self) {
+        let pages = Vec::from_iter(self.pages.iter().map(|(&key, page)| (key, !matches!(**page, Page::Packed(_)))));
+        pages.into_iter().for_each(|((query, window), is_open)| self.note_page(query, window, is_open));
     }
 
     pub fn forget(&mut self, query: QueryId) {
-        self.pages.retain(|page, _| page.0 != query);
+        self.forget_before(query, Time::MAX);
+        self.last_windows.remove(&query);
+    }
+
+    fn forget_before(&mut self, query: QueryId, window: Time) {
+        let keys = (query, Time::MIN)..(query, window);
+        self.pages.extract_if(keys.clone(), |_, _| true).for_each(drop);
+        self.open.extract_if(keys, |_| true).for_each(drop);
     }
 }
 
@@ -164,20 +232,29 @@ impl State {
         let horizons: BTreeMap<_, _> = queries.filter_map(|&id| Some((id, self.ledger.horizon(every(id)?)))).collect();
         let is_kept = |query, window| horizons.get(&query).is_some_and(|&horizon| window >= horizon);
         self.holds.retain(|key| key.window.is_none_or(|window| is_kept(key.id.query, window)));
-        self.ledger.pages.retain(|&(query, window), page| {
-            if let Page::Open(spans) = &**page
-                && every(query).is_some_and(|every| window + 3 * every.length() < today)
-            {
-                *page = Page::pack(spans).into();
-            }
-            is_kept(query, window)
-        });
+        horizons.iter().for_each(|(&query, &horizon)| self.ledger.forget_before(query, horizon));
+        let is_old = |&(query, window): &(_, Time)| every(query).is_some_and(|it| window + 3 * it.length() < today);
+        for key in self.ledger.open.extract_if(.., is_old) {
+            self.ledger.pages.entry(key).and_modify(Page::close);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_entry_unpacks_only_its_neighbours() {
+        let (mut ledger, cell) = (Ledger::default(), |group| Cell { query: 0, group });
+        (0..3000).rev().for_each(|group| ledger.add(cell(group), 0, Fold::Sum, Span::exact(group.into())));
+        ledger.pages.values_mut().for_each(Page::close);
+        ledger.add(cell(700), 0, Fold::Sum, Span::exact(1));
+        assert_eq!(crate::state::work::take(), MOST_IN_PAGE as usize);
+        assert_eq!(ledger.get(Key { id: cell(700), window: Some(0) }), Some(Span::exact(701)));
+        let expected = (0..3000).map(|group| (group, Span::exact(i128::from(group) + i128::from(group == 700))));
+        assert_eq!(*ledger.page(0, 0).unwrap().spans(), expected.collect());
+    }
 
     #[test]
     fn no_window_is_forgotten_early_however_long_every_clock_is_wrong() {

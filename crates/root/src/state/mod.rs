@@ -293,6 +293,7 @@ impl State {
         state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
         state.depots.touch_all();
         state.file_depots();
+        state.ledger.rederive();
         state.recount();
         state
     }

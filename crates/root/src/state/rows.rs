@@ -199,7 +199,7 @@ impl State {
             key.window.zip(self.ledger.get(key)).filter(|it| { it.1.high } == { span.high })
         {
             self.touch_row(key, fold);
-            self.ledger.open_page(key.id.query, window).insert(key.id.group, Span { high: entered.low, ..entered });
+            self.ledger.open_page(key.id, window).insert(key.id.group, Span { high: entered.low, ..entered });
         }
     }
 
