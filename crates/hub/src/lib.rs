@@ -510,6 +510,8 @@ impl Hub {
                 leaving.extend((membership.evicted && member.is_quiet() && !member.is_leaving()).then_some(depot));
                 has_news |= member.sync(membership, is_first);
                 brought_back.extend(member.until.take_if(|_| !sync.retired.contains(&depot)).map(|_| depot));
+            } else if member.is_adopted() && sync.gone.as_ref().is_some_and(|gone| !gone.contains(&depot)) {
+                member.acknowledge_all_told();
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
                 gone.push(depot);
             }

@@ -615,6 +615,8 @@ pub struct Sync {
     pub history: Head,
     pub horizon: Horizon,
     pub members: BTreeMap<DepotId, Membership>,
+    /// If it has this list of depots that are not members, then any that it does not name at all is just as the hub last reported.
+    pub gone: Option<std::collections::BTreeSet<DepotId>>,
     pub intervals: Intervals<Cell>,
     pub grant: u64,
     pub grants: BTreeMap<Cell, Allowance>,

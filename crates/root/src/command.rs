@@ -97,6 +97,9 @@ pub enum LinkEvent {
     /// may have kept it or its hub waiting.
     Heard {
         message: HubToRoot,
+        /// They stand for more members of a report.
+        #[serde(default)]
+        steps: Vec<crate::steps::Step>,
         cost: u32,
         transit: Duration,
         is_timely: bool,

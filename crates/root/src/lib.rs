@@ -13,6 +13,7 @@
 //! | Module | Runs on | Holds |
 //! |---|---|---|
 //! | `command` | | The entries of the replicated log, and what applying one yields |
+//! | `steps` | | How those entries hold cursors in a few bytes |
 //! | `state` | Every root, identically | All that is replicated. Only [`State::apply`] changes it |
 //! | `links` | Every root, differently | Its own connections to hubs |
 //! | `leader` | The leader alone | Ordering events, keeping time, and noticing a silent root |
@@ -27,6 +28,7 @@ mod links;
 mod read;
 mod solo;
 mod state;
+mod steps;
 
 pub use self::clock::{ClockReading, KeptTime, NoTime, Timekeeper, Told};
 use self::command::TimeSet;

@@ -672,6 +672,11 @@ impl Member {
         !is_as_told || evicted
     }
 
+    /// For a sync that leaves it as it is.
+    pub fn acknowledge_all_told(&mut self) {
+        self.sync(Membership { reported: self.told.clone(), config: self.wanted, evicted: false }, false);
+    }
+
     /// What the root does not yet know about it.
     pub fn news(&self, depot: DepotId, per_depot: Changes<MeasureNo>, clock: Mono) -> Option<MemberReport> {
         let silent = self.told.silent.changes_to(&self.silent);

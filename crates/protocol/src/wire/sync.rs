@@ -64,7 +64,12 @@ impl LastSync {
         }
         self.grants(coder, &mut grants);
         let depots = sync.members.iter().map(|(&depot, member)| (depot, (member.reported.clone(), member.config)));
-        *self = LastSync { intervals: intervals.clone(), grants: grants.clone(), depots: depots.collect() };
+        match sync.gone.as_ref().filter(|_| self.depots.len() < MOST_DEPOTS) {
+            Some(gone) => gone.iter().for_each(|depot| _ = self.depots.remove(depot)),
+            None => self.depots.clear(),
+        }
+        self.depots.extend(depots);
+        (self.intervals, self.grants) = (intervals.clone(), grants.clone());
         (sync.intervals, sync.grants) = (intervals, grants);
     }
 

@@ -87,6 +87,7 @@ struct Session {
     revised_at: Mono,
     heard_this_tick: u32,
     supply: Supply,
+    shortener: crate::steps::Shortener,
 }
 
 pub struct Sessions {
@@ -488,6 +489,7 @@ impl Sessions {
             revised_at: now.mono - REVISE_EVERY,
             heard_this_tick: 0,
             supply: Supply::Unknown { is_waiting: false },
+            shortener: Default::default(),
         };
         self.links.insert(conn, link);
         self.encoder.open(conn);
@@ -589,7 +591,8 @@ impl Sessions {
             link.awaited = if awaits_sync { self.numbered + 1 } else { link.awaited };
             // Its reading of this root's clock may be out of date.
             link.heartbeat_due_at = if transit > ANSWER { now.mono } else { link.heartbeat_due_at };
-            self.report(now, conn, LinkEvent::Heard { message, cost: cost as u32, transit, is_timely });
+            let steps = link.shortener.shorten(&mut message);
+            self.report(now, conn, LinkEvent::Heard { message, steps, cost: cost as u32, transit, is_timely });
         }
         let link = self.links.get_mut(&conn).expect("the caller found it");
         let more = (link.decoder.buffered() as u64).saturating_sub(link.partial);

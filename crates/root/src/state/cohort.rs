@@ -86,6 +86,9 @@ pub(crate) struct Cohort {
     /// Only report `seq + 1` of this generation is accepted.
     generation: u64,
     seq: u64,
+    /// Its hub is down, and has yet to be told of this generation.
+    #[serde(default)]
+    owes_sync: bool,
     pub revisions: Revisions,
     pub members: BTreeSet<DepotId>,
     pub intervals: Intervals<Cell>,
@@ -96,6 +99,10 @@ pub(crate) struct Cohort {
 impl Cohort {
     pub fn generation(&self) -> u64 {
         self.generation
+    }
+
+    pub fn owes_sync(&self) -> bool {
+        self.owes_sync
     }
 
     pub fn next_seq(&self) -> u64 {
@@ -133,7 +140,25 @@ impl State {
 
     /// Voids every report in flight, by a generation that no hub has seen, and tells the hub where things stand.
     pub(super) fn fence(&mut self, id: CohortId) {
-        self.sync(id, false);
+        self.sync(id, false, None);
+    }
+
+    /// A fence for a cohort that depots have left. A large one leaves in many parts, so a hub that is down is told only when it is back.
+    pub(super) fn fence_source(&mut self, id: CohortId) {
+        let cohort = &self.cohorts[&id];
+        if self.is_live(cohort) || cohort.members.is_empty() {
+            return self.fence(id);
+        }
+        self.new_generation(id);
+        self.cohort(id).owes_sync = true;
+    }
+
+    pub(super) fn send_owed_sync(&mut self, hub: HubId) {
+        self.hubs[hub as usize]
+            .cohort()
+            .filter(|id| self.cohorts[id].owes_sync)
+            .into_iter()
+            .for_each(|id| self.fence(id));
     }
 
     pub(super) fn new_generation(&mut self, id: CohortId) -> u64 {
@@ -141,11 +166,13 @@ impl State {
         let generation = self.serial;
         let cohort = self.cohort(id);
         (cohort.generation, cohort.seq, cohort.revisions) = (generation, 0, Revisions::default());
+        cohort.owes_sync = false;
         generation
     }
 
-    /// A fence that says whether it `answers` the hub's own adoption.
-    pub(super) fn sync(&mut self, id: CohortId, answers: bool) {
+    /// A fence that says whether it `answers` the hub's own adoption. If the hub has asked for it, no report is void, and it need name
+    /// only the depots that may have `changed`.
+    pub(super) fn sync(&mut self, id: CohortId, answers: bool, changed: Option<BTreeSet<DepotId>>) {
         let (generation, cohort) = (self.new_generation(id), &self.cohorts[&id]);
         if cohort.hub.is_none() && cohort.members.is_empty() {
             self.cohorts.remove(&id);
@@ -158,20 +185,24 @@ impl State {
             (depot, Membership { reported, config: self.index.digest(depot), evicted })
         };
         let holder = |&id: &DepotId| Some((id, self.depots[id as usize].ownership.holder()?));
+        let named = match &changed {
+            Some(changed) => Vec::from_iter(changed.intersection(&cohort.members).copied()),
+            None => Vec::from_iter(cohort.members.iter().copied()),
+        };
         let sync = Sync {
+            gone: changed.map(|changed| changed.difference(&cohort.members).copied().collect()),
             generation,
             answers,
             tuning: self.tuning,
             restore_id: self.restore_id,
             history: self.history_head(),
-            retired: cohort
-                .members
+            retired: named
                 .iter()
                 .copied()
                 .filter(|&id| self.catalog.depots[id as usize].retired_at.is_some())
                 .collect(),
             horizon: self.horizon,
-            members: cohort.members.iter().map(membership).collect(),
+            members: named.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),
             grant: cohort.grants.latest(),
             grants: cohort.grants.amounts().collect(),
@@ -179,7 +210,7 @@ impl State {
             share: self.limit().told_share(),
             revoked: self.revoked().collect(),
             archive: self.registry.archive,
-            holders: cohort.members.iter().filter_map(holder).collect(),
+            holders: named.iter().filter_map(holder).collect(),
         };
         self.tell(hub, RootToHub::Sync(Box::new(sync)));
         self.repeat_new_addresses(hub, id);

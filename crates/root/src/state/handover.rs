@@ -100,6 +100,7 @@ impl State {
 
     pub(super) fn adopt_all(&mut self, to: CohortId, adoptions: Vec<Adoption>) {
         let mut sources = BTreeSet::new();
+        let named = adoptions.iter().flat_map(|it| &it.depots).map(|it| it.0).collect();
         for adoption in adoptions {
             if self.still_stands(to, &adoption) {
                 sources.extend(adoption.from);
@@ -112,8 +113,8 @@ impl State {
                 }
             }
         }
-        sources.into_iter().for_each(|id| self.fence(id));
-        self.sync(to, true);
+        sources.into_iter().for_each(|id| self.fence_source(id));
+        self.sync(to, true, Some(named));
         self.release_departing();
     }
 
@@ -188,7 +189,8 @@ impl State {
         }
         let mut cells = foldhash::HashSet::<Cell>::default();
         left.iter().for_each(|&depot| cells.extend(self.index.outline(depot).cells()));
-        let mut cells = Vec::from_iter(cells);
+        let is_merged = |cell: &Cell| self.rule(*cell).is_some_and(|rule| !self.tuning.is_per_depot(rule));
+        let mut cells = Vec::from_iter(cells.into_iter().filter(is_merged));
         cells.sort_unstable();
         work::count(cells.len());
         let (shared, gone): (Vec<_>, Vec<_>) =

@@ -178,7 +178,11 @@ impl State {
         match event.event {
             LinkEvent::Heard { message: HubToRoot::Hello { run, seeking }, .. } => self.greet(hub, link, run, seeking),
             LinkEvent::Heard { message: HubToRoot::Ping { seeking }, .. } => self.offer(hub, link, seeking),
-            LinkEvent::Heard { message, cost, transit, is_timely } if is_active => {
+            LinkEvent::Heard { mut message, steps, cost, transit, is_timely } if is_active => {
+                if let HubToRoot::Report(report) = &mut message {
+                    let cursor = |id| self.depots.get(id as usize).map(|it| it.reported.cursor).unwrap_or_default();
+                    crate::steps::lengthen(report, steps, cursor);
+                }
                 self.hear_hub(hub, message, cost, (clock, transit), is_timely);
             }
             LinkEvent::Ask { id, question, depots } => {
@@ -218,6 +222,7 @@ impl State {
         if self.hubs[hub as usize].is_down() {
             self.withdraw_moves_from(hub);
         }
+        self.send_owed_sync(hub);
         let record = &mut self.hubs[hub as usize];
         let cohort = record.cohort.expect("a linked hub has a cohort");
         if !record.is_up() {

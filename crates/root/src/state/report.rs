@@ -95,10 +95,11 @@ impl State {
             .mail
             .push((link, Mail::Acknowledge { applied: (report.generation, report.seq), now: report.ack_now }));
         if !report.parked.is_empty() {
+            let parked = report.parked.iter().map(|it| it.0).collect();
             for (depot, spans) in report.parked {
                 self.park(id, depot, spans);
             }
-            self.fence(id);
+            self.sync(id, false, Some(parked));
             self.release_departing();
         }
     }

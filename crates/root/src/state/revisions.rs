@@ -153,6 +153,9 @@ impl State {
 
     fn send_revisions(&mut self, id: CohortId, deleted: &[QueryId], mut members: Vec<MemberRevision>) {
         let hub = self.cohorts[&id].hub.expect("a linked cohort has a hub");
+        if self.cohorts[&id].owes_sync() {
+            return self.fence(id); // It names every member's config.
+        }
         loop {
             let rest = members.split_off(members.len().min(CONFIGS_AT_ONCE));
             let renumberings: BTreeMap<_, _> =

@@ -2,7 +2,7 @@
 
 mod rig;
 
-use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::message::{HubReport, HubToRoot};
 use tiertrack_protocol::{Split, Tuning};
 
 use self::rig::Rig;
@@ -50,6 +50,25 @@ fn a_hubs_death_and_return_cost_the_same_in_any_fleet() {
             |rig| rig.say(2, HubToRoot::Hello { run: 2, seeking: None }),
         ];
         steps.iter().map(|step| (step(rig), rig.work).1).chain([death]).collect()
+    });
+}
+
+#[test]
+fn leaving_a_cohort_costs_the_same_whatever_its_size() {
+    assert_same_work(Tuning::default(), |rig| {
+        let report = HubReport { parked: vec![(80, Default::default())], ..rig.next_report(4, 80..81) };
+        let message = HubToRoot::Report(report);
+        rig.happen(
+            4,
+            LinkEvent::Heard { message, steps: Vec::new(), cost: 0, transit: Default::default(), is_timely: false },
+        );
+        let parking = rig.work;
+        assert_eq!(rig.state.hub_of(80), None);
+        rig.happen(4, LinkEvent::Silent);
+        rig.adopt(0, 81..90);
+        let adoption = rig.work;
+        assert_eq!(rig.state.hub_of(81), Some(0));
+        vec![parking, adoption]
     });
 }
 

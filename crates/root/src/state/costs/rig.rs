@@ -92,7 +92,10 @@ impl Rig {
     }
 
     pub fn say(&mut self, hub: HubId, message: HubToRoot) {
-        self.happen(hub, LinkEvent::Heard { message, cost: 0, transit: Duration::ZERO, is_timely: true });
+        self.happen(
+            hub,
+            LinkEvent::Heard { message, steps: Vec::new(), cost: 0, transit: Duration::ZERO, is_timely: true },
+        );
     }
 
     pub fn announce(&mut self, hub: HubId, depots: Range<DepotId>, rank: u8, is_asking: bool) {
