@@ -225,6 +225,8 @@ impl State {
         self.send_owed_sync(hub);
         let record = &mut self.hubs[hub as usize];
         let cohort = record.cohort.expect("a linked hub has a cohort");
+        // A hub that was down dates this from its stall, which has been held against it already.
+        let is_old_news = record.is_down() && matches!(message, HubToRoot::Idle(_)) && record.is_slow();
         if !record.is_up() {
             tracing::info!(hub = self.catalog.hubs[hub as usize].name, "a hub is up");
             record.health = Health::Up { since: self.now };
@@ -232,7 +234,7 @@ impl State {
         record.activated_at = None;
         self.budget.note_serving(self.now);
         let is_beat = matches!(&message, HubToRoot::Idle(_) | HubToRoot::Report(_));
-        if is_timely && arrival.1 > ANSWER {
+        if is_timely && arrival.1 > ANSWER && !is_old_news {
             record.slow_at = Some(self.now);
         } else if is_beat && arrival.1 <= ANSWER {
             record.slow_at.take_if(|at| self.now - *at >= STEADY);
