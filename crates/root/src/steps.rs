@@ -13,7 +13,7 @@ use tiertrack_query::{DepotId, Mark, MeasureNo, Millis};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
     depot: DepotId,
-    age: u8,
+    age: u16,
     freshness: FreshnessLimit,
     /// How far each of these has moved.
     time: Millis,

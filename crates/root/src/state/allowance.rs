@@ -189,7 +189,7 @@ impl State {
 
         // Depots that have not arrived yet keep their part, so that the first hub to start does not take it all.
         let weights = live.iter().map(|&id| holders[&Some(id)]).chain(holders.get(&None).copied());
-        let fair = apportion(available, &weights.collect::<Vec<_>>());
+        let fair = apportion(available, &weights.map(u64::from).collect::<Vec<_>>());
         retarget(&mut accounts, &fair[..live.len()], available);
         self.rebalance(&mut accounts);
 

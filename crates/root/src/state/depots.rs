@@ -6,14 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::CohortId;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::{Cursor, Tuning};
 use tiertrack_query::{Catalog, DepotId, HubId};
 
 use super::State;
 use super::cohort::Depot;
-use super::holders::Holders;
+use super::holders::{Holders, recount};
 use super::paged::Paged;
 use super::rows::Coverage;
 
@@ -48,6 +50,9 @@ struct Files {
     lists: [BTreeSet<DepotId>; 4],
     /// By home, how many are in no cohort.
     unplaced: BTreeMap<HubId, u32>,
+    /// Every member, by when it could first be overdue, and how many of each cohort's are quiet.
+    members: BTreeSet<(CohortId, Mono, DepotId)>,
+    quiet: BTreeMap<CohortId, u32>,
     holders: Holders,
     /// The depots that were touched, oldest first, each with the state's version then. It has all that followed `known_from`.
     changes: VecDeque<(u64, DepotId)>,
@@ -60,17 +65,26 @@ struct Filing {
     /// By [`List`].
     is_in: [bool; 4],
     unplaced_at: Option<HubId>,
+    member: Option<(CohortId, Mono)>,
+    quiet_in: Option<CohortId>,
 }
 
 impl Filing {
-    fn of(id: DepotId, depot: &Depot, catalog: &Catalog) -> Filing {
+    fn of(id: DepotId, depot: &Depot, catalog: &Catalog, tuning: Tuning) -> Filing {
         let entry = &catalog.depots[id as usize];
         let is_leaving = match entry.retired_at {
             Some(_) => !depot.released,
             None => depot.breaks_at == Some(depot.reported.cursor.time),
         };
         let is_placed = depot.ownership.placed_at().next().is_some();
+        let is_quiet = entry.stale_after.is_quiet();
+        // Any other is judged at every beat, which spares filing it again at each.
+        let is_resting = is_quiet && !depot.liveness.is_overdue();
+        let due_at =
+            if is_resting { depot.liveness.heard_at() + tuning.rest(entry.stale_after) } else { Mono::LONG_AGO };
         Filing {
+            member: depot.cohort.map(|cohort| (cohort, due_at)),
+            quiet_in: depot.cohort.filter(|_| is_quiet),
             is_touched: false,
             is_in: [is_leaving, is_placed, depot.ownership.is_contested(), depot.staged.is_some()],
             unplaced_at: (depot.cohort.is_none() && !depot.released).then_some(entry.home),
@@ -128,23 +142,18 @@ impl Depots {
 
     /// In order. It may name others too, that have been touched since they were last filed.
     pub(super) fn list(&self, list: List) -> Vec<DepotId> {
-        let mut all = Vec::from_iter(self.files.lists[list as usize].iter().chain(&self.files.touched).copied());
-        all.sort_unstable();
-        all.dedup();
-        all
+        self.files.lists[list as usize].iter().chain(&self.files.touched).copied().sorted_unstable().dedup().collect()
     }
 
-    fn file(&mut self, catalog: &Catalog, version: u64) {
+    fn file(&mut self, catalog: &Catalog, tuning: Tuning, version: u64) {
         let files = &mut self.files;
-        for id in files.touched.drain(..) {
+        for id in std::mem::take(&mut files.touched) {
             let depot = &self.records[id as usize];
-            let new = Filing::of(id, depot, catalog);
+            let new = Filing::of(id, depot, catalog, tuning);
             let old = std::mem::replace(&mut files.filings[id as usize], new);
-            for (no, list) in files.lists.iter_mut().enumerate().filter(|&(no, _)| old.is_in[no] != new.is_in[no]) {
-                _ = if new.is_in[no] { list.insert(id) } else { list.remove(&id) };
+            if old != new {
+                files.refile(id, old, new);
             }
-            old.unplaced_at.into_iter().for_each(|home| *files.unplaced.entry(home).or_default() -= 1);
-            new.unplaced_at.into_iter().for_each(|home| *files.unplaced.entry(home).or_default() += 1);
             files.holders.seat(id, seat_of(depot));
             files.coverage[id as usize] = depot.reported.cursor.covered();
             files.changes.push_back((version, id));
@@ -153,6 +162,18 @@ impl Depots {
         while files.changes.len() > 2 * self.records.len() {
             files.known_from = files.changes.pop_front().map_or(version, |oldest| oldest.0);
         }
+    }
+}
+
+impl Files {
+    fn refile(&mut self, id: DepotId, old: Filing, new: Filing) {
+        for (list, is_in) in self.lists.iter_mut().zip(new.is_in) {
+            _ = if is_in { list.insert(id) } else { list.remove(&id) };
+        }
+        old.member.into_iter().for_each(|(cohort, at)| _ = self.members.remove(&(cohort, at, id)));
+        self.members.extend(new.member.map(|(cohort, at)| (cohort, at, id)));
+        recount(&mut self.unplaced, old.unplaced_at, new.unplaced_at);
+        recount(&mut self.quiet, old.quiet_in, new.quiet_in);
     }
 }
 
@@ -184,7 +205,7 @@ impl State {
     }
 
     pub(super) fn file_depots(&mut self) {
-        self.depots.file(&self.catalog, self.version);
+        self.depots.file(&self.catalog, self.tuning, self.version);
     }
 
     fn files(&mut self) -> &mut Files {
@@ -198,8 +219,28 @@ impl State {
 
     /// How many of the depots with this home are in no cohort.
     pub(super) fn unplaced(&self, home: HubId) -> u32 {
+        self.filed().unplaced.get(&home).copied().unwrap_or(0)
+    }
+
+    pub(super) fn quiet_members(&self, cohort: CohortId) -> u32 {
+        self.filed().quiet.get(&cohort).copied().unwrap_or(0)
+    }
+
+    fn filed(&self) -> &Files {
         debug_assert!(self.depots.files.touched.is_empty(), "depots are filed before they are counted");
-        self.depots.files.unplaced.get(&home).copied().unwrap_or(0)
+        &self.depots.files
+    }
+
+    /// In order, a hub's members that may be overdue, or that it has just `reported`. Quiet ones that are resting are left out.
+    pub(super) fn members_to_judge(&mut self, hub: HubId, reported: &[DepotId]) -> Vec<DepotId> {
+        let (Some(cohort), now) = (self.hubs[hub as usize].cohort(), self.now) else { return Vec::new() };
+        let files = self.files();
+        let due = files.members.range((cohort, Mono::LONG_AGO, 0)..=(cohort, now, DepotId::MAX)).map(|it| it.2);
+        let woken = reported
+            .iter()
+            .copied()
+            .filter(|&id| files.filings.get(id as usize).is_some_and(|it| it.quiet_in == Some(cohort)));
+        due.chain(woken).sorted_unstable().dedup().collect()
     }
 
     /// The cohorts of one of the index's sets of depots.
@@ -217,7 +258,7 @@ impl State {
         for (id, depot) in (0..).zip(self.depots.iter()).filter(|&(id, _)| !files.filings[id as usize].is_touched) {
             assert_eq!(
                 files.filings[id as usize],
-                Filing::of(id, depot, &self.catalog),
+                Filing::of(id, depot, &self.catalog, self.tuning),
                 "depot {id} is filed as it is"
             );
         }

@@ -41,9 +41,6 @@ impl State {
         self.file_depots();
         let lacking = depots.iter().filter(|it| it.verdict.1 == Verdict::Admitted && !it.has_config);
         let lacking = lacking.map(|it| it.depot).collect();
-        let cohorts = BTreeSet::from_iter(depots.iter().filter_map(|it| self.depots[it.depot as usize].cohort));
-        let quiet_in = |id| self.cohorts[&id].members.iter().filter(|&&it| self.is_quiet(it)).count() as u32;
-        let quiet = BTreeMap::from_iter(cohorts.into_iter().map(|id| (id, quiet_in(id))));
         let place = |Decision { depot, verdict, is_renewal, .. }| {
             let (entry, cohort) = (&self.catalog.depots[depot as usize], self.depots[depot as usize].cohort);
             let via = self.depots[depot as usize].via.filter(|&via| via != hub);
@@ -52,7 +49,7 @@ impl State {
                 depot,
                 cohort,
                 peers: cohort.map_or_else(|| self.unplaced(entry.home), |id| self.peers(depot, id)),
-                quiet_peers: cohort.map_or(0, |id| quiet[&id]),
+                quiet_peers: cohort.map_or(0, |id| self.quiet_members(id)),
                 cursor: self.cursor(depot),
                 per_depot: self.depots[depot as usize].reported.per_depot.iter().collect(),
                 home: self.home(depot),

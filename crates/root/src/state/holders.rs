@@ -18,7 +18,7 @@ const LEAST_KEPT: usize = 4;
 const DEPOTS_A_MOVE: usize = 4;
 
 /// The cohorts, each with how many of its members are in a set. `None` is the depots in no cohort.
-pub(super) type Counts = Shared<BTreeMap<Option<CohortId>, u64>>;
+pub(super) type Counts = Shared<BTreeMap<Option<CohortId>, u32>>;
 
 /// A depot's cohort, unless it has been let go.
 type Seat = Option<Option<CohortId>>;
@@ -68,13 +68,7 @@ impl Holders {
         work::count(missed);
         let moves = self.moves.range(self.moves.len() - missed..);
         for &(_, from, to) in moves.filter(|it| depots.binary_search(&it.0).is_ok()) {
-            if let Some(Entry::Occupied(mut count)) = from.map(|from| kept.counts.entry(from)) {
-                *count.get_mut() -= 1;
-                if *count.get() == 0 {
-                    count.remove();
-                }
-            }
-            to.into_iter().for_each(|to| *kept.counts.entry(to).or_default() += 1);
+            recount(&mut kept.counts, from, to);
         }
         kept.counts.clone()
     }
@@ -84,7 +78,7 @@ impl Holders {
         let (mut counts, seat) = (BTreeMap::new(), |id: &DepotId| self.seats[*id as usize]);
         // Neighbours are nearly always in one cohort.
         for run in depots.chunk_by(|a, b| seat(a) == seat(b)) {
-            seat(&run[0]).into_iter().for_each(|cohort| *counts.entry(cohort).or_default() += run.len() as u64);
+            seat(&run[0]).into_iter().for_each(|cohort| *counts.entry(cohort).or_default() += run.len() as u32);
         }
         counts.into()
     }
@@ -94,4 +88,15 @@ impl Holders {
             assert_eq!(kept.counts, self.count(&kept.depots), "following moves gives what counting does");
         }
     }
+}
+
+/// Moves one from one count to another. Counts of zero are left out.
+pub(super) fn recount<K: Ord>(counts: &mut BTreeMap<K, u32>, from: Option<K>, to: Option<K>) {
+    if let Some(Entry::Occupied(mut count)) = from.map(|from| counts.entry(from)) {
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
+    to.into_iter().for_each(|to| *counts.entry(to).or_default() += 1);
 }

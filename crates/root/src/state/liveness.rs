@@ -27,6 +27,10 @@ impl Liveness {
         self.is_overdue
     }
 
+    pub(super) fn heard_at(&self) -> Mono {
+        self.heard_at
+    }
+
     pub fn is_older(&self, now: Mono, age: Duration) -> bool {
         now - self.heard_at > age
     }

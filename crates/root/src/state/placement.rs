@@ -319,14 +319,17 @@ impl State {
         let mut calls: BTreeMap<HubId, Vec<String>> = BTreeMap::new();
         let mut strays: BTreeMap<HubId, Vec<DepotId>> = BTreeMap::new();
         let may_call_home = self.placement.calls_home > 0;
-        let members = self.hubs[hub as usize].cohort().into_iter().flat_map(|cohort| &self.cohorts[&cohort].members);
+        let members = self.members_to_judge(hub, reported);
         // Depots that go from one hub to another are adopted together or not at all. A report that is on its way fails one that
         // has just been called, and that must not fail those whose own first try may be failing now.
-        let moving = members.clone().filter_map(|id| self.placement.moves.get(id));
+        let moving = members.iter().filter_map(|id| self.placement.moves.get(id));
         let awaited = BTreeSet::from_iter(moving.map(|it| it.to));
-        for &id in members {
+        for id in members {
             let overdue_after = self.overdue_after(id);
-            self.depots[id as usize].liveness.judge(now, overdue_after);
+            let liveness = &self.depots[id as usize].liveness;
+            if liveness.is_overdue() != liveness.is_older(now, overdue_after) {
+                self.depots[id as usize].liveness.judge(now, overdue_after);
+            }
             let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
             let is_away = entry.home != hub;
             if !(depot.liveness.is_overdue() || is_away) || self.placement.moves.contains_key(&id) || self.is_busy(id) {
