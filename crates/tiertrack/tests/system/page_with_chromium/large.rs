@@ -17,7 +17,7 @@ fn a_large_fleet_is_summed_up_by_hub_and_only_what_is_on_show_is_fetched() {
     fs::write(folder.join("depots.csv"), DEPOTS.to_owned() + &lines(|no| format!("clinic{no},h2,south\n"))).unwrap();
     fs::write(folder.join("sensors.csv"), SENSORS.to_owned() + &lines(|no| format!("c{no},clinic{no},door\n")))
         .unwrap();
-    succeeded(network.cli("r1", &["fleet", "apply", folder.to_str().unwrap()]));
+    succeeded(network.cli("r1", &["fleet", "apply", "--yes", folder.to_str().unwrap()]));
 
     let mut page = sign_in(&network, &network.token);
     page.click("nav a", "Network");
@@ -27,7 +27,7 @@ fn a_large_fleet_is_summed_up_by_hub_and_only_what_is_on_show_is_fetched() {
     page.click("[data-hub=h1] .bar", "2 depots");
     page.click(".mark.current[data-depot=d2]", "");
     page.see(".named h2", "d2");
-    page.fill("[name=search]", "clinic2999");
+    page.fill("[type=search]", "clinic2999");
     page.see("tbody tr", "clinic2999 h2");
     page.check_layouts("large");
 
