@@ -9,6 +9,7 @@ mod harm;
 mod killed;
 mod network;
 mod network_recording;
+mod old_backup;
 mod recording;
 mod under_load;
 
