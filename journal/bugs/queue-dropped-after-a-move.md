@@ -9,17 +9,17 @@ A line of line protocol with a retired sensor beside a working one got 204.
 at which the depot heard that each sensor had left, and only readings up to then are rejected. A queued reading may have no time, so that time is not fixed until the depot has had its broker for a minute.
 Line protocol rejects a retired name always, and a webhook does if the message has no other reading.
 
-**Tests.** `readings_that_were_queued_for_a_sensor_that_has_left_are_not_dropped_in_silence`, `a_retired_sensors_reading_is_rejected_in_a_line_with_others_and_in_a_webhook` and
-`a_retired_sensors_readings_are_meant_for_the_depot_only_until_it_has_heard_and_has_taken_the_queue`.
+**Test.** `a_retired_sensors_reading_is_rejected_in_a_line_with_others_and_in_a_webhook`.
 
 **Cost.** On a shared broker, `rejecting` can be raised once for readings that count at the new depot. So it can in the first minute after an upgrade, or with a new disk, for sensors that left long ago.
 Telegraf must be told to leave out a field that is retired.
 
-## What is left
+## Making them count
 
-The readings do not count: `known_issue_readings_that_were_queued_for_a_sensor_that_has_left_are_rejected`.
+They count now. A moved sensor's are passed on to its new depot: `a_queue_that_a_depot_gets_only_after_it_has_reported_the_move_is_passed_on`.
+A retired sensor's are logged under it, if they are from before its retirement: `a_reading_that_was_queued_before_its_sensor_was_retired_counts`. It has no other depot, so nothing can count twice.
 
-We built the likelier of two ways, and did not keep it. A depot that starts leaves its hubs alone until its broker has been quiet for half a second, or for 15 s at most, and so takes its queue under the fleet that it has.
+The rest is what failed before moves were handed over through the roots. We built the likelier of two ways, and did not keep it. A depot that starts leaves its hubs alone until its broker has been quiet for half a second, or for 15 s at most, and so takes its queue under the fleet that it has.
 In each trial 30 readings were published while it was off, the sensor was moved, and 20 more were published.
 
 | Trial | Counted of 50 | Current after |

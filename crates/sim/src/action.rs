@@ -171,6 +171,8 @@ pub enum Action {
         fault: DiskFault,
     },
     BackupRoots,
+    /// Have the next restore take the other of the last two backups.
+    SwapRootBackups,
     /// Restart every root from their last backup, or else from the fleet files.
     RestoreRoots,
     Silence {
@@ -341,7 +343,7 @@ impl World {
                     self.lose_leader();
                 }
             }
-            Action::SetClock { node, error } => self.set_clock(node, error),
+            Action::SetClock { node, error } => self.set_clock(node, error)?,
             Action::AcceptClock { root } => self.control.accept_clock(now, root),
             Action::Reboot { depot, error } => {
                 self.stop(Node::Depot(depot), Host::Off);
@@ -373,6 +375,7 @@ impl World {
             Action::ArchiveDown { millis } => self.store.down_until = now + millis,
             Action::HubDisk { hub, fault } => self.hit_hub_disk(hub, fault),
             Action::BackupRoots => self.back_up_roots(),
+            Action::SwapRootBackups => self.swap_root_backups(),
             Action::RestoreRoots => self.restore_roots()?,
             Action::Silence { depot, millis } => self.sites[depot].sensors.silence(EPOCH + now + millis),
             Action::Disorder { depot, disorder } => {
@@ -395,6 +398,7 @@ impl World {
             (0..self.sites.len()).try_for_each(|depot| self.feed(depot))?;
         }
         self.progress.interrupt(self.now, |_| true);
+        self.timekeeping.interrupt();
         Ok(())
     }
 

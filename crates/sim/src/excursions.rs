@@ -171,14 +171,13 @@ impl Excursions {
                 });
             }
             let ruling = &mut self.rulings[no];
-            if ruling.ended.is_none() && was.ended.is_some_and(|ended| ended.0 <= version) {
+            if was.ended.is_some_and(|ended| ended.0 <= version) {
                 ruling.ended = was.ended;
+                // A depot may have joined since the backup.
                 ruling.trails.resize_with(was.trails.len().max(ruling.trails.len()), Trail::default);
-                ruling
-                    .trails
-                    .iter_mut()
-                    .zip(&was.trails)
-                    .for_each(|(trail, was)| trail.end = was.end.map(RuleEnd::again));
+                for (trail, was) in ruling.trails.iter_mut().zip(&was.trails) {
+                    trail.end = trail.end.or(was.end.map(RuleEnd::again));
+                }
             }
         }
         self.checked_at.clear();

@@ -60,6 +60,10 @@ impl Plan {
             }
             10 => vec![Action::BackupRoots],
             11 => vec![loss, Action::RestoreRoots, start],
+            12 => {
+                let (swap, restore) = (Action::SwapRootBackups, Action::RestoreRoots);
+                vec![Action::BackupRoots, swap, restore, loss, start, swap, restore]
+            }
             _ => vec![Action::RestoreRoots],
         }
     }

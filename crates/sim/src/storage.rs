@@ -142,7 +142,13 @@ impl World {
     }
 
     pub fn back_up_roots(&mut self) {
-        self.root_backup = Some(RootBackup(self.control.state.snapshot(), self.oracle.clone(), self.store.checked()));
+        self.root_backups.push(RootBackup(self.control.state.snapshot(), self.oracle.clone(), self.store.checked()));
+    }
+
+    pub fn swap_root_backups(&mut self) {
+        if let [.., earlier, last] = &mut self.root_backups[..] {
+            std::mem::swap(earlier, last);
+        }
     }
 
     /// Without a backup, the roots start anew from the fleet files. Hubs and depots keep running.
@@ -152,7 +158,11 @@ impl World {
             return Ok(());
         }
         let RootBackup(snapshot, oracle, checked) =
-            self.root_backup.clone().context("a fault had no effect: no backup")?;
+            self.root_backups.last().cloned().context("a fault had no effect: no backup")?;
+        // The oracle follows one history of changes.
+        if !self.oracle.has_the_changes_of(&oracle) {
+            return Ok(());
+        }
         let (roots, version) = ((0..self.plan.roots).map(Node::Root), self.control.state.version());
         roots.clone().for_each(|root| self.stop(root, Host::Dead));
         self.survey_paths();

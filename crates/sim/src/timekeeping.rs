@@ -103,13 +103,18 @@ impl World {
     }
 
     /// Clocks are judged at ticks, but one that is wrong only between two of them has still been wrong, and may have said so.
-    pub fn set_clock(&mut self, node: Node, error: Millis) {
+    pub fn set_clock(&mut self, node: Node, error: Millis) -> Result<()> {
+        // Two small steps between two ticks are not one large one.
+        if matches!(node, Node::Root(_)) {
+            self.check_time(Occasion::Other)?;
+        }
         self.clock(node).wall_error = error;
-        let Some((used, _)) = self.timekeeping.last else { return };
+        let Some((used, _)) = self.timekeeping.last else { return Ok(()) };
         let is_wrong = (self.clock_error(node) - used).abs() > TOLERANCE;
         if let Some(standing) = self.timekeeping.standings.get_mut(&node).filter(|it| it.0 != is_wrong) {
             *standing = (is_wrong, self.now);
         }
+        Ok(())
     }
 
     /// Call once each command has been applied.

@@ -137,7 +137,9 @@ pub fn wait_for(world: &mut World, check: impl Fn(&mut World) -> Result<()>) -> 
         let throttled = world.throttled_snapshots;
         world.run_for(4000)?;
         throttled_at = if world.throttled_snapshots > throttled { world.now } else { throttled_at };
-        let may_wait = world.now < (began_at + REST_WITHIN).min(throttled_at + UNTHROTTLED_REST_WITHIN);
+        // A quiet depot takes one report to learn that the last is confirmed, and another to act on that.
+        let leeway = 2 * world.oracle.roster.most_leeway();
+        let may_wait = world.now < (began_at + REST_WITHIN).min(throttled_at + UNTHROTTLED_REST_WITHIN) + leeway;
         match check(world) {
             Err(why) if may_wait => world.note(format_args!("not at rest: {why:#}")),
             outcome => return outcome,

@@ -115,7 +115,8 @@ impl DepotTruth {
     pub fn go_back_to(&mut self, then: DepotTruth) {
         let reports_restored = self.reports().len();
         let events = Events { roots_were_restored: true, reports_restored, ..std::mem::take(&mut self.events) };
-        *self = DepotTruth { events, receipts: Receipts::default(), owes_reset: None, ..then };
+        *self =
+            DepotTruth { events, receipts: Receipts::default(), owes_reset: None, takeovers: self.takeovers, ..then };
     }
 
     pub fn mark(&self) -> Mark {
@@ -141,6 +142,7 @@ impl DepotTruth {
     /// always had room trims none early.
     pub fn may_have_lost(&self, logged: &Logged, had_room: bool) -> bool {
         self.events.was_cloned
+            && Some(logged.logged_at) <= self.events.unreadable_to.max(self.breaks.last().map(|it| it.0))
             || self.events.written.get(logged.mark).is_some_and(|line| line.was_taken_away)
             || !had_room && Some(logged.logged_at) <= self.events.trimmed_to
     }

@@ -84,7 +84,8 @@ pub struct World {
     pub progress: Progress,
     pub reach: Reach,
     pub timekeeping: Timekeeping,
-    pub root_backup: Option<RootBackup>,
+    /// The next restore takes the last.
+    pub root_backups: Vec<RootBackup>,
     /// Faults that wait for a move, each with the most that it then waits; and the one that a move has set off.
     pub ambushes: Vec<(Millis, Action)>,
     pub sprung: Option<(Instant, Action)>,
@@ -133,7 +134,7 @@ impl World {
             progress: Progress::default(),
             reach: Reach::default(),
             timekeeping: Timekeeping::new(),
-            root_backup: None,
+            root_backups: Vec::new(),
             ambushes: Vec::new(),
             sprung: None,
             feeding: true,

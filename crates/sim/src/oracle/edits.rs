@@ -149,6 +149,11 @@ impl Oracle {
         }
     }
 
+    pub fn has_the_changes_of(&self, backup: &Oracle) -> bool {
+        let names = |oracle: &Oracle| Vec::from_iter(oracle.made.iter().map(|it| (it.version, it.time)));
+        names(self).starts_with(&names(backup))
+    }
+
     pub fn is_rolling_forward(&self) -> bool {
         !self.undone.is_empty()
     }
