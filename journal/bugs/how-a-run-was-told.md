@@ -21,3 +21,6 @@ Seed 102237 has the same shape as 71154, but was drawn anew before the fix could
 - An excursion could run on through a reading that had failed when it was the newest. Both the simulator and the checker now refuse that.
 
 **Tests.** `sim/src/cases/listings.rs`. Each fails without its fix.
+
+**Waits that added up.** A report waits up to 2 s for a look back to decide, and each change of the rules began that wait again. Changes that came faster kept a depot stale (seed 340219).
+The wait now runs from the first session that has yet to report.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::STALE_AFTER;
 use tiertrack_query::{Gap, Log, LookBack, Millis, Preview, STRETCH};
 
 use super::Depot;
@@ -50,6 +51,8 @@ pub(super) struct LookingBack {
     /// When the session's preview began to search by itself, and whether reports still wait for that.
     preview_began_at: Mono,
     is_preview_awaited: bool,
+    /// When the first of the sessions that have yet to report began to look back. The waits of several changes must not add up.
+    unreported_since: Option<Mono>,
 }
 
 struct Job {
@@ -74,6 +77,7 @@ impl LookingBack {
             awaits_fetch: false,
             preview_began_at: Mono::ZERO,
             is_preview_awaited: false,
+            unreported_since: None,
         }
     }
 
@@ -125,8 +129,10 @@ impl<L: Log> Depot<L> {
         // One that has barely begun makes way for one that takes in any newer rules too.
         let is_kept = |job: &Job| job.slices > state.pace.before_report && job.serves(session, &self.log);
         state.job.take_if(|job| state.awaits_fetch || !session.has_looked_back && !is_kept(job));
-        if !std::mem::replace(&mut session.has_looked_back, true) {
-            state.preview_began_at = mono;
+        // A depot that is stale already loses little by another wait.
+        state.unreported_since.take_if(|since| session.has_reported || mono - *since > STALE_AFTER);
+        if !std::mem::replace(&mut session.has_looked_back, true) && session.look_back_for.is_some() {
+            state.preview_began_at = *state.unreported_since.get_or_insert(mono);
         }
         let Some(first) = session.look_back_for else { return Ok(()) };
         // A rule's excursions must not wait for a fetch of older log, or for an earlier rule.
@@ -152,7 +158,8 @@ impl<L: Log> Depot<L> {
             return preview.search(&self.log, state.pace.slice);
         }
         let (numbering, cursor) = (session.numbering.clone(), session.cursor);
-        let (log, began_at) = (&self.log, state.job.as_ref().map_or(mono, |job| job.began_at));
+        let began_at = state.job.as_ref().map(|job| job.began_at).or(state.unreported_since).unwrap_or(mono);
+        let log = &self.log;
         let outcome = (|| {
             let (look_back, slices, gaps) = match state.job.take() {
                 Some(job) => (job.look_back, job.slices, job.gaps),

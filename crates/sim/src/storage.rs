@@ -114,10 +114,12 @@ impl World {
                 world.oracle.truths[depot].events.damage.push(gap);
                 return world.note_disk_fault(depot);
             };
+            // A rebase writes no seal between the line that it keeps and its record of what was lost.
+            let after = site.log().tip().facts.lost.iter().find(|it| it.1 + 1 == *from).map_or(*from, |it| it.0) - 1;
             // Nobody can know how far a file went that is damaged to its end.
             let gap = site
                 .disk()
-                .damage_at_end(from - 1, *to)
+                .damage_at_end(after, *to)
                 .map(|gap| if spared == 0 { Gap { to: Time::MAX, ..gap } } else { gap });
             gap.map_or(Ok(()), |gap| world.note_damage(depot, held, gap))
         })

@@ -156,3 +156,17 @@ fn a_rebuilt_depot_fetches_what_it_logged_under_a_new_rule_before_it_reports() {
     play(&mut world, &[(MEND, 90_000), (WIPE, 15_000), (slow, 0), (START, 60_000)]);
     assert_eq!(starts(finish_looking_back(world)).len(), 1);
 }
+
+#[test]
+fn a_depot_stays_fresh_while_rules_come_faster_than_it_can_look_back_for_them() {
+    let look_back = Pace { slice: 8, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
+    let mut world = World::new(Plan { look_back, ..plan() }, false).unwrap();
+    world.run_for(120_000).unwrap();
+    let kind = world.plan.roster.depots[1].sensors[0].labels.kind;
+    for held_for in (100_000..112_000).step_by(1000) {
+        put(&mut world, Condition::Is(Column::Kind, kind), held_for);
+        world.run_for(1200).unwrap();
+    }
+    assert!(world.shown.0.sources.iter().all(|it| !it.stale));
+    assert!(!starts(finish_looking_back(world)).is_empty());
+}
