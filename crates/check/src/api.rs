@@ -30,6 +30,9 @@ pub struct Source {
     #[serde(default)]
     pub pending: u64,
     pub stale: bool,
+    /// An earlier release has none.
+    #[serde(default)]
+    pub stale_after: Option<Ms>,
     pub silent: BTreeMap<String, Option<Ms>>,
     pub reset_at: Option<Ms>,
     #[serde(default)]

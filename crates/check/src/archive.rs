@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::fleet::Fleet;
+use super::Ms;
+use super::fleet::{Depot, Fleet};
 use super::history::{Histories, History};
 use super::record::{Sighting, Watched};
 use super::violation::{Kind, Violations};
-use super::{Ms, STALE_AFTER};
 
 /// How far `archived_to` may trail `covered_to`.
 const MOST_LAG: Ms = 120_000;
@@ -69,7 +69,7 @@ pub fn check(
     }
     let mut outcome = Outcome::default();
     if watched.archive.is_some() || sightings.iter().any(|seen| seen.source.archived_to.is_some()) {
-        outcome.worst_lag = check_pace(name, sightings, watched, found);
+        outcome.worst_lag = check_pace(&fleet.depots[depot], sightings, watched, found);
     }
     if let Some((archive, holdings)) = watched.archive.as_ref().zip(holdings) {
         let case = Case { fleet, name, histories, holdings, at: watched.end };
@@ -79,13 +79,18 @@ pub fn check(
 }
 
 /// A backlog builds up while the depot is stale or the archive is out of reach, or at once if coverage leaps.
-fn check_pace(name: &str, sightings: &[Sighting], watched: &Watched, found: &mut Violations) -> Ms {
+fn check_pace(
+    Depot { name, stale_after, .. }: &Depot,
+    sightings: &[Sighting],
+    watched: &Watched,
+    found: &mut Violations,
+) -> Ms {
     let outages = watched.archive.as_ref().map_or(&[][..], |archive| &archive.outages);
     let (mut backlog_until, mut worst, mut before) = (Ms::MIN, 0, None::<&Sighting>);
     for seen @ Sighting { source, from, until, .. } in sightings {
         let Some(covered_to) = source.covered_to else { continue };
         let lag = covered_to - source.archived_to.unwrap_or(watched.start).max(watched.start);
-        let leaps = before.is_some_and(|it| it.source.stale || it.source.covered_to < Some(covered_to - STALE_AFTER));
+        let leaps = before.is_some_and(|it| it.source.stale || it.source.covered_to < Some(covered_to - stale_after));
         if source.stale || leaps {
             backlog_until = backlog_until.max(from + lag / CATCH_UP);
         }

@@ -1,9 +1,10 @@
 //! `copied_to` never passes `covered_to`, and keeps up with it except behind a backlog or a full disk.
 
 use super::faults::{Fault, Faults};
+use super::fleet::{Depot, Fleet};
 use super::record::Sighting;
 use super::violation::{Kind, Violations};
-use super::{GRACE, Ms, STALE_AFTER};
+use super::{GRACE, Ms};
 
 /// A report does not wait long for a slow sync, so `copied_to` may trail by a few beats. How often it does is measured.
 const MOST_LAG: Ms = 10_000;
@@ -25,7 +26,8 @@ impl Outcome {
 }
 
 /// Sources with no `copied_to` at all are an earlier release's, which promised none.
-pub fn check(name: &str, depot: usize, sightings: &[Sighting], faults: &Faults, found: &mut Violations) -> Outcome {
+pub fn check(fleet: &Fleet, depot: usize, sightings: &[Sighting], faults: &Faults, found: &mut Violations) -> Outcome {
+    let entry @ Depot { name, stale_after, .. } = &fleet.depots[depot];
     let full_disks = Vec::from_iter(faults.outages.iter().map(|it| &it.1).filter(|it| it.fault == Fault::FullStore));
     let (mut outcome, mut backlog_until, mut before) = (Outcome::default(), Ms::MIN, (None, 0));
     for Sighting { source, from, .. } in sightings {
@@ -35,13 +37,13 @@ pub fn check(name: &str, depot: usize, sightings: &[Sighting], faults: &Faults, 
         }
         let (covered_to, readings) = std::mem::replace(&mut before, (source.covered_to, source.readings));
         let takes = (source.readings.saturating_sub(readings) / READINGS_PER_MS) as Ms;
-        if source.stale || covered_to < source.covered_to.map(|to| to - STALE_AFTER) || takes > MOST_LAG / 10 {
+        if source.stale || covered_to < source.covered_to.map(|to| to - stale_after) || takes > MOST_LAG / 10 {
             backlog_until = backlog_until.max(from + GRACE) + takes;
         }
         let has_room = full_disks.iter().all(|it| !(it.from..it.to + GRACE).contains(from));
         if *from > backlog_until && has_room && faults.is_owed(depot, *from) {
             outcome.merge(Outcome { current: 1, trailing: u64::from(copied_to != source.covered_to) });
-            if copied_to < source.covered_to.map(|to| to - MOST_LAG) {
+            if copied_to < source.covered_to.map(|to| to - MOST_LAG - entry.leeway()) {
                 found.add(Kind::Copy, *from, || format!("{name} is current, but is not being copied: {source:?}"));
             }
         }

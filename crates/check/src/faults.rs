@@ -102,6 +102,7 @@ pub struct Faults {
     pub outages: Vec<(Node, Outage)>,
     /// For each depot, when it had no path. Everything before the start counts as such a time.
     pathless: Vec<Vec<Range<Ms>>>,
+    leeways: Vec<Ms>,
     /// When no majority of roots was working.
     rootless: Vec<Range<Ms>>,
     /// For each root, when it was not part of a working majority.
@@ -136,7 +137,8 @@ impl Faults {
         let roots_out = roots.iter().map(out).collect();
         let root_clocks = outages.iter().filter(|(node, outage)| *node == Node::Root && outage.fault.is_clock());
         let misled = at_least(roots.len() / 2 + 1, root_clocks.map(|(_, outage)| outage).collect());
-        Ok(Faults { outages, pathless, rootless, roots_out, misled })
+        let leeways = fleet.depots.iter().map(|depot| depot.leeway()).collect();
+        Ok(Faults { outages, pathless, leeways, rootless, roots_out, misled })
     }
 
     /// Whether the depot had a path all the time from `from` to `to`.
@@ -146,11 +148,16 @@ impl Faults {
 
     /// Whether, at `time`, the depot has had a path for long enough to be owed progress.
     pub fn is_owed(&self, depot: usize, time: Ms) -> bool {
-        self.has_path(depot, time - GRACE, time)
+        self.has_path(depot, time - GRACE - self.leeways[depot], time)
     }
 
+    /// A leeway of up to 30 s is not waited for, which is stricter than the contract. No lull of `chaos` would be long enough otherwise.
     pub fn all_are_owed(&self, time: Ms) -> bool {
-        (0..self.pathless.len()).all(|depot| self.is_owed(depot, time))
+        let is_owed = |(depot, &leeway): (usize, &Ms)| match leeway {
+            ..=GRACE => self.has_path(depot, time - GRACE, time),
+            _ => self.is_owed(depot, time),
+        };
+        self.leeways.iter().enumerate().all(is_owed)
     }
 
     pub fn roots_work(&self, from: Ms, to: Ms) -> bool {

@@ -7,8 +7,8 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 
-use super::Ms;
 use super::corrections::{Correction, Step};
+use super::{Ms, STALE_AFTER};
 
 pub struct Fleet {
     pub hubs: Vec<String>,
@@ -27,7 +27,15 @@ pub struct Fleet {
 pub struct Depot {
     pub name: String,
     pub home: usize,
+    pub stale_after: Ms,
     pub sensors: Vec<usize>,
+}
+
+impl Depot {
+    /// How much longer its `stale_after` is than the default.
+    pub fn leeway(&self) -> Ms {
+        self.stale_after - STALE_AFTER
+    }
 }
 
 #[derive(Clone)]
@@ -63,6 +71,7 @@ impl Fleet {
         let columns = sensor_file.headers()?.iter().chain(depot_file.headers()?.iter().skip(2));
         let columns = columns.map(String::from).collect();
 
+        let of_stale_after = depot_file.headers()?.iter().position(|column| column == "stale_after");
         let depot_rows: Vec<_> = depot_file.records().collect::<Result<_, _>>()?;
         let (mut hubs, mut depots) = (Vec::<String>::new(), Vec::new());
         for row in &depot_rows {
@@ -70,7 +79,9 @@ impl Fleet {
                 hubs.push(row[1].into());
                 hubs.len() - 1
             });
-            depots.push(Depot { name: row[0].into(), home, sensors: Vec::new() });
+            let stale_after = of_stale_after.map(|column| &row[column]).filter(|text| !text.is_empty());
+            let stale_after = stale_after.map_or(Ok(STALE_AFTER), super::questions::duration)?;
+            depots.push(Depot { name: row[0].into(), home, stale_after, sensors: Vec::new() });
         }
         let depot_ids: HashMap<_, _> = depots.iter().map(|depot| depot.name.clone()).zip(0..).collect();
 
@@ -114,6 +125,11 @@ impl Fleet {
 
     fn length(&self, sensor: usize, column: &str) -> Option<Ms> {
         super::questions::duration(self.label(sensor, column).filter(|text| !text.is_empty())?).ok()
+    }
+
+    /// The most that any of these depots has.
+    pub fn leeway_of(&self, depots: &[u32]) -> Ms {
+        depots.iter().map(|&depot| self.depots[depot as usize].leeway()).max().unwrap_or(0)
     }
 
     /// How many sensors it has at any one time.

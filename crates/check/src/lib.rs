@@ -56,7 +56,7 @@ use witness::Witness;
 /// A Unix time, or a length of time, in milliseconds.
 pub type Ms = i64;
 
-/// How long a source may go without confirming in before it must be shown as stale.
+/// How long a source may go without confirming in before it must be shown as stale, unless the fleet says otherwise.
 const STALE_AFTER: Ms = 10_000;
 /// How far a depot's log time may be from the true time.
 pub const LOG_TIME_SLACK: Ms = 250;
@@ -119,12 +119,14 @@ pub fn judge(
         excursions.lock().expect("no thread panicked").merge(of_depot);
         let of_depot = archive::check(fleet, depot, &histories, sent.archived.as_ref(), watched, &mut found);
         archived.lock().expect("no thread panicked").merge(of_depot);
-        let of_depot =
-            copies::check(&fleet.depots[depot].name, depot, &watched.depots[depot].sightings, faults, &mut found);
+        let of_depot = copies::check(fleet, depot, &watched.depots[depot].sightings, faults, &mut found);
         copied.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
         sources::check(fleet, depot, (&histories, sent), watched, faults, (ingress, &backlogs), &mut found);
-        let timing = Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty());
+        let timing = match fleet.depots[depot].leeway() {
+            0 => Timing::of_depot(depot, history, watched, faults, recovery_from, !backlogs.is_empty()),
+            _ => Timing::default(),
+        };
         Ok((found, history.readings(), timing, Excuses::of_depot(fleet, depot, watched, faults, ingress), backlogs))
     };
     let by_depot: Vec<_> = (0..fleet.depots.len()).into_par_iter().map(check_depot).collect::<Result<_>>()?;

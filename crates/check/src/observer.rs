@@ -287,7 +287,10 @@ impl Observer {
 
     fn unsettled(&self, view: &View) -> Option<Key> {
         let mut due = view.rows.iter().filter(|(key, _)| !self.is_new(key.query, view.moment));
-        due.find(|(key, row)| is_overdue(&self.questions, key, row, view.time)).map(|(key, _)| *key)
+        let leeway = |key: &Key| self.fleet.leeway_of(&self.questions[key.query as usize].sources(key.group).depots);
+        let is_overdue = |key, row, time| is_overdue(&self.questions, key, row, time);
+        due.find(|(key, row)| is_overdue(key, row, view.time) && is_overdue(key, row, view.time - leeway(key)))
+            .map(|(key, _)| *key)
     }
 
     /// Records each state of each source once, however many clients see it. But a current state is recorded again once
@@ -343,7 +346,8 @@ impl Observer {
             let mut behind = 0;
             for &(depot, to) in row.coverage.iter().filter(|(depot, _)| depots.binary_search(depot).is_ok()) {
                 let source = view.sources[depot as usize].covered_to.unwrap_or(0);
-                behind = behind.max(source - to.or(put_at).unwrap_or(self.record.start));
+                behind =
+                    behind.max(source - to.or(put_at).unwrap_or(self.record.start) - self.fleet.leeway_of(&[depot]));
                 slowest[depot as usize] = slowest[depot as usize].min(to);
             }
             held_rows += u32::from(behind > 0);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::faults::{Fault, Faults, Node, clear_of, may_be_mistimed};
+use super::faults::{Fault, Faults, Node, Outage, clear_of, may_be_mistimed};
 use super::fleet::Fleet;
 use super::history::{Histories, History};
 use super::record::{Answered, Sighting, Watched};
@@ -97,8 +97,8 @@ pub fn check_lost(fleet: &Fleet, depot: usize, history: &History, watched: &Watc
 }
 
 /// The part of a silence in which the depot must be shown as stale.
-fn overdue(silence: &Range<Ms>) -> Range<Ms> {
-    silence.start + STALE_AFTER + LOG_TIME_SLACK..silence.end
+fn overdue(silence: &Range<Ms>, stale_after: Ms) -> Range<Ms> {
+    silence.start + stale_after + LOG_TIME_SLACK..silence.end
 }
 
 fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Sighting, found: &mut Violations) {
@@ -109,6 +109,10 @@ fn check_count(name: &str, history: &History, Sighting { source, from, .. }: &Si
 }
 
 impl Case<'_> {
+    fn leeway(&self) -> Ms {
+        self.fleet.depots[self.depot].leeway()
+    }
+
     fn check_sighting(&self, seen: &Sighting, found: &mut Violations) {
         check_count(self.name, self.history, seen, found);
         let (least, greatest) = self.history.steps_at(seen.source.covered_to);
@@ -163,8 +167,11 @@ impl Case<'_> {
         let (name, home) = (self.name, self.fleet.depots[self.depot].home);
         let age = source.covered_to.map(|to| first - to);
         let ahead = age.is_some_and(|age| age < 0);
-        if age.is_some_and(|age| age + self.lead(source.covered_to, *from) < MAY_BE_STALE_AFTER - LOG_TIME_SLACK)
-            && !may_be_mistimed(&self.wrong_clocks, *from, ahead)
+        // A root that has restarted has no proof of an earlier confirmation, until a hub repeats that.
+        let restarts = |it: &Outage| it.fault.kills() && it.from <= *from && Some(it.to + GRACE) > source.covered_to;
+        let least = MAY_BE_STALE_AFTER + if self.faults.of(Node::Root).any(restarts) { 0 } else { self.leeway() };
+        if age.is_some_and(|age| age + self.lead(source.covered_to, *from) < least - LOG_TIME_SLACK)
+            && !may_be_mistimed(&self.wrong_clocks, *from, ahead || self.leeway() > 0)
         {
             found.add(Kind::WronglyStale, *from, || format!("{name} is stale too soon: {source:?}"));
         }
@@ -195,7 +202,7 @@ impl Case<'_> {
     /// Whether an answer was given when a silence was overdue. One from a root whose clock is a few seconds behind cannot be
     /// told from one that has waited in its stream, so it may have been given at any time until it arrived.
     fn is_overdue(&self, silence: &Range<Ms>, moment: Ms, received: Ms) -> bool {
-        overdue(silence).contains(&moment)
+        overdue(silence, STALE_AFTER + self.leeway()).contains(&moment)
             && (received < silence.end || !may_be_mistimed(&self.wrong_root_clocks, received, false))
     }
 
@@ -214,7 +221,8 @@ impl Case<'_> {
                 || format!("{} last logged at {last_logged:?}: {name} {source:?}", self.fleet.sensors[sensor].name());
             match source.silent.iter().find(|entry| entry.0 as usize == sensor) {
                 None if is_working
-                    && last - last_logged.map_or(self.watched.start, |time| time + grace) > STALE_AFTER =>
+                    && last - last_logged.map_or(self.watched.start, |time| time + grace)
+                        > STALE_AFTER + self.leeway() =>
                 {
                     found.add(Kind::HiddenStale, *until, evidence);
                 }
@@ -267,7 +275,7 @@ impl Case<'_> {
         {
             reached += reaches[reached..].iter().take_while(|reach| reach.at <= answer.received).count();
             let to = reaches[..reached].last().map(|reach| reach.to);
-            if to < Some(answer.time - STALE_AFTER)
+            if to < Some(answer.time - STALE_AFTER - self.leeway())
                 && clear_of(&self.excused, answer.moment - GRACE, answer.moment)
                 && !self.ingress.drains(self.backlogs, answer.moment)
                 && self.faults.all_are_owed(answer.moment)

@@ -1,4 +1,4 @@
-//! Lag and recovery, as the contract defines them, from what a client saw.
+//! Lag and recovery, as the contract defines them, from what a client saw. Depots with a `stale_after` are left out of both.
 
 use std::collections::BTreeMap;
 

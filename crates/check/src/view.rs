@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::api::{self, Frame};
-use super::fleet::Fleet;
+use super::fleet::{Depot, Fleet};
 use super::questions::Question;
 use super::record::{Key, Row, Snapshot, Source};
 use super::rows::flaw_on_its_face;
@@ -202,9 +202,10 @@ impl View {
 
     /// Checks `stale`, and each row's `covered_to` and `stale_sources`, against the sources, and each row against itself.
     pub fn check_agrees(&self, cx: &Context, found: &mut Violations) {
-        let behind = |covered_to: Option<Ms>| covered_to.is_none_or(|to| self.time - to > STALE_AFTER);
+        let behind =
+            |depot: &Depot, covered_to: Option<Ms>| covered_to.is_none_or(|to| self.time - to > depot.stale_after);
         for (depot, source) in cx.fleet.depots.iter().zip(&self.sources) {
-            if behind(source.covered_to) && !source.stale {
+            if behind(depot, source.covered_to) && !source.stale {
                 found.add(Kind::HiddenStale, self.moment, || format!("{} is not stale: {source:?}", depot.name));
             }
         }
@@ -216,7 +217,7 @@ impl View {
             for &depot in &group.depots {
                 let (source, covered_to) = (&self.sources[depot as usize], row.covers(depot, &self.sources));
                 let silent = source.silent.iter().any(|(sensor, _)| group.sensors.binary_search(sensor).is_ok());
-                stale += u32::from(source.stale || silent || behind(covered_to));
+                stale += u32::from(source.stale || silent || behind(&cx.fleet.depots[depot as usize], covered_to));
                 least = least.min(covered_to);
             }
             if row.coverage.iter().any(|(depot, to)| *to > self.sources[*depot as usize].covered_to) {
@@ -262,6 +263,7 @@ fn number_source(source: &api::Source, fleet: &Fleet) -> Option<(usize, Source)>
         None if source.covered_to.is_none() => None,
         name => Some(fleet.hub(name.as_ref()?)? as u32),
     };
+    (source.stale_after.unwrap_or(STALE_AFTER) == fleet.depots[depot].stale_after).then_some(())?;
     let api::Source { covered_to, readings, pending, stale, reset_at, archived_to, copied_to, .. } = *source;
     Some((
         depot,

@@ -24,6 +24,8 @@ enum Command {
     Watch(hosts::WatchArgs),
     /// Check a benchmark from its records.
     Check(hosts::CheckArgs),
+    /// Count a month's bytes for depots of ten slow sensors with a `stale_after` of 5 minutes.
+    Clinics(bench::quiet::Args),
     /// Measure Prometheus federation, or tiertrack in the same way.
     Federation(tiertrack_lab::federation::Args),
     /// Play a scenario of `bench` in virtual time, and count what it asks of the traffic limit.
@@ -44,6 +46,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Host(args) => hosts::host(args).map(|()| true)?,
         Command::Watch(args) => hosts::watch(args).map(|()| true)?,
         Command::Check(args) => hosts::check(args)?,
+        Command::Clinics(args) => bench::quiet::run(args)?,
         Command::Federation(args) => tiertrack_lab::federation::run(args).map(|()| true)?,
         Command::Rehearse(args) => tiertrack_lab::traffic::rehearsal::run(args).map(|()| true)?,
         Command::Replay(args) => tiertrack_lab::traffic::tape::replay(args).map(|()| true)?,

@@ -62,6 +62,8 @@ pub struct Run {
     pub recovery_from: RecoveryFrom,
     pub excursions: Excursions,
     pub archive: Option<Archive>,
+    /// The `stale_after` of d2.
+    pub stale_after: Ms,
 }
 
 pub fn fleet() -> Fleet {
@@ -177,6 +179,7 @@ fn source(fleet: &Fleet, sent: &Sent, depot: usize, second: Ms) -> Source {
         readings: rows.len() as u64,
         pending: 0,
         stale,
+        stale_after: None,
         silent: fleet.depots[depot].sensors.iter().filter_map(silent).collect(),
         reset_at: (!sent.losses.is_empty() && to > RESET_AT).then_some(RESET_AT),
         lost: Vec::new(),
@@ -256,7 +259,7 @@ impl Run {
             ingress: vec![20; SECONDS as usize + 2],
             recovery_from: RecoveryFrom::EachFailure,
             excursions: Excursions::default(),
-            archive: None,
+            archive: None, stale_after: 10_000,
             outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
         }
     }
@@ -270,12 +273,18 @@ impl Run {
         let (watched, faults) = self.observe(roots, doctor);
         let total = |second: usize| (at(second as Ms), self.ingress[..second].iter().sum());
         let ingress = Ingress::new(&(0..=self.ingress.len()).map(total).collect::<Vec<_>>(), 100.0);
-        judge(&fleet(), &watched, &faults, &ingress, self.recovery_from, |depot| self.sent[depot].clone()).unwrap()
+        judge(&self.fleet(), &watched, &faults, &ingress, self.recovery_from, |depot| self.sent[depot].clone()).unwrap()
+    }
+
+    fn fleet(&self) -> Fleet {
+        let mut fleet = fleet();
+        fleet.depots[1].stale_after = self.stale_after;
+        fleet
     }
 
     /// What is kept of the run for judging.
     pub fn observe(&self, roots: usize, doctor: impl FnOnce(&mut Vec<Event>)) -> (Watched, Faults) {
-        let fleet = Arc::new(fleet());
+        let fleet = Arc::new(self.fleet());
         let mut observer = Observer::new(fleet.clone(), definitions()).unwrap();
         observer.begin(START, at(SECONDS));
         let mut events = self.events(roots);

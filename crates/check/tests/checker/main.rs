@@ -150,6 +150,22 @@ fn rejects_hidden_staleness() {
     assert_eq!(found(hide_silence), [HiddenStale]);
 }
 
+#[test]
+fn a_depot_is_judged_by_its_own_stale_after() {
+    let with = |stale_after, stated, is_hidden: bool| {
+        let mut run = HONEST.clone();
+        run.stale_after = stale_after;
+        for source in run.frames.iter_mut().map(|frame| &mut frame.sources[1]) {
+            (source.stale_after, source.stale) = (Some(stated), source.stale && !is_hidden);
+        }
+        run.judge().violations.to_string()
+    };
+    assert!(with(12_000, 12_000, true).contains("d2 is not stale"));
+    assert!(!with(60_000, 60_000, true).contains("d2"));
+    assert!(with(60_000, 60_000, false).contains("d2"), "it is stale too soon");
+    assert!(with(60_000, 30_000, true).contains("stale_after"));
+}
+
 /// Gives the answer of one second a new `time`, and shows no depot as stale and no sensor as silent in it.
 fn all_current(run: &mut Run, second: usize, time: Ms) {
     let frame = &mut run.frames[second];

@@ -233,7 +233,7 @@ impl Hub {
         let member = self.links[&conn].depot().and_then(|depot| self.members.get(&depot));
         let Some(member) = member.filter(|member| member.is_quiet() && cursor.time >= 0) else { return };
         let name = member.name().to_owned();
-        cursor.archival = Archival { is_on: cursor.archival.is_on, ..member.latest().cursor().archival };
+        Archival { to: cursor.archival.to, missed: cursor.archival.missed, .. } = member.latest().cursor().archival;
         self.progress(&name).into_iter().for_each(|progress| cursor.archival.hear(progress.archived(), cursor.time));
     }
 }

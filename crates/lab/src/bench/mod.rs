@@ -27,6 +27,7 @@ pub(crate) mod network;
 mod on_site;
 mod overload;
 pub(crate) mod plan;
+pub mod quiet;
 mod report;
 mod resend;
 mod rig;
@@ -167,6 +168,10 @@ pub(crate) fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     if args.plan.scenario == Scenario::Chaos {
         let queries = dir.join("queries.toml");
         std::fs::write(&queries, std::fs::read_to_string(&queries)? + gateway::SUPERSEDED_QUERY)?;
+    }
+    let is_own_build = args.program.is_none() && args.upgrade_to.is_none();
+    if args.plan.scenario == Scenario::Chaos && args.workload != generate::Workload::National && is_own_build {
+        quiet::add_column(dir)?;
     }
     if args.plan.variant == Some(Variant::Corrections) {
         corrections::write(dir, &args.plan)?;

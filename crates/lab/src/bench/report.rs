@@ -99,6 +99,7 @@ pub struct Report {
     excused_fraction: f64,
     excused_by_home_fraction: f64,
     pub throttled_least_use: Option<f64>,
+    /// It leaves out the leeway of any depot with a `stale_after`.
     pub closed_after_ms: Option<Ms>,
     pub roots_unmetered: usize,
     pub uplink_bytes_per_s: f64,
@@ -276,7 +277,7 @@ pub fn conclude(
         excused_fraction: of_owed(verdict.excuses.used),
         excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
         throttled_least_use: throttled_least_use(&fleet, limit, &watched, &traffic).map(round),
-        closed_after_ms: watched.snapshots.last().map(|closing| closing.moment - watched.end),
+        closed_after_ms: watched.snapshots.last().map(|closing| (closing.moment - watched.end - fleet.depots.iter().map(|it| it.leeway()).fold(0, Ms::max)).max(0)),
         roots_unmetered: roots
             .iter()
             .filter(|root| !usage.seconds.contains_key(*root))

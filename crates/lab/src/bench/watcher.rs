@@ -240,7 +240,7 @@ impl Watcher {
     /// A log whose time is ahead is covered past the present before its last batch is.
     async fn close(&self, last_logged: &BTreeMap<String, Ms>) {
         let (load_end, waiting_since) = (Some(now()), self.clock.elapsed());
-        let mut patience = CLOSE_WITHIN;
+        let (mut patience, mut leeway) = (CLOSE_WITHIN, 0);
         for turn in 0.. {
             sleep(Duration::from_secs(1)).await;
             let frame = self.snapshot(turn, None).await.and_then(|json| serde_json::from_str::<Frame>(&json).ok());
@@ -248,9 +248,10 @@ impl Watcher {
                 if frame.throttled.is_some_and(|hubs| !hubs.is_empty()) {
                     patience = CLOSE_THROTTLED_WITHIN;
                 }
+                leeway = frame.sources.iter().filter_map(|it| it.stale_after).max().map_or(0, |it| it - CLOSE_WITHIN);
                 frame.sources.iter().all(|it| it.covered_to >= load_end.max(last_logged.get(&it.depot).copied()))
             });
-            if covered || self.clock.elapsed() - waiting_since > patience {
+            if covered || self.clock.elapsed() - waiting_since > patience + leeway {
                 break;
             }
         }

@@ -6,7 +6,7 @@
 //! dead link is still charged. A depot's bytes are counted under its own address twice over, whichever hub it talks to:
 //! a count for each pair grew to 42,000 in a long run, too many to list every second.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -14,7 +14,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use super::{Cuts, Firewall, Flow, counters, install, members, replace, run};
+use super::{Cuts, Firewall, Flow, TABLE, counters, install, members, replace, run};
 use crate::bench::client::{Nodes, Role};
 
 /// Set in the process that runs inside the namespace.
@@ -71,6 +71,20 @@ pub fn enter_with(option: Option<&str>) -> Result<()> {
 pub fn dial_from(pairs: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
     let route = |(from, to): &(_, _)| format!("route add local {to} dev lo src {from} table local\n");
     run("ip", "-batch -", &pairs.iter().map(route).collect::<String>()).map(drop)
+}
+
+/// Drops every further packet of the connections that these hosts have dialled, and tells neither end, as a carrier does.
+pub fn forget_connections(hosts: &BTreeSet<&str>) -> Result<()> {
+    let mut rules = String::new();
+    for line in String::from_utf8(run("ss", "-Htn state established", "")?)?.lines() {
+        let mut ends = line.split_whitespace().skip(2).filter_map(|end| end.rsplit_once(':'));
+        let Some(((host, port), (peer, _))) = ends.next().zip(ends.next()) else { continue };
+        for side in ["s", "d"].into_iter().filter(|_| hosts.contains(host) && peer != "127.0.0.1") {
+            rules += &format!("add rule {TABLE} arriving ip {side}addr {host} tcp {side}port {port} drop\n");
+        }
+    }
+    anyhow::ensure!(rules.lines().count() >= 2 * hosts.len(), "some host has no connection");
+    run("nft", "-f -", &rules).map(drop)
 }
 
 /// Each node's address and role.
