@@ -56,7 +56,9 @@ impl Dialer {
             reached();
             self.identity.client(role, &remote.name)
         };
-        established(connect(&remote.address, self.from, config).await?)
+        let stream = connect(&remote.address, self.from, config).await?;
+        self.identity.check_if_resumed(stream.get_ref().1, &[role], Some(&remote.name)).map_err(io::Error::other)?;
+        established(stream)
     }
 
     /// Connects for a short exchange about this node's certificate, which the other end accepts even if it has ended.
@@ -168,6 +170,7 @@ async fn greet(
         io::Result::Ok((stream, is_enrolment, protocols::release_in(&offered)))
     };
     let (stream, is_enrolment, release) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    identity.check_if_resumed(stream.get_ref().1, roles, None).map_err(io::Error::other)?;
     if let Some(((desk, peer), release)) = desk.zip(peer_of(&stream)).zip(release) {
         desk.seen(peer, release);
     }

@@ -1,6 +1,6 @@
 //! A running node's own key and certificate, and the TLS settings made from them.
 //!
-//! The settings offer one of everything (TLS 1.3, X25519, Ed25519, one cipher) and no server name or tickets, because
+//! The settings offer one of everything (TLS 1.3, X25519, Ed25519, one cipher) and no server name, because
 //! every byte of a handshake is metered. The files are looked at before each handshake, so a renewal needs no restart.
 
 use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
@@ -15,13 +15,14 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::gauge::ConstGauge;
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime, pem};
 use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, HandshakeKind, RootCertStore, ServerConfig};
 use tiertrack_query::Time;
 
 use super::authority::{read_text, write};
+use super::tickets::Tickets;
 use super::verify::{Expect, Leniency};
 use super::{
     CA_FILE, CERT_FILE, Error, ISSUER_FILE, ISSUER_KEY_FILE, Issuer, KEY_FILE, Peer, Role, parse_certificates,
@@ -77,6 +78,7 @@ struct Loaded {
     /// Only a root has any.
     issuers: Arc<[CertificateDer<'static>]>,
     damage: Option<Arc<str>>,
+    tickets: Arc<Tickets>,
 }
 
 impl Identity {
@@ -198,7 +200,22 @@ impl Identity {
 
     /// Settings for dialling exactly this node.
     pub fn client(&self, role: Role, name: &str) -> Arc<ClientConfig> {
-        self.client_speaking(role, name, protocols::spoken(self.holder().role, role))
+        let Loaded { holder, tickets, .. } = self.current();
+        let plain = || self.client_speaking(role, name, protocols::spoken(holder.role, role));
+        // Past the end of its certificate, the settings depend on the network's time.
+        let is_valid = u64::try_from(holder.expires).is_ok_and(|end| UnixTime::now().as_secs() < end);
+        if holder.role == Role::Depot && is_valid { tickets.for_hub(name, plain) } else { plain() }
+    }
+
+    /// A resumed handshake shows no certificates, and those of the first may have ended since.
+    pub fn check_if_resumed(&self, tls: &CommonState, roles: &[Role], name: Option<&str>) -> Result<(), rustls::Error> {
+        if tls.handshake_kind() != Some(HandshakeKind::Resumed) {
+            return Ok(());
+        }
+        let (loaded, now) = (self.current(), Time::try_from(UnixTime::now().as_secs() * 1000).unwrap_or(Time::MAX));
+        let expect = self.expect(&loaded, roles, name.map(Into::into), Leniency::None);
+        // The handshake has already issued the next ticket.
+        expect.check_chain(tls.peer_certificates().unwrap_or_default(), now).inspect_err(|_| loaded.tickets.void())
     }
 
     /// The same, offering these protocols.
@@ -232,6 +249,10 @@ impl Identity {
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(loaded.key)));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        if roles.contains(&Role::Depot) && !enrolment {
+            config.session_storage = loaded.tickets.issued();
+            config.send_tls13_tickets = 1;
+        }
         config.alpn_protocols = protocols;
         Arc::new(config)
     }
@@ -320,7 +341,7 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     let authorities = read_authorities(&folder.join(CA_FILE))?;
     let installed = fs::metadata(folder.join(CERT_FILE)).map_or(u64::MAX, |file| file.mtime().try_into().unwrap_or(0));
     let issuers = read_certificates(&folder.join(ISSUER_FILE)).unwrap_or_default().into();
-    let mut loaded = Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers, damage: None };
+    let mut loaded = Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers, damage: None, tickets: Arc::default() };
     if let Err(why) = check_fit(folder, &loaded) {
         loaded.damage = Some(report_damage(&why));
     }
@@ -356,7 +377,7 @@ fn stand_in(role: Role, name: &str, provider: &CryptoProvider, damage: Arc<str>)
     let key = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(key.serialize_der()).into(), provider)?;
     let (holder, authorities) =
         (Peer { name: name.into(), role, serial: 0, expires: 0 }, RootCertStore::empty().into());
-    Ok(Loaded { holder, installed: 0, key, authorities, issuers: Arc::default(), damage: Some(damage) })
+    Ok(Loaded { holder, installed: 0, key, authorities, issuers: Arc::default(), damage: Some(damage), tickets: Arc::default() })
 }
 
 /// A flipped bit can leave a file readable, and show only as handshakes that fail. Dates are not judged here.

@@ -9,6 +9,7 @@ mod authority;
 mod identity;
 mod issuer;
 mod notary;
+mod tickets;
 mod verify;
 
 use std::fmt;

@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use rustls::HandshakeKind;
 use rustls::pki_types::ServerName;
 use tiertrack::link::{Dialer, Listener, Remote};
 use tiertrack::pki::{Authority, Identity, Peer, Role};
@@ -280,12 +282,59 @@ async fn a_handshake_stays_small() {
     let relay = Relay::open(hub.address.clone()).unwrap();
     let hub = Remote { address: relay.address().to_string(), ..hub };
     let depot = keys.dialer(Role::Depot, "d0001");
-    let (mut near, _) = depot.dial(Role::Hub, &hub).await.unwrap();
-    // One byte comes back after anything else that the listener has to say, such as tickets.
-    let (mut far, _) = listener.accept().await;
+    link(&depot, &mut listener, &hub).await;
+    let [up, down] = relay.carried();
+    link(&depot, &mut listener, &hub).await;
+    let [up_again, down_again] = [relay.carried()[0] - up, relay.carried()[1] - down];
+    println!("{up} bytes up and {down} down, and then {up_again} and {down_again}. Of each down, 23 are the first record");
+    assert!(up < 600 && down < 700 && up_again < 400 && down_again < 400);
+}
+
+/// Makes a link, and keeps it until any ticket has come. Returns how it was made and whom the listener saw.
+async fn link(depot: &Dialer, listener: &mut Listener, hub: &Remote) -> (HandshakeKind, String) {
+    let (mut near, _) = depot.dial(Role::Hub, hub).await.unwrap();
+    let (mut far, peer) = listener.accept().await;
     far.write_all(b"!").await.unwrap();
     near.read_u8().await.unwrap();
-    let [up, down] = relay.carried();
-    println!("{up} bytes up and {down} down, of which 23 are the first record");
-    assert!(up < 650 && down < 650);
+    (near.get_ref().1.handshake_kind().unwrap(), peer.name)
+}
+
+#[tokio::test]
+async fn a_depot_resumes_at_a_hub_until_either_has_a_new_certificate() {
+    let keys = Keys::default();
+    let (mut listener, hub) = keys.hub("h1");
+    let depot = keys.dialer(Role::Depot, "d1");
+    for renewed in ["d1", "h1", "d1"] {
+        for kind in [HandshakeKind::Full, HandshakeKind::Resumed, HandshakeKind::Resumed] {
+            assert_eq!(link(&depot, &mut listener, &hub).await, (kind, "d1".into()));
+        }
+        keys.authority.renew(2, &keys.folder(renewed)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_ticket_does_not_outlast_the_certificate_that_it_was_got_with() {
+    let keys = Keys::default();
+    let (hub, depot) = (keys.dialer(Role::Hub, "h1").identity, keys.dialer(Role::Depot, "d1").identity);
+    ["h1", "d1"].into_iter().for_each(|name| age(&keys.authority, &keys.folder(name)));
+    // With its own certificate ended, the hub goes by this.
+    let time = Arc::new(AtomicI64::new(now() - YEAR / 2));
+    let shown = time.clone();
+    hub.set_network_time(move || Some(shown.load(Ordering::Relaxed)));
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), hub, Role::Depot).unwrap();
+    // An honest depot would not offer its ticket.
+    let mut config = (*depot.client(Role::Hub, "h1")).clone();
+    config.resumption = rustls::client::Resumption::default();
+    let (connector, address) = (TlsConnector::from(Arc::new(config)), listener.address());
+    let mut admitted = async || {
+        let tcp = TcpStream::connect(address).await.unwrap();
+        let mut near = connector.connect(ServerName::from(address.ip()), tcp).await.unwrap();
+        let (mut far, _) = tokio::select! { link = listener.accept() => link, _ = near.read_u8() => return None };
+        far.write_all(b"!").await.unwrap();
+        near.read_u8().await.unwrap();
+        near.get_ref().1.handshake_kind()
+    };
+    assert_eq!([admitted().await, admitted().await], [HandshakeKind::Full, HandshakeKind::Resumed].map(Some));
+    time.store(now(), Ordering::Relaxed);
+    assert_eq!([admitted().await, admitted().await], [None, None]);
 }
