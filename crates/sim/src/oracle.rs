@@ -32,8 +32,8 @@ pub struct Demands {
     pub slow_to_look_back: u64,
     /// The root knows enough to say who is stale: it would not answer 503.
     pub can_judge: bool,
-    /// A root has no proof of a confirmation from before its start, until a hub repeats that.
-    pub root_started_at: Instant,
+    /// A root has no proof of a confirmation from before its start, or under a leader that it never met, until a hub repeats that.
+    pub root_was_away_at: Instant,
     /// No link has been made slow.
     pub is_prompt: bool,
     /// No row with an absolute bound may be held.
@@ -142,7 +142,7 @@ impl Oracle {
                 let truth = &self.truths[depot];
                 // Coverage from the future says nothing of how recent it is, and nothing is fresh without proof.
                 let least =
-                    6000 + if truth.confirmed_at > Some(demands.root_started_at) { stale_after.leeway() } else { 0 };
+                    6000 + if truth.confirmed_at > Some(demands.root_was_away_at) { stale_after.leeway() } else { 0 };
                 let is_covered = (-1000..least).contains(&(answers.time - truth.covered_to));
                 let too_soon =
                     source.stale && demands.can_judge && is_covered && truth.confirmed_at > Some(now - least);

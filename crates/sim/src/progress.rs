@@ -47,9 +47,10 @@ pub struct Progress {
     changed_hands_at: BTreeMap<usize, Instant>,
     /// Bits by depot: those that have been looking back ever since they had a rule to do that for.
     looking_back: u64,
-    /// By depot, as it was last shown.
-    stale_after: BTreeMap<usize, StaleAfter>,
+    /// By depot, the one that it is held to and the one that is shown.
+    stale_after: BTreeMap<usize, (StaleAfter, StaleAfter)>,
     pub root_started_at: Instant,
+    root_was_away_at: Instant,
     /// When a hub last asked for depots from another.
     pub moved_at: Option<Instant>,
 }
@@ -165,14 +166,23 @@ impl World {
                 self.progress.changed_hands_at.insert(depot, self.now);
             }
         }
-        let leeway = |depot: usize| self.oracle.roster.depots[depot].stale_after.leeway();
-        for source in &answers.sources {
-            // A depot whose `stale_after` is shortened has yet to hear of that.
-            if let Ok(Node::Depot(depot)) = source.depot.parse()
-                && self.progress.stale_after.insert(depot, source.stale_after) > Some(source.stale_after)
+        for depot in 0..self.sites.len() {
+            // One that is shortened holds once the depot has heard of that.
+            let heard = self.sites[depot].process.as_ref().and_then(|it| it.config()).map(|it| it.layout.stale_after);
+            let shown = self.control.state.catalog().depots.get(depot).map(|it| it.stale_after).unwrap_or_default();
+            let stale_after = self.oracle.roster.depots[depot].stale_after.max(heard.unwrap_or_default());
+            if self
+                .progress
+                .stale_after
+                .insert(depot, (stale_after, shown))
+                .is_some_and(|was| was.0 > stale_after || was.1 > shown)
             {
                 self.progress.interrupt(self.now, |other| other == depot);
             }
+        }
+        let leeway = |depot: usize| self.progress.stale_after[&depot].0.leeway();
+        if self.control.roots.iter().any(|root| root.is_paused || root.isolated_until > self.now) {
+            self.progress.root_was_away_at = self.now;
         }
         let is_lasting = |&(&(depot, hub), &since): &(&(usize, usize), &Instant)| {
             self.now - since >= PATIENCE + leeway(depot) && self.sites[depot].hubs.contains(&hub)
@@ -231,7 +241,7 @@ impl World {
             changing_hands: has_changed_hands,
             slow_to_look_back: self.slow_to_look_back(),
             can_judge: self.control.can_judge(self.now),
-            root_started_at: self.progress.root_started_at,
+            root_was_away_at: self.progress.root_started_at.max(self.progress.root_was_away_at),
             is_prompt: !self.plan.slows_a_link(),
             no_holds: (self.plan.ending == Ending::Calm || self.faulted_at.is_none()) && !has_just_moved,
         }

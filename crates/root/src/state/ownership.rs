@@ -52,6 +52,8 @@ pub(crate) struct Ownership {
     copied_at: Option<u64>,
     /// A quiet holder was resting when a rival came, so its silence counts only from this.
     rested_to: u64,
+    /// When it is next to be kept awake.
+    wake_at: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -186,11 +188,15 @@ impl Ownership {
         self.rivals.iter_mut().for_each(|rival| _ = rival.refused_at.remove(&hub));
     }
 
-    /// Call when a rival asks. A holder that may `rest` for so long is kept awake from the first such request on.
-    fn rouse(&mut self, rest: Duration, now: u64) {
+    /// Call when a rival asks. A holder that may `rest` for so long is kept awake from the first such request on. Returns whether to wake
+    /// it now. Its hub's answer has the request judged again, so that cannot be every time.
+    fn rouse(&mut self, rest: Duration, now: u64) -> bool {
         if self.rivals.iter().all(|rival| now - rival.last_asked >= ticks(COPY_GONE)) {
             self.rested_to = now.min(self.alive_at + ticks(rest));
         }
+        let is_due = now >= self.wake_at;
+        self.wake_at = if is_due { now + ticks(REDIAL_EVERY) } else { self.wake_at };
+        is_due
     }
 
     /// Judges a request that has come through `hub`.
@@ -292,13 +298,11 @@ impl State {
         let heard_to = if is_contested { self.all_heard_to(own) } else { self.ticks };
         let holder = WordOfHolder { hub: own, has_hung_up, heard_to };
         let (is_quiet, rest) = (self.is_quiet(depot), self.rest(depot));
-        if is_quiet && is_contested {
-            self.depots[depot as usize].ownership.rouse(rest, self.ticks);
-        }
+        let is_woken = is_quiet && is_contested && self.depots[depot as usize].ownership.rouse(rest, self.ticks);
         let verdict = self.depots[depot as usize].ownership.judge(hub, request, holder, self.ticks);
         // The holder's hub is asked only once. Its check would make it give up on a holder that is merely cut off.
         // But each check keeps a quiet holder awake.
-        let is_checked = if is_quiet { verdict != Verdict::Admitted } else { verdict == Verdict::Wait && is_new };
+        let is_checked = if is_woken { verdict != Verdict::Admitted } else { verdict == Verdict::Wait && is_new };
         if let Some(own) = own.filter(|&own| is_checked && (own != hub || !is_new)) {
             self.tell(own, RootToHub::CheckLinks(vec![depot], None));
         }

@@ -122,3 +122,10 @@ fn a_restart_at_its_own_hub_ends_a_move_of_the_old_process() {
     ownership.hand_to(2, 200);
     assert!(!ownership.may_be_adopted_by(1));
 }
+
+#[test]
+fn a_quiet_holder_is_woken_at_intervals_however_often_a_rival_is_judged() {
+    let (mut ownership, apart) = (Ownership::default(), ticks(REDIAL_EVERY));
+    let wakings = [0, 0, 1, apart - 1, apart, apart].map(|after| ownership.rouse(OWNER_TURN, 1000 + after));
+    assert_eq!(wakings, [true, false, false, false, true, false]);
+}
