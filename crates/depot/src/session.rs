@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use tiertrack_query::{
-    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, Preview, Stage, Step, Time, Version,
-    as_repeatable, explain,
+    Allowance, Evaluator, ExcursionEvent, Facts, Log, LookBack, MeasureNo, OpenCache, Preview, Stage, Step, Time,
+    Version, as_repeatable, explain,
 };
 
 use super::archive::Archiver;
@@ -55,6 +55,7 @@ pub(super) struct Session {
     /// What that gave for the last report.
     pub previewed: Vec<ExcursionEvent>,
     pub owed: Owed,
+    open_cache: OpenCache,
     /// The hub's copies.
     intervals: Intervals<MeasureNo>,
     silent: Silent,
@@ -112,6 +113,7 @@ impl Session {
             preview: None,
             previewed: Vec::new(),
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.past_entries.into()),
+            open_cache: OpenCache::default(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
             loan: 0,
@@ -399,7 +401,11 @@ impl Session {
         let beat = self.tuning.beat;
         let beats = u32::try_from((Duration::between(old.time, time) + beat / 2) / beat).unwrap_or(u32::MAX);
         let terms = |no: MeasureNo| (measures[no as usize].rule, self.slices[no as usize]);
-        let open = self.evaluator.open(fleet);
+        let open = if layout.stale_after.is_quiet() {
+            self.evaluator.open(fleet)
+        } else {
+            self.open_cache.open(&self.evaluator, fleet)
+        };
         let changes = self.intervals.drifted(self.tuning.split, beats, &open, terms);
         self.intervals.advance(beats, &changes, |no| self.tuning.predicts(measures[no as usize].rule), |_, _, _| {});
         let silent = self.silent.changes_to(&silent(&self.numbering, &self.evaluator, fleet));

@@ -14,6 +14,7 @@ mod late;
 mod preview;
 mod search;
 mod spells;
+mod tracks;
 mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ pub use self::follower::Follower;
 pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
 pub use self::spells::explain;
+use self::tracks::Tracks;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder};
 use super::chains::STRETCH;
 use super::past_gap;
@@ -147,7 +149,7 @@ struct Track {
 pub struct ExcursionFinder {
     monitors: std::sync::Arc<[Monitor]>,
     /// In order of sensor.
-    tracks: Vec<Track>,
+    tracks: Tracks,
     time: Time,
     #[serde(skip)]
     relabels: Relabels,
@@ -278,7 +280,7 @@ impl ExcursionFinder {
     /// and of those that are `new`. The root ignores any that it has.
     pub(super) fn repeat_open(&self, is_new: impl Fn(SensorNo) -> bool) -> Vec<ExcursionEvent> {
         let mut events = Events::default();
-        for track in &self.tracks {
+        for track in self.tracks.iter() {
             let monitor = &self.monitors[track.monitor];
             if let Some(run) =
                 track.run().filter(|run| run.is_confirmed && (monitor.is_periodic || is_new(track.number())))
@@ -301,14 +303,17 @@ impl ExcursionFinder {
     /// Call once every reading logged by `time` has been added.
     pub(super) fn finish(&mut self, time: Time, events: &mut Events) {
         let checkpoint = Some(last_checkpoint(time)).filter(|&checkpoint| checkpoint > self.time);
-        for track in &mut self.tracks {
+        let is_due = |track: &Track| {
+            track.run.is_some() && (checkpoint.is_some() || track.due_by(&self.monitors[track.monitor], time).is_some())
+        };
+        self.tracks.change_where(is_due, |track| {
             let monitor = &self.monitors[track.monitor];
             if let Some(checkpoint) = checkpoint {
                 track.wait_until(monitor, checkpoint, events);
                 track.report_extremes(monitor, checkpoint, events);
             }
             track.wait_until(monitor, time, events);
-        }
+        });
         self.time = self.time.max(time);
     }
 
@@ -316,9 +321,12 @@ impl ExcursionFinder {
     pub(super) fn add(&mut self, logged_at: Time, &Replayed { reading, previous }: &Replayed, events: &mut Events) {
         let reading = Numbered::new(reading, logged_at);
         for &sensor in self.relabels.stay(&reading.sensor) {
-            let first = self.tracks.partition_point(|track| track.sensor < sensor);
-            for track in self.tracks[first..].iter_mut().take_while(|track| track.sensor == sensor) {
-                track.add(&self.monitors[track.monitor], reading, previous, events);
+            for place in self.tracks.places_of(sensor) {
+                let track = &self.tracks[place];
+                let monitor = &self.monitors[track.monitor];
+                if !track.is_idle(reading.sensor) || monitor.predicate.holds(reading.logged, previous) {
+                    self.tracks[place].add(monitor, reading, previous, events);
+                }
             }
         }
     }
@@ -335,22 +343,16 @@ impl ExcursionFinder {
                 }
             }
         }
-        tracks.sort_by_key(|track| track.sensor);
-        ExcursionFinder { monitors: monitors.into(), tracks, time, relabels: relabels.clone() }
+        ExcursionFinder { monitors: monitors.into(), tracks: tracks.into(), time, relabels: relabels.clone() }
     }
 
     fn places_in_stay(&self, sensor: SensorNo) -> SmallVec<[usize; 8]> {
-        self.relabels.stay(&sensor).iter().flat_map(|&no| self.places_of(no)).collect()
-    }
-
-    fn places_of(&self, sensor: SensorNo) -> std::ops::Range<usize> {
-        let first = self.tracks.partition_point(|track| track.sensor < sensor);
-        first..first + self.tracks[first..].iter().take_while(|track| track.sensor == sensor).count()
+        self.relabels.stay(&sensor).iter().flat_map(|&no| self.tracks.places_of(no)).collect()
     }
 
     fn track_like(&self, monitor: &Monitor, new: &Track) -> Option<&Track> {
         let numbers = new.earlier.iter().chain([&new.sensor]).rev();
-        numbers.flat_map(|&no| &self.tracks[self.places_of(no)]).find(|track| {
+        numbers.flat_map(|&no| self.tracks.places_of(no)).map(|place| &self.tracks[place]).find(|track| {
             let old = &self.monitors[track.monitor];
             let terms = crate::RuleTerms { ended: monitor.terms.ended, ..old.terms };
             (old.rule, terms, &old.predicate) == (monitor.rule, monitor.terms, &monitor.predicate)
@@ -459,11 +461,21 @@ impl Track {
         (self.run, self.is_in_doubt, self.is_unbroken) = (None, false, false);
     }
 
+    /// Whether a reading of this number that fails the rule would change nothing.
+    #[inline]
+    fn is_idle(&self, sensor: SensorNo) -> bool {
+        self.run.is_none() && !self.is_in_doubt && !self.is_unbroken && sensor == self.number()
+    }
+
+    #[inline]
+    fn due_by(&self, monitor: &Monitor, time: Time) -> Option<Time> {
+        self.run.as_ref().filter(|run| !run.is_confirmed)?.confirmed_at(monitor, self.sensor, time)
+    }
+
     /// Confirms the run if it is due, given that nothing logged by `time` has ended it.
     #[inline]
     fn wait_until(&mut self, monitor: &Monitor, time: Time, events: &mut Events) {
-        let unconfirmed = self.run.as_ref().filter(|run| !run.is_confirmed);
-        if let Some(at) = unconfirmed.and_then(|run| run.confirmed_at(monitor, self.sensor, time)) {
+        if let Some(at) = self.due_by(monitor, time) {
             self.confirm(monitor, at, events);
         }
     }
@@ -497,19 +509,41 @@ mod tests {
     use super::*;
     use crate::{Predicate, RuleTerms};
 
-    /// The root has an open excursion in both cases, which nothing else would end.
-    #[test]
-    fn a_sensor_that_starts_afresh_ends_a_run_that_is_no_longer_known_to_be_confirmed() {
-        let (terms, predicate) = (RuleTerms { held_for: 5000, ..RuleTerms::default() }, Predicate::constant(true));
-        let monitor = Monitor {
+    fn monitor(holds: bool, sensors: Vec<SensorNo>) -> Monitor {
+        let (terms, predicate) = (RuleTerms { held_for: 5000, ..RuleTerms::default() }, Predicate::constant(holds));
+        Monitor {
             rule: 0,
             terms,
             predicate,
             is_periodic: false,
             uploads_every: None,
-            sensors: vec![0],
+            sensors,
             period_changes: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn a_copy_shares_all_but_the_tracks_near_those_that_have_runs() {
+        let monitors = [monitor(false, (0..1000).collect()), monitor(true, vec![500])];
+        let (mut finder, mut events) = (ExcursionFinder::blank(&monitors, &Relabels::default(), 0), Events::default());
+        let [first, second] = [1000, 2000].map(|time| {
+            for sensor in 0..1000 {
+                finder.add(
+                    time,
+                    &Replayed { reading: crate::Reading { sensor, time, value: 0 }, previous: None },
+                    &mut events,
+                );
+            }
+            finder.finish(time, &mut events);
+            finder.tracks.clone()
+        });
+        assert_eq!(second.chunks_not_shared_with(&first), 1);
+    }
+
+    /// The root has an open excursion in both cases, which nothing else would end.
+    #[test]
+    fn a_sensor_that_starts_afresh_ends_a_run_that_is_no_longer_known_to_be_confirmed() {
+        let monitor = monitor(true, vec![0]);
         let at = |time| Logged { logged_at: time, time, value: 1 };
         for (last, is_in_doubt) in [(1000, false), (59_000, true)] {
             let run = Some(Run::of(at(last)).into());

@@ -16,7 +16,7 @@ use super::Evaluator;
 use super::chains::{Chains, STRETCH};
 use super::plan::{Plan, Watch};
 use super::series::{Changed, Numbered, Series};
-use crate::{Floor, Log, Logged, Millis, PredicateNo, SensorNo, Time, gone};
+use crate::{Floor, Log, Logged, Measure, PredicateNo, SensorNo, Time, Version, gone};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Latest {
@@ -205,16 +205,38 @@ impl Latest {
         *self.last.get(usize::from(sensor))?
     }
 
-    /// `None` unless one of the layout's sensors satisfies its predicate, and then what it contributes, if anything.
+    /// The same, unless its stay has a newer one under other labels.
+    pub fn current(&self, plan: &Plan, sensor: SensorNo) -> Option<Logged> {
+        if plan.relabels.stay(&sensor).len() == 1 {
+            return self.last(sensor);
+        }
+        plan.relabels.newest(sensor, &self.last).filter(|it| it.sensor == sensor).map(|it| it.logged)
+    }
+
+    /// By sensor of the layout, whether it may count otherwise in `other`.
+    pub fn differences(&self, other: &Latest, plan: &Plan) -> Vec<bool> {
+        let mut differs = vec![false; self.previous.len()];
+        let readings = |it: &Latest, no| (it.last(no), it.previous[usize::from(no)]);
+        let by_reading =
+            (0..=SensorNo::MAX).take(differs.len()).filter(|&no| readings(self, no) != readings(other, no));
+        let by_run = self.runs.iter().zip(&other.runs).zip(&plan.watches).filter(|((a, b), _)| a != b);
+        for sensor in by_reading.chain(by_run.map(|(_, watch)| watch.sensor)) {
+            plan.relabels.stay(&sensor).iter().for_each(|&no| differs[usize::from(no)] = true);
+        }
+        differs
+    }
+
+    /// `None` unless a member of a measure is working and satisfies its predicate, and then what it contributes, if anything.
     pub fn counted(
         &self,
         plan: &Plan,
-        sensor: SensorNo,
-        predicate: PredicateNo,
-        held_for: Option<Millis>,
+        measure: &Measure,
+        (sensor, predicate): (SensorNo, PredicateNo),
+        (version, time): (Version, Time),
     ) -> Option<Option<i64>> {
-        let (last, previous) = (self.last(sensor)?, self.previous[usize::from(sensor)]);
-        let counts = match held_for {
+        let (last, previous) = (self.current(plan, sensor)?, self.previous[usize::from(sensor)]);
+        let counts = match measure.held_for {
+            _ if plan.layout.is_over(sensor, version, time) => false,
             None => plan.predicate(predicate).holds(last, previous),
             Some(held_for) => {
                 let watch = Watch { sensor, predicate, held_for };

@@ -108,7 +108,7 @@ impl LookBack {
     /// Works towards `time` in one pass over about `aim` readings, and returns how many it read. After an error it must be dropped.
     pub fn work(&mut self, log: &dyn Log, layout: &Arc<Layout>, time: Time, aim: u64) -> io::Result<u64> {
         if let Some(search) = self.latest_search.take_if(|search| search.is_done()) {
-            self.queries.latest = search.finish()?;
+            self.queries.latest = search.finish()?.into();
         }
         if self.rules.is_none() && self.run_search.is_done() {
             self.rules = Some(self.run_search.clone().finish());

@@ -11,6 +11,7 @@ mod fill;
 mod latest;
 mod look_back;
 mod lookout;
+mod open_cache;
 mod plan;
 mod saved;
 mod series;
@@ -31,6 +32,7 @@ pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};
 pub use self::look_back::LookBack;
 pub use self::lookout::Lookout;
+pub use self::open_cache::OpenCache;
 pub use self::plan::MOST_MEMBERS;
 use self::plan::Plan;
 pub use self::saved::SavedEvaluator;
@@ -38,8 +40,8 @@ pub use self::series::Numbered;
 use self::series::{LateNews, Series, replay_stays};
 use self::windows::Windows;
 use crate::{
-    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Record, Replayed, SensorNo, Span, Spans, Time,
-    Version, gone,
+    Floor, Gap, Key, Layout, Log, Logged, Measure, MeasureNo, Monitor, Record, Replayed, SensorNo, Shared, Span, Spans,
+    Time, Version, gone,
 };
 
 /// The start of a window that no reading is in.
@@ -51,7 +53,7 @@ pub struct Evaluator {
     plan: Arc<Plan>,
     floor: Floor,
     time: Time,
-    latest: Latest,
+    latest: Shared<Latest>,
     windows: Windows,
     finder: ExcursionFinder,
 }
@@ -75,7 +77,7 @@ impl Evaluator {
         let plan = Plan::new(layout)?;
         let firsts = first_open(&plan, time);
         let windows = gather(log, &plan, floor, &firsts, time)?;
-        let latest = Latest::at(log, &plan, floor, time, &[])?;
+        let latest = Latest::at(log, &plan, floor, time, &[])?.into();
         let finder = ExcursionFinder::at(log, (&plan.layout.monitors, &plan.relabels), floor, time, &[])?;
         Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
     }
@@ -106,7 +108,7 @@ impl Evaluator {
         let firsts = first_open(&plan, time).into_iter().zip(&carried);
         let firsts: Vec<_> = firsts.map(|(first, carried)| if carried.is_some() { NEVER } else { first }).collect();
         let windows = gather(log, &plan, floor, &firsts, time)?.with(carried);
-        let latest = Latest::at(log, &plan, floor, time, known)?;
+        let latest = Latest::at(log, &plan, floor, time, known)?.into();
         let finders = Vec::from_iter(known.iter().map(|it| &it.finder));
         let finder = ExcursionFinder::at(log, (&layout.monitors, &plan.relabels), floor, time, &finders)?;
         Ok(Evaluator { plan: Arc::new(plan), floor, time, latest, windows, finder })
@@ -194,7 +196,7 @@ impl Evaluator {
         if let Some(gap) = log.gaps().iter().find(|gap| gap.to > floor.logged_at.max(*time) && gap.after < to) {
             return Err(gone(gap.to));
         }
-        let firsts: Vec<_> = plan.rhythms.iter().map(|rhythm| rhythm.since).collect();
+        let (latest, firsts): (_, Vec<_>) = (&mut **latest, plan.rhythms.iter().map(|rhythm| rhythm.since).collect());
         let (mut step, mut events, mut read) = (Step::default(), Events::default(), 0);
         let is_full = |items: usize, read: u64| read > 0 && (items >= max_entries || read >= max_readings);
         // Late readings need searches of the log, so the replay stops after each log time that has some.
@@ -249,14 +251,20 @@ impl Evaluator {
     /// `version`. An additive measure over `latest` is always present, as zero if need be. Any other is present only
     /// if some reading is in it.
     pub fn open(&self, version: Version) -> Spans<MeasureNo> {
-        let over_latest = (0..).zip(&self.plan.layout.measures).filter(|(_, measure)| measure.rule.every.is_none());
-        let over_latest = over_latest.filter_map(|(id, measure)| {
-            let fold = measure.rule.fold;
-            let parts = self.counted(measure, version).filter_map(|(_, term)| Some(fold.of(term?)));
-            let span = parts.reduce(|a, b| fold.merge(a, b)).or((!fold.is_extreme()).then_some(Span::ZERO))?;
-            Some((Key { id, window: None }, span))
-        });
-        over_latest.chain(self.windows.open(&self.plan)).collect()
+        self.with_windows(self.plan.over_latest().map(|(_, measure)| self.over_latest(measure, version)))
+    }
+
+    fn over_latest(&self, measure: &Measure, version: Version) -> Option<Span> {
+        let fold = measure.rule.fold;
+        let parts = self.counted(measure, version).filter_map(|(_, term)| Some(fold.of(term?)));
+        parts.reduce(|a, b| fold.merge(a, b)).or((!fold.is_extreme()).then_some(Span::ZERO))
+    }
+
+    /// Takes the value of each measure over `latest`, in order.
+    fn with_windows(&self, over_latest: impl Iterator<Item = Option<Span>>) -> Spans<MeasureNo> {
+        let keyed = self.plan.over_latest().zip(over_latest);
+        let keyed = keyed.filter_map(|((id, _), span)| Some((Key { id, window: None }, span?)));
+        keyed.chain(self.windows.open(&self.plan)).collect()
     }
 
     /// What [`Evaluator::open`] gave here for `fleet` under the layout of `version`, which lacked the sensors that were added since.
@@ -282,7 +290,7 @@ impl Evaluator {
 
     /// The same, unless its stay has a newer one under other labels.
     pub fn current(&self, sensor: SensorNo) -> Option<Logged> {
-        self.plan.relabels.newest(sensor, &self.latest.last).filter(|it| it.sensor == sensor).map(|it| it.logged)
+        self.latest.current(&self.plan, sensor)
     }
 
     /// The sensors whose last readings are now in a measure over `latest`.
@@ -293,10 +301,8 @@ impl Evaluator {
 
     /// The sensors that satisfy a measure over `latest`, with what they contribute.
     fn counted(&self, measure: &Measure, version: Version) -> impl Iterator<Item = (SensorNo, Option<i64>)> {
-        measure.members().filter_map(move |(sensor, predicate)| {
-            self.current(sensor)?;
-            let value = self.latest.counted(&self.plan, sensor, predicate, measure.held_for)?;
-            (!self.plan.layout.is_over(sensor, version, self.time)).then_some((sensor, value))
+        measure.members().filter_map(move |member| {
+            Some((member.0, self.latest.counted(&self.plan, measure, member, (version, self.time))?))
         })
     }
 }

@@ -107,6 +107,10 @@ impl Plan {
         Ok(Plan { layout, relabels, rhythms: rhythms.into_values().collect(), watches, needs_previous, needs_zero })
     }
 
+    pub fn over_latest(&self) -> impl Iterator<Item = (MeasureNo, &Measure)> {
+        (0..).zip(&self.layout.measures).filter(|(_, measure)| measure.rule.every.is_none())
+    }
+
     pub fn predicate(&self, number: PredicateNo) -> &Predicate {
         &self.layout.predicates[number as usize]
     }

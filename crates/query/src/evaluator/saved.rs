@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Evaluator, ExcursionFinder, Latest, Plan, Windows};
-use crate::{Floor, Layout, Time};
+use crate::{Floor, Layout, Shared, Time};
 
 /// All of an [`Evaluator`] but what it derives from its layout.
 #[derive(Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub struct SavedEvaluator {
     layout: Arc<Layout>,
     floor: Floor,
     time: Time,
-    latest: Latest,
+    latest: Shared<Latest>,
     windows: Windows,
     finder: ExcursionFinder,
 }

@@ -98,13 +98,14 @@ proptest! {
         let (layout, log) = (layout(&fleet, &queries, added_at), history.log());
         let start = Evaluator::at(&log, layout.clone(), floor, 0)?;
         let (mut walker, mut walked, mut trimmed) = (start.clone(), Step::default(), log.clone());
-        let version = layout.version;
+        let (version, mut open_cache) = (layout.version, tiertrack_query::OpenCache::default());
         legs.sort();
         for (to, max_entries, max_readings, rebuild) in legs {
             while walker.time() < to {
                 let from = walker.time();
                 join(&mut walked, walker.advance(&trimmed, to, max_entries, max_readings)?, &layout);
                 prop_assert!(from < walker.time() && walker.time() <= to);
+                prop_assert_eq!(open_cache.open(&walker, version), walker.open(version));
                 trim(&mut trimmed, &walker, version, longest_for(&layout));
                 for log in [&log, &trimmed] {
                     let rebuilt = Evaluator::at(log, layout.clone(), floor, walker.time())?;

@@ -77,7 +77,7 @@ impl RunSearch {
     pub(super) fn run_so_far(&self, monitor: &Monitor, like: &Track) -> Option<(Option<Run>, bool)> {
         let is_like = |&place: &usize| self.finder.monitors[self.finder.tracks[place].monitor].rule == monitor.rule;
         let place =
-            like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.places_of(no)).find(is_like)?;
+            like.earlier.iter().chain([&like.sensor]).flat_map(|&no| self.finder.tracks.places_of(no)).find(is_like)?;
         let (track, is_done) =
             (&self.finder.tracks[place], self.is_done() || self.progress[place].is_some_and(|it| it.is_done));
         Some((track.run(), is_done && !track.has_met_gap))
