@@ -4,6 +4,8 @@
 //! segments, the [summaries](crate::summary) say which could hold something nearer, and those are decoded, most promising first.
 //! Searches come by the thousand, next to each other, so what is decoded is kept until they stop.
 
+mod merged;
+
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 use std::io;
@@ -11,6 +13,7 @@ use std::sync::{Arc, MutexGuard};
 
 use tiertrack_query::{Logged, OwnTimeIndex, SensorNo, Side, Sought, Time, Tip};
 
+use self::merged::Merged;
 use crate::Reader;
 use crate::names::SegmentId;
 use crate::segment::Head;
@@ -21,6 +24,8 @@ const WHOLE_SEGMENTS: usize = 1 << 20;
 const SINGLE_SENSORS: usize = 1 << 22;
 /// More than one sensor has in a segment of a 40-sensor depot's live readings.
 const LEAST_EXCERPT: usize = 4096;
+/// A sensor's readings are merged once a search finds so many segments that span its time.
+const MERGE_AT: usize = 4;
 /// In sensors, of 32 bytes each.
 const CHECKPOINTS: usize = 1 << 17;
 
@@ -28,9 +33,31 @@ const CHECKPOINTS: usize = 1 << 17;
 pub struct Cache {
     segments: Bounded<SegmentId, Arc<OwnTimeIndex>, WHOLE_SEGMENTS>,
     sensors: Bounded<(SegmentId, SensorNo), Excerpt, SINGLE_SENSORS>,
+    /// By the line's generation. They take up to [`SINGLE_SENSORS`] readings out of `sensors`.
+    merged: HashMap<(u64, SensorNo), Arc<Merged>>,
+    readings_merged: usize,
     checkpoints: Bounded<SegmentId, Arc<Tip>, CHECKPOINTS>,
     /// How many segments have been decoded for it.
     pub decoded: u64,
+}
+
+impl Cache {
+    fn merge(&mut self, (generation, sensor): (u64, SensorNo), segments: impl Iterator<Item = (usize, SegmentId)>) {
+        let mut taken = Vec::new();
+        for (place, id) in segments {
+            let room = SINGLE_SENSORS - self.readings_merged;
+            let fits = |it: &Excerpt| !it.has_older && !it.has_newer && it.readings.len() <= room;
+            if let Some(Excerpt { readings, .. }) = self.sensors.get((id, sensor)).filter(fits) {
+                self.sensors.entries.remove(&(id, sensor));
+                self.readings_merged += readings.len();
+                taken.push((place, readings));
+            }
+        }
+        if !taken.is_empty() {
+            let merged = Arc::make_mut(self.merged.entry((generation, sensor)).or_default());
+            merged.extend(taken.iter().map(|(place, readings)| (*place, &readings[..])));
+        }
+    }
 }
 
 /// Consecutive readings of one sensor in one segment, and whether that has others before and after them.
@@ -120,15 +147,25 @@ impl Reader {
         let (places, mut candidates) = (older.unwrap_or(0).max(first)..self.len().saturating_sub(1), Vec::new());
         // Shuffled history makes every segment a candidate for every search, so all of them must fit in the cache together.
         let most = (SINGLE_SENSORS / 4 * 3 / places.len().max(1)).max(LEAST_EXCERPT);
-        for place in places {
+        let (key, mut spanning) = ((self.generation, sought.sensor), Vec::new());
+        let merged = if places.is_empty() { None } else { self.cache().merged.get(&key).cloned() };
+        let (found, merged) = merged.and_then(|it| Some((it.answer(sought)?, it))).unzip();
+        nearest = sought.nearer(nearest, found.flatten());
+        for place in places.filter(move |&place| merged.as_ref().is_none_or(|it| !it.has(place))) {
             if distance(nearest) == 0 || self.start(place)?.logged_at > sought.to {
                 break;
             }
             match self.summary(place)?.distance(sought).filter(|&it| it < distance(nearest)) {
                 // None can be more promising than one that spans the time.
-                Some(..=1) => nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?),
+                Some(..=1) => {
+                    nearest = sought.nearer(nearest, self.search_segment(place, sought, most)?);
+                    spanning.push(place);
+                }
                 further => candidates.extend(further.map(|it| (it, place))),
             }
+        }
+        if spanning.len() >= MERGE_AT {
+            self.cache().merge(key, spanning.into_iter().map(|place| (place, self.id(place))));
         }
         candidates.retain(|other| other.0 < distance(nearest));
         while let Some(&(_, place)) = candidates.iter().min() {
