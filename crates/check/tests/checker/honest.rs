@@ -259,7 +259,8 @@ impl Run {
             ingress: vec![20; SECONDS as usize + 2],
             recovery_from: RecoveryFrom::EachFailure,
             excursions: Excursions::default(),
-            archive: None, stale_after: 10_000,
+            archive: None,
+            stale_after: 10_000,
             outages: vec![outage("d2", Fault::Cut, 40, 60), outage("d4", Fault::Wipe, 95, 97)],
         }
     }

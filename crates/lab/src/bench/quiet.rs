@@ -5,16 +5,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
 use serde_json::json;
 use tiertrack::workload::generate::{Shape, Workload};
+use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
 use tiertrack_check::api::Frame;
 use tiertrack_check::fleet::Fleet;
 use tiertrack_protocol::timing::LONGEST_PACE;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 
 use super::client::{Api, Nodes, Role};
 use super::clock::now;
@@ -68,7 +67,7 @@ pub fn run(args: Args) -> Result<bool> {
     Ok(monthly[0] <= MOST_MB)
 }
 
-/// The national workload's queries and rules, and its first sensors.
+/// The national workload's queries and rules, and its first sensors, which read as at its peak.
 fn write_fleet(dir: &Path) -> Result<Fleet> {
     let shape = Shape { workload: Workload::National, queries: national::QUERIES, ..Shape::new(1, 1) };
     shape.write(dir)?;
@@ -92,12 +91,10 @@ async fn measure(args: &Args, dir: &Path, fleet: &Fleet) -> Result<[Vec<u64>; 2]
     let network = Network::up(&own_program()?, dir, 1, &[], None, true).await?;
     let (nodes, mut gateways) = (&network.nodes, JoinSet::new());
     let firewall = Namespace::new(nodes)?;
-    for (no, sensor) in fleet.sensors.iter().enumerate() {
-        let depot =
-            nodes.of(Role::Depot).find(|it| it.name == fleet.depots[sensor.depot].name).context("no such node")?;
-        let period = Duration::from_millis(fleet.period(no).context("no period")? as u64);
-        let is_noisy = fleet.label(no, "kind") == Some("temperature");
-        gateways.spawn(feed(nodes.api(depot).1, (no, sensor.name().to_owned()), period, is_noisy));
+    let (written, _) = tiertrack_query::load(&dir.join("fleet"))?;
+    for trace in Traces::of_workload(Workload::National, &written, 1, Profile::Peak).depots {
+        let depot = nodes.of(Role::Depot).find(|it| it.name == trace.depot()).context("no such node")?;
+        gateways.spawn(feed(nodes.api(depot).1, trace));
     }
     let totals = || -> Result<Vec<u64>> {
         let mut totals = vec![0; fleet.depots.len()];
@@ -131,15 +128,13 @@ async fn ensure_current(nodes: &Nodes) -> Result<()> {
     Ok(())
 }
 
-/// A sensor reads at the start, and then at a phase of its own, with jitter.
-async fn feed(depot: Api, (no, name): (usize, String), period: Duration, is_noisy: bool) -> Result<()> {
-    let mut rng = ChaCha8Rng::seed_from_u64(no as u64);
-    let mut wait = period.mul_f64(rng.random());
+async fn feed(depot: Api, mut trace: DepotTrace) -> Result<()> {
+    let (mut samples, mut seconds) = (trace.last_before(now()), interval(Duration::from_secs(1)));
     loop {
-        let value =
-            if is_noisy { f64::from(rng.random_range(400..600)) / 100.0 } else { f64::from(rng.random_range(0..2)) };
-        let batch = json!([{"sensor": name, "time": now(), "value": value}]);
-        depot.call(Method::POST, "/api/v1/readings").json(&batch).send().await?.error_for_status()?;
-        sleep(std::mem::replace(&mut wait, period.mul_f64(rng.random_range(0.95..1.0)))).await;
+        if !samples.is_empty() {
+            depot.call(Method::POST, "/api/v1/readings").json(&samples).send().await?.error_for_status()?;
+        }
+        seconds.tick().await;
+        samples = trace.step(now());
     }
 }

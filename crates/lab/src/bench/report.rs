@@ -277,7 +277,9 @@ pub fn conclude(
         excused_fraction: of_owed(verdict.excuses.used),
         excused_by_home_fraction: of_owed(verdict.excuses.used_by_home),
         throttled_least_use: throttled_least_use(&fleet, limit, &watched, &traffic).map(round),
-        closed_after_ms: watched.snapshots.last().map(|closing| (closing.moment - watched.end - fleet.depots.iter().map(|it| it.leeway()).fold(0, Ms::max)).max(0)),
+        closed_after_ms: watched.snapshots.last().map(|closing| {
+            (closing.moment - watched.end - fleet.depots.iter().map(|it| it.leeway()).fold(0, Ms::max)).max(0)
+        }),
         roots_unmetered: roots
             .iter()
             .filter(|root| !usage.seconds.contains_key(*root))

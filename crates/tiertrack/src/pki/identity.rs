@@ -341,7 +341,15 @@ fn read(folder: &Path, role: Role, name: &str, provider: &CryptoProvider) -> Res
     let authorities = read_authorities(&folder.join(CA_FILE))?;
     let installed = fs::metadata(folder.join(CERT_FILE)).map_or(u64::MAX, |file| file.mtime().try_into().unwrap_or(0));
     let issuers = read_certificates(&folder.join(ISSUER_FILE)).unwrap_or_default().into();
-    let mut loaded = Loaded { holder, installed, key, authorities: Arc::new(authorities), issuers, damage: None, tickets: Arc::default() };
+    let mut loaded = Loaded {
+        holder,
+        installed,
+        key,
+        authorities: Arc::new(authorities),
+        issuers,
+        damage: None,
+        tickets: Arc::default(),
+    };
     if let Err(why) = check_fit(folder, &loaded) {
         loaded.damage = Some(report_damage(&why));
     }
@@ -377,7 +385,15 @@ fn stand_in(role: Role, name: &str, provider: &CryptoProvider, damage: Arc<str>)
     let key = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(key.serialize_der()).into(), provider)?;
     let (holder, authorities) =
         (Peer { name: name.into(), role, serial: 0, expires: 0 }, RootCertStore::empty().into());
-    Ok(Loaded { holder, installed: 0, key, authorities, issuers: Arc::default(), damage: Some(damage), tickets: Arc::default() })
+    Ok(Loaded {
+        holder,
+        installed: 0,
+        key,
+        authorities,
+        issuers: Arc::default(),
+        damage: Some(damage),
+        tickets: Arc::default(),
+    })
 }
 
 /// A flipped bit can leave a file readable, and show only as handshakes that fail. Dates are not judged here.

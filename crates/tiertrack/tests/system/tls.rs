@@ -286,7 +286,9 @@ async fn a_handshake_stays_small() {
     let [up, down] = relay.carried();
     link(&depot, &mut listener, &hub).await;
     let [up_again, down_again] = [relay.carried()[0] - up, relay.carried()[1] - down];
-    println!("{up} bytes up and {down} down, and then {up_again} and {down_again}. Of each down, 23 are the first record");
+    println!(
+        "{up} bytes up and {down} down, and then {up_again} and {down_again}. Of each down, 23 are the first record"
+    );
     assert!(up < 600 && down < 700 && up_again < 400 && down_again < 400);
 }
 

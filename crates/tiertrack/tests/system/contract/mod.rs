@@ -8,6 +8,7 @@ mod exactly_once;
 mod long_logs;
 mod lost_disks;
 mod operating;
+mod quiet;
 mod rows;
 mod running;
 mod staleness;
