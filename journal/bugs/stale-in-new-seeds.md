@@ -27,7 +27,7 @@ In each of these the depot recovers by itself, and no answer is wrong. The fixes
 |---|---|---|---|
 | 99312356, 99318811 | A beat of 3 s. In the first a hub stopped hearing, and its word for one more beat kept its depot there. The second had lost packets, a paused hub and edits of the fleet. Both pass with the default beat | The root could move any depot that asks and is old, without its hub's word. But that adds moves [where hubs are starved](admitted-limits.md), at every beat | `known_issue_with_a_long_beat_a_hub_that_hears_nobody_makes_a_depot_stale` |
 | 99311538, 99314399 | After two restarts or two restores, a hub had to save up for about 15 s to dial a root. The first then had no standby when that root was paused, and the second had a reset still to wait for | To dial sooner would break the limit | `known_issue_a_hub_that_has_just_dialled_twice_waits_long_to_dial_again` shows the wait. Both seeds have a limit of 1% or less, and 700 plans that were modelled on them kept promise 6 |
-| 99306858 | Six restores in 50 s. Each dates the traffic that it inherits up to 10 s late, so the budget was full while the limit was not in use | Hubs know that traffic only in steps of 10 s, and to date it early could break the limit | `known_issue_many_restores_in_a_row_make_spent_traffic_count_for_too_long` |
+| 99306858 | Six restores in 50 s. Each dates the traffic that it inherits up to 10 s late, so the budget was full while the limit was not in use | Hubs know that traffic only in steps of 10 s, and to date it early could break the limit | [Since fixed](../rations.md) |
 | 99302658 | A depot with a lost disk, whose hub had failed too, was reset over a link that took 3 s upward. It asked late, waited its 12 s, and then needed four exchanges | One exchange could go if the hub remembered that the depot had lost its disk. It forgets on purpose, since that process may be a copy that has gone, and a needless reset is worse | `known_issue_a_slow_link_to_its_home_delays_the_reset_of_a_depot_whose_hub_has_failed` |
 | 99308609 | A cursor holds four lost ranges, so a fifth ended the last step of a long backlog nine minutes short of the present. Promise 6 excuses only an hour or more | Five ranges in the last hour cannot go in one step without a larger cursor in every report | `known_issue_many_lost_ranges_cut_the_last_step_of_a_long_backlog_in_two` |
 | Like 99305517 | The root has been down for over a minute, so no clock fits. It waits 12 s for a majority, and depots then doubt its time for 12 s | A shorter wait would let a wrong clock move every log ahead for good, before a slower machine could object | `known_issue_depots_are_slow_to_follow_a_root_that_boots_ahead_where_no_two_clocks_agree` |

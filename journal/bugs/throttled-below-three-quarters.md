@@ -15,8 +15,8 @@ with four hubs, 85 depots were stale 30 s after a restore, with ingress as low a
 | Any stale depot with no hub was taken to be waiting for budget | One that has been gone for 30 s is not, unless it has asked, or a hub has been unable to speak for 4 s |
 
 **Tests.** `what_was_sent_before_the_roots_were_down_does_not_hold_up_reports_afterwards`, `a_busy_network_is_current_soon_after_each_of_three_restores`,
-`reports_are_not_spaced_far_apart_for_bytes_that_may_never_have_been_sent`, `a_backlog_does_not_wait_for_bytes_that_may_never_have_been_sent`,
-`routine_reports_do_not_wait_behind_a_large_message` and `throttled_does_not_name_a_dead_hub_whose_depot_is_off`.
+`a_backlog_does_not_wait_for_bytes_that_may_never_have_been_sent`
+and `throttled_does_not_name_a_dead_hub_whose_depot_is_off`. [Rations](../rations.md) have since replaced the rules for spacing and overtaking.
 
 **Cost.** About two bytes in each heartbeat, which go down and are no ingress, and six going up after an outage. Two new messages, and new fields in the budget. A hub that has borrowed
 dials more slowly if it loses its root within the minute, and replaces no standby link. Ingress can reach 92% of the limit where it stopped at 87%.

@@ -1,13 +1,18 @@
 //! What a hub may send on one link to a root. The hub, the root at the other end and the replicated state each keep a
 //! copy, and feed it the same messages in the same order, so they agree on whether the hub is waiting.
 //!
-//! A hub starts a report only when it has credit for one of its usual size. A report that is not started costs nothing,
-//! and a later one covers more. A message that turns out larger than the balance is held, and the hub asks for the rest.
+//! A hub starts a report only when it has credit for one of its usual size, or has been granted more since its last. A report that
+//! is not started costs nothing, and a later one covers more. Of a message that turns out larger than the balance, the hub sends
+//! what it can, and holds the rest while it asks for credit.
 
 use serde::{Deserialize, Serialize};
 
 use crate::message::{HubReport, HubToRoot};
 use crate::packets::ip_bytes;
+
+/// How far past its credit a hub may be. Half is for asides, such as a request for more. The rest spares such requests, each of
+/// which costs more than most messages.
+pub const OVERDRAFT: u64 = 1000;
 
 /// All figures are IP bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,20 +24,21 @@ pub struct Credit {
     needed: u64,
     /// What the last two beats' reports cost.
     reports: [u64; 2],
-    /// The most that a hub must have in hand to start a report. It asks for the rest, so any report can go in the end.
-    most_in_hand: u64,
+    /// What `granted` was when the last was made.
+    #[serde(default)]
+    reported_with: u64,
     /// What `granted` was when the hub asked for more, and what the held message costs.
     asked_with: (u64, u64),
 }
 
 impl Credit {
-    /// Starts the account of a link that has become active. `share` is an even part of a minute's budget.
-    pub fn open(&mut self, share: u64) {
-        self.most_in_hand = share / 4;
-    }
-
     pub fn balance(&self) -> u64 {
         self.granted.saturating_sub(self.spent)
+    }
+
+    /// Whether this much more may be sent, by a hub that may go so far past its credit.
+    pub fn covers(&self, cost: u64, overdraft: u64) -> bool {
+        self.spent + cost <= self.granted + overdraft.min(OVERDRAFT / 2)
     }
 
     /// Notes what `message` is, once its `cost` has been added to `spent`.
@@ -43,8 +49,10 @@ impl Credit {
                 self.asked_with = (self.granted, *bytes);
             }
             HubToRoot::Report(HubReport { beats: 1.., .. }) | HubToRoot::Idle(_) => {
-                self.reports = [cost, self.reports[0]];
+                (self.reports, self.reported_with) = ([cost, self.reports[0]], self.granted);
             }
+            // These may overtake a held message, and must not leave it short.
+            HubToRoot::Unheard(_) | HubToRoot::Elapsed(..) => self.needed = self.needed.saturating_add(cost),
             _ => {}
         }
     }
@@ -54,9 +62,9 @@ impl Credit {
         self.reports[0].min(self.reports[1]).max(ip_bytes(16))
     }
 
-    /// The balance at which a report may start.
-    pub fn threshold(&self) -> u64 {
-        self.usual().min(self.most_in_hand)
+    /// What the balance will be once the held message has gone.
+    pub fn left_over(&self) -> u64 {
+        self.granted.saturating_sub(self.spent.max(self.needed))
     }
 
     /// What the held message still lacks.
@@ -72,17 +80,12 @@ impl Credit {
         cost > 0 && self.shortfall() > 0 && self.granted > granted && self.balance() > slack && has_payload
     }
 
-    /// Whether nothing has been granted since the hub asked for more, so that none of the held message has gone.
-    pub fn is_waiting_to_begin(&self) -> bool {
-        self.shortfall() > 0 && self.granted == self.asked_with.0
-    }
-
     /// Whether a hub that is well would be sending something.
     pub fn can_speak(&self) -> bool {
         !self.is_blocked() || self.owes_a_part()
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.shortfall() > 0 || self.balance() < self.threshold()
+        self.shortfall() > 0 || (self.balance() < self.usual() && self.granted <= self.reported_with.max(self.needed))
     }
 }

@@ -298,6 +298,8 @@ pub enum HubToRoot {
     },
     /// The next message costs this much, which is more than the hub's balance.
     Want(u64),
+    /// These depots are asking for places, behind a message that is waiting for credit.
+    Unheard(NameFilter),
     /// Changes to the depots that have links to this hub, and are not its members.
     Presence(Vec<Presence>),
     /// Asks for these members' configs. Answered with places.
@@ -367,6 +369,21 @@ pub struct Presence {
     pub name: String,
     /// `None` if its link has ended.
     pub link: Option<Standby>,
+}
+
+/// Stands for a few names in eight bytes, and may be taken to have others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameFilter(u64);
+
+impl NameFilter {
+    pub fn with(self, name: &str) -> NameFilter {
+        let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());
+        NameFilter(self.0 | 1 << (hash % 64) | 1 << (hash >> 58))
+    }
+
+    pub fn may_have(self, name: &str) -> bool {
+        self.with(name) == self
+    }
 }
 
 /// A depot's idle link to a hub.
@@ -686,14 +703,17 @@ pub struct Place {
     pub staged_through: Option<Time>,
 }
 
-/// What has been spent or granted in each 10 s of the last minute, the latest first, in 200ths of a minute's limit.
+/// What has been spent or granted in each [`Usage::PART`] of the last minute, the latest first, in 200ths of a minute's limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage(pub [u8; 6]);
+pub struct Usage(pub [u8; 30]);
 
 impl Usage {
+    /// Restored roots have to date each part at its end, so every restore may keep a byte in the minute for this much longer.
+    pub const PART: Duration = Duration::from_secs(2);
+
     /// What is certainly still in the minute, so much later.
     pub fn after(self, time: Duration) -> Usage {
-        let parts = (time.as_millis().max(0) as usize).div_ceil(10_000);
+        let parts = (time.as_millis().max(0) as usize).div_ceil(Self::PART.as_millis() as usize);
         Usage(std::array::from_fn(|part| part.checked_sub(parts).map_or(0, |earlier| self.0[earlier])))
     }
 
@@ -728,6 +748,6 @@ pub struct RootHeartbeat {
     pub leaders: u64,
     /// The budget's clock, which stands still while there is no leader.
     pub budget_clock: Option<Mono>,
-    /// Half of the hub's reserve for dials has been granted as credit.
-    pub is_borrowing: bool,
+    /// The total of the bytes that it may put back in its dial bucket.
+    pub repaid: u64,
 }

@@ -15,8 +15,6 @@ pub const HANDSHAKE_BYTES: u64 = 1250;
 /// and the root's budget leaves room for them. They are a tenth of a minute's limit, and an eighth of its rate.
 pub const DIAL_BURST_BYTES: u64 = 2880;
 pub const DIAL_BYTES_PER_S: u64 = 60;
-/// The part of that depth which a hub may be granted as credit instead. What is left pays for one dial and its handshake.
-pub const DIAL_LOAN_BYTES: u64 = DIAL_BURST_BYTES / 2;
 
 /// From this part of the limit it is in use: hubs may be throttled, and must save up for dials. The contract allows that
 /// from 75%, and the rest is for estimates that are too high.

@@ -95,6 +95,8 @@ pub const HOME_FIRST_IN_A_CROWD: Duration = HOME_FIRST_WHEN_STALE.times(3);
 pub const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.
 pub const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
+/// The same for a move home, which costs as much as the failure did and makes no answer fresher.
+pub const LONGEST_STAY_AWAY: Duration = secs(300);
 
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and
@@ -125,6 +127,8 @@ pub const BACKLOG_DELAYS_REPORT: Duration = secs(5);
 /// With no budget to spare, a backlog may slow its hub's reports until they are this far apart. One more such gap, while a piece
 /// waits for credit, still leaves depots within [`LEAST_FRESHNESS`].
 pub const PROMPT_REPORTS: Duration = millis(2700);
+/// While a hub's message waits for credit, it looks this often for more depots whose requests are behind that.
+pub const UNHEARD_EVERY: Duration = secs(10);
 /// How long a hub keeps the pieces of a backlog whose depot has gone away.
 pub const PIECES_KEPT: Duration = hours(1);
 /// How long a backlog that is all at the root waits for its depot's next report: a round trip and a few lost packets.

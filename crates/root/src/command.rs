@@ -6,6 +6,7 @@ use tiertrack_query::{
     Version,
 };
 
+use super::state::budget::Grant;
 use super::state::configs::Draft;
 use super::{Acknowledgement, ExcursionId, LeaderClock};
 use tiertrack_protocol::history::{Block, Revocations, as_json};
@@ -241,6 +242,8 @@ pub struct Applied {
     pub outcome: Outcome,
     /// The state's version afterwards.
     pub(crate) version: u64,
+    /// The hubs that are sent a packet at once, until credit has been put in it.
+    pub(crate) addressed: std::collections::BTreeSet<HubId>,
     pub(crate) mail: Vec<(LinkId, Mail)>,
     pub(crate) ticked: Option<LeaderClock>,
     /// How many hubs the fleet had at that tick.
@@ -269,8 +272,7 @@ pub(crate) enum Mail {
         applied: (u64, u64),
         now: bool,
     },
-    /// The new total of a link's credit.
-    Credit(u64),
+    Credit(Grant),
     /// The hub has so many blocks of the history, and is to be sent the rest as it grows. With `None` it is to be left with its own.
     History(Option<usize>),
     Close,

@@ -13,33 +13,7 @@ pub struct ExpectedFailure {
     pub issue: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    ExpectedFailure {
-        seed: 767,
-        kind: "a depot with a path is stale",
-        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
-    },
-    ExpectedFailure {
-        seed: 797,
-        kind: "a depot with a path is stale",
-        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
-    },
-    ExpectedFailure {
-        seed: 797,
-        kind: "a minute is over the limit",
-        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
-    },
-    ExpectedFailure {
-        seed: 1758,
-        kind: "a depot with a path is stale",
-        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
-    },
-    ExpectedFailure {
-        seed: 261,
-        kind: "a depot with a path is stale",
-        issue: "known_issue_a_seed_has_a_stale_depot_with_a_path",
-    },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
 
 /// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
 pub fn set_aside(table: &[ExpectedFailure], seed: u64, violations: &mut Vec<(u64, Violation)>) -> Vec<&'static str> {

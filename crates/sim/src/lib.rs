@@ -280,28 +280,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "left: [\"a depot with a path is stale\", \"a depot with a path is stale\"]")]
-    fn known_issue_a_rules_end_cuts_the_last_step_of_a_long_backlog_in_two() {
-        assert_passes(101_008_204);
-    }
-
-    #[test]
-    fn the_seeds_that_archived_a_reading_with_no_fleet_pass() {
-        [1048, 1179, 1218].into_iter().for_each(assert_passes);
-    }
-
-    #[test]
-    fn the_seed_that_filled_a_hole_while_its_report_was_on_the_way_passes() {
-        assert_passes(981);
-    }
-
-    #[test]
-    #[should_panic(expected = "left: [\"a depot with a path is stale\"]")]
-    fn known_issue_a_seed_has_a_stale_depot_with_a_path() {
-        assert_passes(767);
-    }
-
-    #[test]
     fn the_seed_with_a_fast_boot_that_moved_a_rule_passes() {
         assert_passes(77_100_068);
     }

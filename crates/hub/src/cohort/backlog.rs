@@ -139,6 +139,7 @@ impl Hub {
     /// Sends the next piece, or publishes a backlog whose pieces are all at the root. The root keeps one for each hub.
     pub(crate) fn stage_backlog(&mut self) {
         let (clock, has_spare) = (self.clock, self.has_spare_budget());
+        let has_reported = self.schedule.has_reported(self.beat());
         self.spare_at = if has_spare { clock } else { self.spare_at };
         if clock >= self.arriving_until {
             let idle = self.arriving.extract_if(.., |_, arriving| clock - arriving.heard_at >= PIECES_KEPT);
@@ -167,7 +168,8 @@ impl Hub {
         *staged_at = None;
         // Where routine reports alone use the budget, there will never be any to spare. But they need not be as frequent as that.
         let is_trickle = clock - self.spare_at >= LONGEST_WAIT_FOR_SPARE && self.schedule.is_prompt_since(*moved_at);
-        let is_its_turn = has_spare || is_trickle || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE;
+        // Such a piece follows a report, and does not take the credit that was granted for one.
+        let is_its_turn = has_spare || (has_reported && (is_trickle || clock - *moved_at >= LONGEST_WAIT_FOR_SPARE));
         if let Some(root_clock) = self.uplink.root_clock().filter(|_| is_its_turn && !self.uplink.is_blocked()) {
             *moved_at = clock;
             let bytes = self.share as usize / if is_trickle { TRICKLE_SHARE } else { 8 };

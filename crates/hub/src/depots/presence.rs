@@ -48,6 +48,10 @@ impl Hub {
     /// Returns when to call again.
     pub(crate) fn announce_if_due(&mut self) -> Mono {
         let clock = self.clock;
+        if self.uplink.is_due_to_say_what_waits(clock) {
+            let asking = self.links.values().filter(|link| link.stage() == Stage::Idle && link.application.is_asking());
+            self.uplink.tell_of_unheard(asking.map(DepotLink::name), &mut self.out);
+        }
         if self.uplink.is_free() && self.announcer.requests.due_at(true, false).is_none() {
             for conn in self.links.find(LinkIndex::UntoldWithdrawal, ALL_TIME) {
                 self.links.modify(conn, |link| link.application.note_told(clock));

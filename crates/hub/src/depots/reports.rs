@@ -13,7 +13,7 @@ use tiertrack_protocol::validate::Fault;
 
 impl Hub {
     pub(super) fn hear_report(&mut self, conn: Conn, mut report: DepotReport) -> Result<(), Fault> {
-        let (clock, beat, horizon, has_spare) = (self.clock, self.beat(), self.horizon(), self.has_spare_budget());
+        let (clock, beat, horizon) = (self.clock, self.beat(), self.horizon());
         self.fill_in_archival(conn, &mut report.cursor);
         let pieces = self.links[&conn].depot().and_then(|depot| self.take_pieces(depot));
         let is_overdrawn = pieces.is_none() && self.links[&conn].depot().is_some_and(|it| !self.charge(it, &report));
@@ -32,7 +32,7 @@ impl Hub {
         let is_straggler = self.schedule.has_reported(beat) && told_confirmed.is_some_and(missed_beat);
         // The beat's own report may have crossed with a hurry, and been taken for the answer to it.
         let is_hurried = link.session.has_reported_in(beat) && clock - link.session.prompted_at() < self.tuning.beat;
-        let is_awaited = link.stage() == Stage::Opened || is_hurried || (is_straggler && has_spare);
+        let is_awaited = link.stage() == Stage::Opened || is_hurried || is_straggler;
         if was_behind || if is_quiet { has_excursion } else { is_awaited } {
             self.arrivals.burst.note(clock);
         }

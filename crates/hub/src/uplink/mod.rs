@@ -11,21 +11,23 @@ pub mod schedule;
 use serde::{Deserialize, Serialize};
 
 use tiertrack_protocol::clock::{DRIFT, PeerClock};
-use tiertrack_protocol::credit::Credit;
+use tiertrack_protocol::credit::{Credit, OVERDRAFT};
 use tiertrack_protocol::history::Head;
 use tiertrack_protocol::io::Outbox;
-use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub, Sync, Usage};
+use tiertrack_protocol::message::{HubToRoot, NameFilter, RootHeartbeat, RootToHub, Sync, Usage};
 use tiertrack_protocol::packets::{
-    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, DIAL_LOAN_BYTES, HANDSHAKE_BYTES, IN_USE_PERCENT,
-    SYN_BYTES, ip_bytes,
+    CLIENT_HELLO_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, SYN_BYTES, ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
     ANSWER, DIAL_EVERY, DIAL_LIFE, GATHER, GIVE_UP, LEADERLESS, MINUTE, PATIENT_DIALS, REDIAL_EVERY,
-    ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY, WIRED_LOSS,
+    ROOT_TO_HUB_HEARTBEAT, STALE_AFTER, TIMELY, UNHEARD_EVERY, WIRED_LOSS,
 };
-use tiertrack_protocol::wire::{Decoder, Encoder};
+use tiertrack_protocol::wire::{self, Decoder, Encoder};
 use tiertrack_protocol::{Conn, Route};
+
+/// Beyond this much of the limit, full dial buckets may not fit in the rest.
+const FULL_PERCENT: u64 = 90;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -60,8 +62,13 @@ struct RootLink {
     credit: Credit,
     /// The rest of a message that is waiting for credit, and what that will cost.
     held: (Vec<u8>, u64),
-    /// Part of that message has gone, so nothing else can.
+    /// Part of that message has gone.
     is_half_sent: bool,
+    /// The depots that the root knows to be waiting behind it, and when it may be told of more.
+    unheard: NameFilter,
+    unheard_at: Mono,
+    /// How much of what its root has repaid is back in the dial bucket.
+    repaid: u64,
     encoder: Encoder<HubToRoot>,
     decoder: Decoder<RootToHub>,
 }
@@ -95,6 +102,8 @@ pub(super) struct Uplink {
     restored_at: [Mono; 2],
     /// The last reading of the budget's clock that a root with a leader gave, and when.
     budget_clock: Option<(Mono, Mono)>,
+    /// How far past its credit it may go without asking: one second of its share.
+    overdraft: u64,
     /// Since when it has been waiting for credit.
     blocked_at: Option<Mono>,
     /// The next root to dial, and when the last was.
@@ -126,6 +135,7 @@ impl Uplink {
             handed_on: (Usage::default(), clock),
             restored_at: [Mono::LONG_AGO; 2],
             budget_clock: None,
+            overdraft: 0,
             blocked_at: None,
             turn,
             dialled_at: Mono::LONG_AGO,
@@ -205,12 +215,17 @@ impl Uplink {
         assert!(link.held.0.is_empty(), "one message is held at a time");
         let bytes = link.encoder.encode(message);
         let cost = ip_bytes(bytes.len());
-        if cost > link.credit.balance() {
-            link.say(&HubToRoot::Want(cost), out);
+        if link.credit.covers(cost, self.overdraft) {
+            link.credit.spent += cost;
+            link.credit.note(message, cost);
+            out.send(link.conn, bytes);
+            return cost;
         }
+        link.say(&HubToRoot::Want(cost), out);
         link.held = (bytes, cost);
         link.credit.note(message, cost);
-        link.release(false, out);
+        (link.unheard, link.unheard_at) = (NameFilter::default(), Mono::NEVER);
+        link.release(out);
         cost
     }
 
@@ -218,6 +233,25 @@ impl Uplink {
     pub fn say(&mut self, message: &HubToRoot, out: &mut Outbox) {
         let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && link.held.0.is_empty());
         link.into_iter().for_each(|link| link.say(message, out));
+    }
+
+    /// Now and then, while a message has been held for longer than a root takes to answer.
+    pub fn is_due_to_say_what_waits(&mut self, clock: Mono) -> bool {
+        let is_holding = |link: &&mut RootLink| Some(link.conn) == self.active && !link.held.0.is_empty();
+        let Some(link) = self.links.iter_mut().find(is_holding) else { return false };
+        link.unheard_at = if link.unheard_at == Mono::NEVER { clock + LEADERLESS } else { link.unheard_at };
+        let is_due = clock >= link.unheard_at && link.credit.covers(0, OVERDRAFT);
+        link.unheard_at = if is_due { clock + UNHEARD_EVERY } else { link.unheard_at };
+        is_due
+    }
+
+    /// Names the depots that are `asking`, unless the root knows.
+    pub fn tell_of_unheard<'a>(&mut self, asking: impl Iterator<Item = &'a str>, out: &mut Outbox) {
+        let Some(link) = self.links.iter_mut().find(|link| Some(link.conn) == self.active) else { return };
+        let depots = asking.fold(link.unheard, NameFilter::with);
+        if std::mem::replace(&mut link.unheard, depots) != depots {
+            link.say(&HubToRoot::Unheard(depots), out);
+        }
     }
 
     pub fn reached(&mut self, conn: Conn) {
@@ -253,9 +287,6 @@ impl Uplink {
     /// Becomes a new run, as a restart would.
     pub fn start_afresh(&mut self, clock: Mono, out: &mut Outbox) {
         self.run = self.run.wrapping_add(1);
-        // A root has just answered, so it has counted that link.
-        let has_room = self.used_percent(clock) < IN_USE_PERCENT;
-        self.tokens.0 += 1000 * self.link().filter(|_| has_room).map_or(0, |link| link.dial_cost);
         self.close_where(clock, out, |_| true);
     }
 
@@ -328,8 +359,7 @@ impl Uplink {
         }
         if self.active == Some(conn) {
             let is_heartbeat = matches!(message, RootToHub::Heartbeat(_));
-            let may_speak = is_heartbeat && !link.is_half_sent;
-            if let Some((read, ago)) = may_speak.then(|| link.lost_time(clock, &mut self.budget_clock)).flatten() {
+            if let Some((read, ago)) = is_heartbeat.then(|| link.lost_time(clock, &mut self.budget_clock)).flatten() {
                 link.say(&HubToRoot::Elapsed(read, ago), out);
             }
             if is_heartbeat {
@@ -343,9 +373,8 @@ impl Uplink {
     fn activate(&mut self, clock: Mono, conn: Conn, sync: &Sync, out: &mut Outbox) {
         let last = self.active;
         self.close_where(clock, out, |link| Some(link.conn) == last);
-        self.active = Some(conn);
+        (self.active, self.overdraft) = (Some(conn), sync.share / 60);
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
-        link.credit.open(sync.share);
         // Roots that have been restored do not know what was sent in the last minute.
         let (restore_id, generation) = self.synced_earlier.take().unwrap_or(self.synced);
         let is_news = sync.restore_id != restore_id || sync.generation < generation;
@@ -394,19 +423,7 @@ impl Uplink {
         self.close_where(clock, out, |link| Some(link.conn) == active && is_unheard(link));
         self.blocked_at = self.blocked_at.or(Some(clock)).filter(|_| self.is_blocked());
 
-        // The root has entered the handshakes of open links in its own budget.
-        let has_room = self.used_percent(clock) < IN_USE_PERCENT;
-        if has_room && self.heartbeat().is_some_and(|heartbeat| heartbeat.has_leader) {
-            let counted = self.links.iter_mut().filter(|link| link.heartbeat.as_ref().is_some_and(|it| it.has_leader));
-            self.tokens.0 += 1000 * counted.map(|link| std::mem::take(&mut link.dial_cost)).sum::<u64>();
-        }
-        // Dials that fail are never counted by a root, so they go slowly while the budget is in full use. But a hub that
-        // loses its root must be able to afford the next.
-        let is_short = self.tokens.0 < 1000 * HANDSHAKE_BYTES;
-        let rate = if is_short || has_room { DIAL_BYTES_PER_S } else { DIAL_BYTES_PER_S / 8 };
-        let earned = rate * (clock - self.tokens.1).as_millis() as u64;
-        let lent = if self.heartbeat().is_some_and(|heartbeat| heartbeat.is_borrowing) { DIAL_LOAN_BYTES } else { 0 };
-        self.tokens = ((self.tokens.0 + earned).min(1000 * (DIAL_BURST_BYTES - lent)), clock);
+        self.refill_bucket(clock);
 
         let seeking = self.seeking();
         for link in self.links.iter_mut().filter(|link| Some(link.conn) != active && link.stage == Stage::Open) {
@@ -449,22 +466,33 @@ impl Uplink {
         silent_at.filter(|_| is_settled).unwrap_or(clock + WIRED_LOSS / 2)
     }
 
+    fn refill_bucket(&mut self, clock: Mono) {
+        // Roots that have just been restored may repay what the minute before has no room for.
+        let used = self.used_percent(clock);
+        let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && used < FULL_PERCENT);
+        let repaid = link.map_or(0, RootLink::take_repayment);
+        // Dials that fail are never counted by a root, so they are made up for slowly while it has none to spare.
+        let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.has_spare || !heartbeat.has_leader) {
+            DIAL_BYTES_PER_S
+        } else {
+            DIAL_BYTES_PER_S / 8
+        };
+        let earned = 1000 * repaid + rate * (clock - self.tokens.1).as_millis() as u64;
+        self.tokens = ((self.tokens.0 + earned).min(1000 * DIAL_BURST_BYTES), clock);
+    }
+
     /// The fuller the bucket, the quicker the pace, so a long outage leaves enough in it for the handshake that ends it. A
     /// standby link is never paid for with the last of it, and is not pursued for long.
     fn may_dial(&self, clock: Mono, is_urgent: bool) -> bool {
         let (tokens, since) = (self.tokens.0 / 1000, clock.saturating_since(self.dialled_at));
         let is_ample = tokens >= DIAL_BURST_BYTES - HANDSHAKE_BYTES - 4 * SYN_BYTES;
-        let is_first_try = self.failed_dials < self.roots.len();
         // A hub that has only just started may be in a crash loop, and have no disk to keep its bucket on.
-        let used = self.used_percent(clock);
-        let is_refunded =
-            used < if clock - self.started_at < STALE_AFTER { IN_USE_PERCENT / 2 } else { IN_USE_PERCENT };
-        match (is_ample, is_urgent) {
-            (_, false) if !is_refunded && tokens < DIAL_BURST_BYTES => false,
-            (_, false) if !is_refunded && clock - self.started_at < STALE_AFTER => false,
-            (true, false) if !is_first_try => since >= 2 * REDIAL_EVERY,
-            (true, _) => since >= DIAL_EVERY / 2,
-            (false, _) => is_urgent && tokens >= HANDSHAKE_BYTES && since >= 2 * DIAL_EVERY,
+        let may_be_looping = clock - self.started_at < STALE_AFTER && self.used_percent(clock) >= IN_USE_PERCENT / 2;
+        match is_urgent {
+            false if tokens < 2 * HANDSHAKE_BYTES || may_be_looping => false,
+            false if self.failed_dials >= self.roots.len() => since >= 2 * REDIAL_EVERY,
+            _ if is_ample => since >= DIAL_EVERY / 2,
+            _ => tokens >= HANDSHAKE_BYTES && since >= 2 * DIAL_EVERY,
         }
     }
 
@@ -512,6 +540,9 @@ impl RootLink {
             credit: Credit::default(),
             held: (Vec::new(), 0),
             is_half_sent: false,
+            unheard: NameFilter::default(),
+            unheard_at: Mono::NEVER,
+            repaid: 0,
             encoder: Encoder::default(),
             decoder: Decoder::default(),
         }
@@ -522,10 +553,16 @@ impl RootLink {
         *tokens = tokens.saturating_sub(1000 * (total - std::mem::replace(&mut self.dial_cost, total)));
     }
 
+    fn take_repayment(&mut self) -> u64 {
+        let repaid = self.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.repaid);
+        repaid.saturating_sub(std::mem::replace(&mut self.repaid, repaid)).min(DIAL_BURST_BYTES)
+    }
+
     fn say(&mut self, message: &HubToRoot, out: &mut Outbox) {
         let bytes = self.encoder.aside(message);
-        self.credit.spent += ip_bytes(bytes.len());
-        self.credit.note(message, 0);
+        let cost = ip_bytes(bytes.len());
+        self.credit.spent += cost;
+        self.credit.note(message, cost);
         out.send(self.conn, bytes);
     }
 
@@ -551,7 +588,7 @@ impl RootLink {
                 self.told_seeking = told_seeking;
             }
         }
-        self.release(is_grant, out);
+        self.release(out);
     }
 
     /// How much longer than the quickest its last heartbeat took to come.
@@ -568,20 +605,21 @@ impl RootLink {
         (moved < ago - self.delay().min(ago) - LEADERLESS).then_some((read, ago - ago / DRIFT))
     }
 
-    /// Sends the held message if the balance allows. After a grant that was not enough, it sends as much as it can.
-    fn release(&mut self, is_after_grant: bool, out: &mut Outbox) {
+    /// Sends as much of the held message as the balance allows.
+    fn release(&mut self, out: &mut Outbox) {
         let ((bytes, cost), balance) = (&mut self.held, self.credit.balance());
         if bytes.is_empty() {
             return;
         }
         if balance >= *cost {
-            (self.credit.spent, self.is_half_sent) = (self.credit.spent + *cost, false);
-            out.send(self.conn, std::mem::take(bytes));
-        } else if is_after_grant && balance > 0 && bytes.len() > 1 {
+            self.credit.spent += *cost;
+            let rest = std::mem::take(bytes);
+            out.send(self.conn, if std::mem::take(&mut self.is_half_sent) { wire::part(&rest) } else { rest });
+        } else if balance > 0 && bytes.len() > 1 {
             let part = (balance as usize).min(bytes.len() - 1);
             (self.credit.spent, *cost) = (self.credit.spent + part as u64, *cost - part as u64);
             self.is_half_sent = true;
-            out.send(self.conn, bytes.drain(..part).collect());
+            out.send(self.conn, wire::part(bytes.drain(..part).as_slice()));
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::timing::{ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT};
-use tiertrack_protocol::{Effects, Event};
+use tiertrack_protocol::{Conn, Effects, Event};
 use tiertrack_query::Millis;
 use tiertrack_root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
 use tiertrack_sim::RootKey;
@@ -67,6 +67,10 @@ impl ControlRoom {
     fn majority(&self, at: Millis) -> Option<usize> {
         let in_touch = Vec::from_iter((0..self.roots.len()).filter(|&it| self.roots[it].away_until <= at));
         (2 * in_touch.len() > self.roots.len()).then(|| in_touch[self.serial as usize % in_touch.len()])
+    }
+
+    pub fn measured(&mut self, number: usize, conn: Conn, total: u64) {
+        self.roots[number].sessions.measured(conn, total);
     }
 
     pub fn has_leader(&self) -> bool {

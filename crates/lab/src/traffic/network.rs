@@ -28,6 +28,7 @@ struct TcpEnd {
     peer: End,
     /// When data last arrived at this end, if the acknowledgement is still owed.
     owes_ack: Option<Millis>,
+    received: u64,
 }
 
 pub struct Network {
@@ -95,9 +96,10 @@ impl Network {
         }
         self.accepted += 2;
         let (peer, name) = ((to, self.accepted), nodes[end.0].name.clone());
+        self.count(end, peer, HANDSHAKE);
+        self.count(peer, end, HANDSHAKE);
         for (from, to) in [(end, peer), (peer, end)] {
-            self.links.insert(from, TcpEnd { peer: to, owes_ack: None });
-            self.count(from, to, HANDSHAKE);
+            self.links.insert(from, TcpEnd { peer: to, owes_ack: None, received: HANDSHAKE as u64 });
         }
         let is_hub = matches!(nodes[end.0].machine, Machine::Hub(_));
         nodes[end.0].expect(at + 4 * LATENCY, Arrival::Connected(end.1));
@@ -118,6 +120,9 @@ impl Network {
         self.count(end, peer, size + PACKET * (segments as i64 - i64::from(carries_ack)));
         self.count(peer, end, PACKET * segments.div_ceil(2) as i64);
         self.links.entry(peer).and_modify(|link| link.owes_ack = Some(at + LATENCY));
+        if peer.0 >= self.first_root {
+            nodes[peer.0].expect(at + LATENCY, Arrival::Counted(peer.1, self.links[&peer].received));
+        }
         nodes[peer.0].expect(at + LATENCY, Arrival::Received(peer.1, bytes));
     }
 
@@ -137,6 +142,7 @@ impl Network {
 
     fn count(&mut self, from: End, to: End, bytes: i64) {
         self.ingress += if to.0 >= self.first_root { bytes } else { 0 };
+        self.links.entry(to).and_modify(|link| link.received += bytes as u64);
         self.bytes[from.0] += bytes;
         self.bytes[to.0] += bytes;
     }

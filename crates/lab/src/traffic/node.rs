@@ -57,6 +57,8 @@ pub enum Arrival {
     Connected(Conn),
     Received(Conn, Vec<u8>),
     Closed(Conn),
+    /// The kernel's count of the IP bytes that have come to a root on this link.
+    Counted(Conn, u64),
 }
 
 pub enum Machine {
@@ -124,6 +126,11 @@ impl Node {
             let at = self.due_at();
             match self.inbox.pop_front_if(|first| first.0 <= at).map(|first| first.1) {
                 Some(Arrival::Accepted(conn, peer)) => self.step(at, Event::Accepted(conn, peer)),
+                Some(Arrival::Counted(conn, total)) => {
+                    if let Machine::OneOfRoots(number, room) = &self.machine {
+                        room.lock().expect("no root has panicked").measured(*number, conn, total);
+                    }
+                }
                 Some(Arrival::Connected(conn)) => self.step(at, Event::Connected(conn)),
                 Some(Arrival::Closed(conn)) => self.step(at, Event::Closed(conn)),
                 Some(Arrival::Received(conn, bytes)) => {

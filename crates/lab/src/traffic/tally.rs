@@ -31,8 +31,8 @@ pub struct Tally<'a> {
     sightings: Vec<Sighting>,
     /// By kind of message, their number and what the roots charged for them.
     costs: BTreeMap<String, (u64, i64)>,
-    /// How long each depot's first failed unit took to be listed.
-    first_alerts: BTreeMap<DepotId, Millis>,
+    /// When each depot's first failed unit was confirmed, and when it was listed.
+    first_alerts: BTreeMap<DepotId, (Millis, Millis)>,
 }
 
 impl<'a> Tally<'a> {
@@ -91,7 +91,7 @@ impl<'a> Tally<'a> {
     fn time_alerts(&mut self, at: Millis, member: &MemberReport) {
         let failures = member.excursions.iter().filter(|it| it.extremes.is_some_and(|it| it.max >= FAILED_FROM * 100));
         if let Some(first) = failures.filter(|it| matches!(it.stage, Stage::Confirmed(_))).map(|it| it.at).min() {
-            self.first_alerts.entry(member.depot).or_insert(START + at - first);
+            self.first_alerts.entry(member.depot).or_insert((first - START, at));
         }
     }
 
@@ -109,13 +109,15 @@ impl<'a> Tally<'a> {
         let fraction =
             |test: fn(&Sighting) -> bool| round(owed.iter().filter(|it| test(it)).count() as f64 / owed.len() as f64);
         let worst_minute = self.ingress.windows(61).map(|minute| minute[60] - minute[0]).max().unwrap_or(0);
+        let alerts =
+            self.first_alerts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
         let figures = json!({
             "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
             "waived_fraction": fraction(|it| it.is_waived),
             "stale_fraction": fraction(|it| it.is_stale),
             "coverage_age_p99_ms": p99(owed.iter().map(|it| it.age).collect()),
-            "first_alert_p99_ms": p99(self.first_alerts.values().copied().collect()),
+            "first_alert_p99_ms": p99(alerts.map(|(_, (from, to))| to - from).collect()),
         });
         println!("{figures}");
     }

@@ -102,7 +102,7 @@ pub struct ToHub {
     grant: u64,
     granted: u64,
     today: i64,
-    usage: [u8; 6],
+    usage: [u8; 30],
     leaders: u64,
     config: Arc<DepotConfig>,
     common: Common,
@@ -139,7 +139,7 @@ impl Format for RootToHub {
                 today,
                 leaders,
                 budget_clock,
-                is_borrowing,
+                repaid,
             }) => {
                 model.clock.code(coder, Field::Clock, 0, clock.millis_mut());
                 coder.int(Field::Clock, &[1], i128::from(clock.as_millis()) + model.wall_offset, wall);
@@ -155,7 +155,7 @@ impl Format for RootToHub {
                 coder.int(Field::Serial, &[3], model.leaders.into(), leaders);
                 coder.int(Field::Clock, &[2], model.today.into(), today);
                 model.today = *today;
-                *is_borrowing = coder.is(Field::Flag, &[4], *is_borrowing);
+                coder.int(Field::Amount, &[3], 0, repaid);
                 if coder.is(Field::Flag, &[5], budget_clock.is_some()) {
                     let (read, clock) = (budget_clock.get_or_insert_default(), i128::from(clock.as_millis()));
                     coder.int(Field::Clock, &[3], clock + model.budget_offset, read.millis_mut());

@@ -31,10 +31,12 @@ pub const VERSION: u8 = 19;
 pub const FILLER: u8 = 0;
 /// Starts a short frame in plain postcard, which touches no model. See [`Encoder::aside`].
 const ASIDE: u8 = 1;
+/// Starts a frame that holds the next bytes of another. See [`part`].
+const PART: [u8; 2] = [ASIDE, FILLER];
 /// A frame starts with its length plus this, so that it cannot be taken for either mark.
 const MARKS: u32 = 2;
 /// The longest aside, which is all the bound that reading one needs.
-const MOST_ASIDE_BYTES: usize = 32;
+const MOST_ASIDE_BYTES: usize = 80;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
@@ -58,6 +60,8 @@ mod sealed {
         const MOST_ITEMS: usize;
         /// The size of the mixer's table. Each takes four bytes.
         const COUNTERS: usize;
+        /// Whether a frame may come in [parts](super::part).
+        const HAS_PARTS: bool = false;
 
         /// Any message, to be read into.
         fn blank() -> Self;
@@ -126,6 +130,26 @@ impl Decoder<HubToRoot> {
     }
 }
 
+/// Wraps the next bytes of a frame that cannot be sent whole, so that asides can go between its parts.
+pub fn part(bytes: &[u8]) -> Vec<u8> {
+    let mut part = PART.to_vec();
+    put_frame(&mut part, bytes);
+    part
+}
+
+/// A frame's body, and what follows it.
+type Framed<'a> = (&'a [u8], &'a [u8]);
+
+/// The frame that `bytes` start with, unless it is unfinished.
+fn take_frame(bytes: &[u8], most: usize) -> Result<Option<Framed<'_>>, WireError> {
+    match postcard::take_from_bytes::<u32>(bytes).map(|(header, tail)| (header.checked_sub(MARKS), tail)) {
+        Ok((Some(length), _)) if length as usize > most => Err(WireError::TooLarge(length as usize)),
+        Ok((Some(length), tail)) => Ok(tail.split_at_checked(length as usize)),
+        Err(postcard::Error::DeserializeUnexpectedEnd) => Ok(None),
+        _ => Err(WireError::Malformed),
+    }
+}
+
 fn put_frame(bytes: &mut Vec<u8>, body: &[u8]) {
     bytes.extend(postcard::to_stdvec(&(body.len() as u32 + MARKS)).expect("a length can be serialised"));
     bytes.extend(body);
@@ -135,6 +159,8 @@ pub struct Decoder<M: Message> {
     memory: Option<Box<Memory<M>>>,
     /// The start of a frame.
     buffer: Vec<u8>,
+    /// The start of one that is coming in parts.
+    parts: Vec<u8>,
     /// The size of the whole frame at the start of `buffer`, if that was left undecoded.
     left_over: Option<usize>,
     /// Its memory is with another decoder: see [`Decoder::lend`].
@@ -143,14 +169,14 @@ pub struct Decoder<M: Message> {
 
 impl<M: Message> Default for Decoder<M> {
     fn default() -> Self {
-        Decoder { memory: None, buffer: Vec::new(), left_over: None, is_lent: false }
+        Decoder { memory: None, buffer: Vec::new(), parts: Vec::new(), left_over: None, is_lent: false }
     }
 }
 
 impl<M: Message> Decoder<M> {
     /// How many bytes of an unfinished frame have come.
     pub fn buffered(&self) -> usize {
-        self.buffer.len()
+        self.buffer.len() + self.parts.len()
     }
 
     /// The messages that `bytes` completes, each with its size. After an error the connection must be closed.
@@ -199,22 +225,30 @@ impl<M: Message> Decoder<M> {
                 rest = tail;
             }
             let is_aside = rest.first() == Some(&ASIDE);
-            let (length, tail) = match postcard::take_from_bytes::<u32>(&rest[usize::from(is_aside)..]) {
-                Ok((header, tail)) if header >= MARKS => ((header - MARKS) as usize, tail),
-                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
-                _ => return Err(WireError::Malformed),
+            let is_part = rest.starts_with(&PART);
+            let most = if is_aside && !is_part { MOST_ASIDE_BYTES } else { M::MOST_BYTES };
+            let Some((mut body, tail)) = take_frame(&rest[usize::from(is_aside) + usize::from(is_part)..], most)?
+            else {
+                break;
             };
-            if length > if is_aside { MOST_ASIDE_BYTES } else { M::MOST_BYTES } {
-                return Err(WireError::TooLarge(length));
-            }
-            let Some((body, tail)) = tail.split_at_checked(length) else { break };
-            let size = rest.len() - tail.len();
+            let mut size = rest.len() - tail.len();
             self.left_over = (size > *allowance).then_some(size);
             if self.left_over.is_some() {
                 break;
             }
             (rest, *allowance) = (tail, *allowance - size);
-            if is_aside {
+            let joined;
+            if is_part {
+                self.parts.extend(body);
+                let length = match take_frame(&self.parts, M::MOST_BYTES)? {
+                    None if M::HAS_PARTS => continue,
+                    Some((whole, [])) if M::HAS_PARTS => whole.len(),
+                    _ => return Err(WireError::Malformed),
+                };
+                joined = std::mem::take(&mut self.parts);
+                (body, size) = (&joined[joined.len() - length..], joined.len());
+            }
+            if is_aside && !is_part {
                 messages.push((postcard::from_bytes(body).map_err(|_| WireError::Malformed)?, size));
             } else {
                 let (mut message, mut coder) = (M::blank(), Coder::reader(mixer, body, M::MOST_ITEMS));

@@ -204,6 +204,7 @@ impl Format for HubToRoot {
     const MOST_BYTES: usize = 32 << 20;
     const MOST_ITEMS: usize = 8 << 20;
     const COUNTERS: usize = 1 << 17;
+    const HAS_PARTS: bool = true;
 
     fn blank() -> Self {
         HubToRoot::Report(HubReport::default())

@@ -137,6 +137,17 @@ proptest! {
     }
 
     #[test]
+    fn an_aside_passes_between_the_parts_of_a_message(messages in vec(messages::hub_to_root(), 1..9), size in 1..300_usize) {
+        let ((mut encoder, mut decoder), aside) = (greeted(), HubToRoot::Want(7));
+        for message in messages {
+            let held = encoder.encode(&message);
+            let bytes = Vec::from_iter(held.chunks(size).flat_map(|it| [encoder.aside(&aside), tiertrack_protocol::wire::part(it)].concat()));
+            let read = Vec::from_iter(bytes.chunks(7).flat_map(|chunk| decoder.decode(chunk).unwrap()));
+            assert_eq!((read.len(), read.last()), (held.len().div_ceil(size) + 1, Some(&(message, held.len()))));
+        }
+    }
+
+    #[test]
     fn hub_to_depot(messages in messages::to_depot(), chunk in 1..300_usize, damage in damage()) {
         check(&messages, chunk, damage);
     }

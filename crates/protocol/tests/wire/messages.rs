@@ -332,12 +332,12 @@ pub fn to_hub() -> impl Strategy<Value = Vec<RootToHub>> {
                     applied,
                     granted,
                     has_spare,
-                    usage: Usage([80 * u8::from(is_busy); 6]),
+                    usage: Usage([6 * u8::from(is_busy); 30]),
                     today: wall / 2,
                     has_leader,
                     leaders,
                     budget_clock: has_leader.then(|| Mono::from_millis(wall / 3)),
-                    is_borrowing: is_busy,
+                    repaid: granted / 3,
                 })
             },
         );

@@ -19,7 +19,7 @@ use crate::command::{Forwarded, LinkEvent, Mail, RootId};
 use crate::state::configs::Draft;
 use crate::{Applied, Forward, LeaderClock, Receipt, State};
 use tiertrack_protocol::clock::PeerClock;
-use tiertrack_protocol::credit::Credit;
+use tiertrack_protocol::credit::{Credit, OVERDRAFT};
 use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
 use tiertrack_protocol::history::Notary;
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
@@ -35,8 +35,6 @@ use tiertrack_protocol::{Conn, Effects, Event, Now, Peer, Traffic, validate};
 
 /// Messages from one hub in one tick. An honest hub sends a handful.
 const MOST_MESSAGES: u32 = 200;
-/// How far past its credit a hub may be. It asks for more without any, and that takes a packet.
-const OVERDRAFT: u64 = 1000;
 /// Events that may wait for a leader before new links are turned away. Pings alone could otherwise grow without bound.
 const MOST_UNAPPLIED: usize = 50_000;
 /// Inquiries that may wait for depots at once.
@@ -58,6 +56,7 @@ struct Session {
     /// A sync has gone out on it.
     is_active: bool,
     credit: Credit,
+    repaid: u64,
     /// What has been counted of an unfinished message. And what has yet to be forwarded, on credit and otherwise.
     partial: u64,
     unreported: (u64, u64),
@@ -327,13 +326,13 @@ impl Sessions {
                     let is_behind = kept.is_some_and(|kept| kept < state.history().whole().len());
                     due.extend((is_behind || !link.waiting.is_empty()).then_some(conn));
                 }
-                Mail::Credit(granted) => {
+                Mail::Credit(grant) => {
                     // A link that has just become active has to answer its sync, with credit or without.
                     if link.credit.is_blocked() && link.credit.spent > 0 {
                         link.silent_at = link.silent_at.max(now.mono + self.overdue);
                         link.excused_until = now.mono + ANSWER;
                     }
-                    link.credit.granted = granted;
+                    (link.credit.granted, link.repaid) = (grant.credit, grant.repaid);
                     due.insert(conn);
                 }
                 Mail::Send(message @ Draft { message: RootToHub::Grants { urgent: false, .. }, .. }) => {
@@ -364,10 +363,9 @@ impl Sessions {
                     }
                 }
                 Mail::Send(message) => {
-                    if let (RootToHub::Sync(sync), false) = (&message.message, link.is_active) {
+                    if let (RootToHub::Sync(_), false) = (&message.message, link.is_active) {
                         // The hub answers its first sync at once.
                         (link.is_active, link.silent_at) = (true, now.mono + ANSWER + WIRED_LOSS);
-                        link.credit.open(sync.share);
                     }
                     link.waiting.push(message);
                     due.insert(conn);
@@ -470,6 +468,7 @@ impl Sessions {
             has_said_hello: false,
             is_active: false,
             credit: Credit::default(),
+            repaid: 0,
             partial: 0,
             unreported: (0, HANDSHAKE_BYTES),
             reported: 0,
@@ -533,6 +532,7 @@ impl Sessions {
         let link = self.links.get_mut(&conn).expect("the caller found it");
         link.heard_at = now.mono;
         link.silent_at = link.silent_at.max(link.before_probe.take().unwrap_or(Mono::LONG_AGO));
+        let shares_a_packet = decoded.as_ref().is_ok_and(|messages| !messages.is_empty());
         for (mut message, size) in decoded.map_err(|error| error.to_string())? {
             let first_unapplied = self.unapplied.front().map_or(u64::MAX, |oldest| oldest.1.number);
             let link = self.links.get_mut(&conn).expect("the caller found it");
@@ -560,7 +560,10 @@ impl Sessions {
                     continue;
                 }
             } else if link.is_active {
-                let rest = cost.saturating_sub(std::mem::take(&mut link.partial));
+                // An aside may come between the parts of another message.
+                let counted = link.partial.saturating_sub(link.decoder.buffered() as u64).min(cost);
+                let rest = cost - counted;
+                link.partial -= counted;
                 (link.credit.spent, link.unreported.0) = (link.credit.spent + rest, link.unreported.0 + rest);
                 link.credit.note(&message, cost);
                 let is_beat = matches!(message, HubToRoot::Report(_) | HubToRoot::Idle(_) | HubToRoot::Resumed { .. });
@@ -598,7 +601,8 @@ impl Sessions {
         let more = (link.decoder.buffered() as u64).saturating_sub(link.partial);
         if link.is_active && more > 0 {
             (link.partial, link.credit.spent) = (link.partial + more, link.credit.spent + more);
-            link.unreported = (link.unreported.0 + more, link.unreported.1 + ip_bytes(0) + ACK_BYTES);
+            link.unreported =
+                (link.unreported.0 + more, link.unreported.1 + if shares_a_packet { 0 } else { ip_bytes(1) });
             link.silent_at = now.mono + self.overdue;
         }
         let spent = if link.is_active { link.credit.spent } else { link.decoder.buffered() as u64 };
@@ -682,7 +686,7 @@ impl Sessions {
             has_leader,
             leaders,
             budget_clock: Some(state.budget_clock()),
-            is_borrowing: state.is_borrowing(link.hub),
+            repaid: link.repaid,
         };
         let must_wait =
             |draft: &Draft| matches!((link.supply, &draft.message), (Supply::Unknown { .. }, RootToHub::Revise(_)));

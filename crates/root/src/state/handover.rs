@@ -98,7 +98,7 @@ impl State {
     pub(super) fn adopt_all(&mut self, to: CohortId, adoptions: Vec<Adoption>) {
         let mut sources = BTreeSet::new();
         let named = adoptions.iter().flat_map(|it| &it.depots).map(|it| it.0).collect();
-        for adoption in adoptions {
+        for adoption in Vec::from_iter(adoptions.into_iter().flat_map(|it| self.following_parked(it))) {
             if self.still_stands(to, &adoption) {
                 sources.extend(adoption.from);
                 self.adopt(to, adoption);
@@ -113,6 +113,24 @@ impl State {
         sources.into_iter().for_each(|id| self.fence_source(id));
         self.sync(to, true, Some(named));
         self.release_departing();
+    }
+
+    /// A depot that is slow to answer its welcome may be parked meanwhile. That leaves its cursor alone, so it is taken from there.
+    fn following_parked(&self, mut adoption: Adoption) -> Vec<Adoption> {
+        let from = adoption.from;
+        let parked_in = |&(id, _): &(DepotId, Time)| {
+            let cohort = self.depots.get(id as usize)?.cohort.filter(|&it| from.is_some_and(|from| from != it))?;
+            Some(cohort).filter(|it| self.cohorts[it].hub.is_none() && self.cohorts[it].members.len() == 1)
+        };
+        // Merged values cannot be parted.
+        if adoption.values.is_some() && adoption.depots.iter().any(|it| parked_in(it).is_none()) {
+            return vec![adoption];
+        }
+        let parked = adoption.depots.extract_if(.., |it| parked_in(it).is_some());
+        let mut all =
+            Vec::from_iter(parked.map(|it| Adoption { from: parked_in(&it), depots: vec![it], values: None }));
+        all.extend(Some(adoption).filter(|rest| !rest.depots.is_empty()));
+        all
     }
 
     fn still_stands(&self, to: CohortId, adoption: &Adoption) -> bool {

@@ -169,7 +169,7 @@ impl State {
         let is_active = self.hubs[hub as usize].link == Some(link);
         let (on_credit, overhead) = (u64::from(event.on_credit), i64::from(event.overhead));
         self.meter.charge(hub, on_credit.saturating_add_signed(overhead));
-        self.budget.correct(self.now, overhead + if is_active { 0 } else { on_credit as i64 });
+        self.budget.charge(self.now, overhead + if is_active { 0 } else { on_credit as i64 });
         if let Some(credit) = is_active.then(|| self.budget.spend(self.now, hub, on_credit)).flatten()
             && let LinkEvent::Heard { message, cost, .. } = &event.event
         {
@@ -206,7 +206,7 @@ impl State {
             LinkEvent::Heard { .. } | LinkEvent::Silent | LinkEvent::Metered => {}
         }
         // Serving looks at every hub's account, so those that are waiting for others' bytes to expire wait for a tick.
-        if self.budget.needs_credit(hub) {
+        if self.budget.needs_credit(hub) || !self.applied.addressed.is_empty() {
             self.grant_credit();
         }
     }
@@ -256,7 +256,8 @@ impl State {
                     self.budget.refund_inherited(self.now, age, if is_first { unspent } else { 0 });
                 }
             }
-            HubToRoot::Elapsed(read, ago) => self.budget.hear_elapsed(read, ago),
+            HubToRoot::Elapsed(read, ago) => return self.budget.hear_elapsed(read, ago),
+            HubToRoot::Unheard(depots) => return self.hubs[hub as usize].witness.unheard = Some((depots, self.ticks)),
             HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
@@ -323,6 +324,7 @@ impl State {
             self.hubs[hub as usize].cohort = Some(self.new_cohort(Some(hub)));
         }
         self.hubs[hub as usize].standbys.push(link);
+        self.budget.owe_handshake(hub);
         self.offer(hub, link, seeking);
     }
 
@@ -332,20 +334,20 @@ impl State {
         // After a restore the generation that it knows says nothing of that.
         let is_on_its_way = record.activated_at.is_some_and(|at| self.now - at < ANSWER);
         let has_heard = |generation| generation >= record.linked_in && !is_on_its_way;
-        let is_needed = record.link.is_none() || seeking.is_some_and(has_heard);
+        let is_needed = record.link.is_none() || (record.is_down() && !is_on_its_way) || seeking.is_some_and(has_heard);
         if record.standbys.contains(&link) && is_needed {
             self.activate(hub, link);
         }
     }
 
     fn activate(&mut self, hub: HubId, link: LinkId) {
-        let (limit, record) = (self.limit(), &mut self.hubs[hub as usize]);
+        let record = &mut self.hubs[hub as usize];
         record.standbys.retain(|&other| other != link);
         self.applied.mail.extend(record.link.replace(link).map(|last| (last, Mail::Close)));
         (record.linked_in, record.activated_at) = (self.serial + 1, Some(self.now));
         record.witness.hears.clear();
         let cohort = record.cohort.expect("a hub that has said hello has a cohort");
-        self.budget.open(self.now, hub, limit);
+        self.budget.open(self.now, hub);
         self.gathering.relinked(hub, self.history_head());
         self.registry.moves.note_link(self.catalog.fleet_version);
         self.placement.forget_hub(hub);
@@ -422,12 +424,13 @@ impl State {
     pub(super) fn tend_hubs(&mut self, elapsed: Duration) {
         let limit = self.limit();
         self.follow_leader(self.leader.clock);
-        self.budget.make_up_time(self.now, limit);
+        let depots = |hub| self.hubs[hub as usize].cohort.map_or(0, |cohort| self.cohorts[&cohort].members.len());
+        self.budget.tick(self.now, elapsed.min(ANSWER), limit, depots);
         for hub in 0..self.hubs.len() as HubId {
             self.hubs[hub as usize].witness.tick(self.ticks);
             let record = &self.hubs[hub as usize];
             if record.link.is_none() && !self.catalog.hubs[hub as usize].retired {
-                self.budget.assume(self.now, limit.dial_bytes_per_s() * elapsed.min(ANSWER).as_millis() as u64 / 1000);
+                self.budget.assume_dials(self.now, hub, elapsed.min(ANSWER), limit);
             }
             let patience = |was_closed| if was_closed { ANSWER } else { LEADERLESS };
             if matches!(record.health, Health::Unlinked { since, was_closed } if self.now - since >= patience(was_closed))
@@ -448,13 +451,10 @@ impl State {
         self.budget.clock(self.now)
     }
 
-    pub(crate) fn is_borrowing(&self, hub: HubId) -> bool {
-        self.budget.is_borrowing(self.now, hub)
-    }
-
     pub(super) fn grant_credit(&mut self) {
-        for (hub, granted) in self.budget.serve(self.now, self.limit(), self.placement.reserved(), self.is_behind) {
-            self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Credit(granted))));
+        let (reserved, addressed) = (self.placement.reserved(), std::mem::take(&mut self.applied.addressed));
+        for (hub, grant) in self.budget.serve(self.now, self.limit(), reserved, &addressed, self.is_behind) {
+            self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Credit(grant))));
         }
     }
 
@@ -463,11 +463,11 @@ impl State {
         self.is_behind
     }
 
-    /// Whether there are bytes, and the leader has time, for work that can wait.
     pub(crate) fn usage(&self) -> tiertrack_protocol::message::Usage {
         self.budget.usage(self.now, self.limit())
     }
 
+    /// Whether there are bytes, and the leader has time, for work that can wait.
     pub(crate) fn has_spare_budget(&self) -> bool {
         !self.is_behind && self.budget.has_spare(self.now, self.limit())
     }
@@ -475,11 +475,6 @@ impl State {
     /// How far apart operators' changes must be. Hubs need no credit to acknowledge the packets that bring them.
     pub fn gap_between_changes(&self) -> Duration {
         self.budget.gap_between_changes(self.now, self.limit())
-    }
-
-    /// Whether a hub is waiting for credit, or was until so lately that its report may not have arrived.
-    pub(crate) fn is_throttled(&self, hub: HubId) -> bool {
-        self.budget.was_refused(hub, self.now - 2 * self.tuning.beat)
     }
 
     pub(super) fn limit(&self) -> Limit {
@@ -506,6 +501,10 @@ impl State {
 
     /// Sends a message on a hub's active link, if it has one.
     pub(super) fn tell(&mut self, hub: HubId, message: impl Into<Draft>) {
-        self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Send(message.into()))));
+        let draft: Draft = message.into();
+        self.applied.addressed.extend(
+            matches!(draft.message, RootToHub::Sync(_) | RootToHub::Places(_) | RootToHub::Call(_)).then_some(hub),
+        );
+        self.applied.mail.extend(self.hubs[hub as usize].link.map(|link| (link, Mail::Send(draft))));
     }
 }

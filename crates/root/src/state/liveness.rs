@@ -59,6 +59,10 @@ impl Liveness {
 
     /// It confirmed in no more than `age` before the leader's clock read `clock`.
     pub(super) fn confirm(&mut self, now: Mono, clock: LeaderClock, age: Duration) {
+        // A report that confirms nothing must not replace what an earlier leader heard.
+        if age >= STALE_AFTER && now - age < self.confirmed_at && self.confirmed.is_some() {
+            return;
+        }
         self.confirmed_at = self.confirmed_at.max(now - age);
         let earlier = self.confirmed.filter(|it| it.epoch == clock.epoch).map_or(Mono::LONG_AGO, |it| it.mono);
         self.confirmed = Some(LeaderClock { mono: (clock.mono - age).max(earlier), ..clock });

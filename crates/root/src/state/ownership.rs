@@ -21,11 +21,10 @@ use super::depots::List;
 use super::hubs::Health;
 use crate::State;
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::message::{Applicant, ProcessId, Request, RootToHub, Verdict};
+use tiertrack_protocol::message::{Applicant, NameFilter, ProcessId, Request, RootToHub, Verdict};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::{
-    ANSWER, COPY_GONE, GIVE_UP, HOME_FIRST_WHEN_STALE, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_TURN, REDIAL_EVERY,
-    TICK,
+    ANSWER, COPY_GONE, GIVE_UP, HUB_DOUBTED, LEADERLESS, OWNER_HOLD, OWNER_TURN, REDIAL_EVERY, STALE_AFTER, TICK,
 };
 
 /// A report's age is rounded down to ticks, and counts from the tick before it came.
@@ -98,18 +97,18 @@ pub(super) struct Witness {
     pub holding_since: Option<u64>,
     /// In order, the depots that it has welcomed and hears, though they are not confirming in.
     pub hears: Vec<DepotId>,
-    /// The last tick in which a message of its had waited so long that a request may have been kept behind it.
-    pub held_up_at: Option<u64>,
+    /// The depots whose requests are waiting behind that message, and the last tick in which they were.
+    pub unheard: Option<(NameFilter, u64)>,
 }
 
 impl Witness {
     pub fn tick(&mut self, now: u64) {
-        let is_held_up = self.holding_since.is_some_and(|since| now - since >= ticks(HOME_FIRST_WHEN_STALE));
-        self.held_up_at = if is_held_up { Some(now) } else { self.held_up_at };
+        let is_still_so = |unheard: &&mut (_, u64)| self.holding_since.is_some_and(|since| since < unheard.1);
+        self.unheard.iter_mut().filter(is_still_so).for_each(|unheard| unheard.1 = now);
     }
 
-    pub fn was_held_up(&self, now: u64, within: Duration) -> bool {
-        self.held_up_at.is_some_and(|at| now - at <= ticks(within))
+    pub fn holds_request_of(&self, depot: &str, now: u64) -> bool {
+        self.unheard.is_some_and(|(depots, at)| now - at <= ticks(STALE_AFTER) && depots.may_have(depot))
     }
 }
 
@@ -143,6 +142,10 @@ impl Ownership {
     pub fn is_changing_hands(&self, now: u64) -> bool {
         let mut times = self.rivals.iter().map(|rival| rival.last_asked).chain(self.turn.taken_at);
         times.any(|at| now - at < ticks(GIVE_UP))
+    }
+
+    pub fn was_running_within(&self, now: u64, time: Duration) -> bool {
+        now.saturating_sub(self.alive_at) < ticks(time)
     }
 
     /// Notes that the holder was running at this tick.
@@ -342,7 +345,7 @@ impl State {
         }
     }
 
-    fn hubs_of_holder(&self, depot: DepotId) -> impl Iterator<Item = HubId> {
+    pub(super) fn hubs_of_holder(&self, depot: DepotId) -> impl Iterator<Item = HubId> {
         self.depots[depot as usize].ownership.placed_at().chain(self.hub_of(depot))
     }
 

@@ -25,19 +25,15 @@ use super::hubs::Health;
 use super::liveness::Liveness;
 use super::ownership::Ownership;
 use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
-use tiertrack_protocol::packets::{DIAL_BYTES_PER_S, HANDSHAKE_BYTES};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
-    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, OWNER_HOLD, STALE_AFTER,
-    STEADY,
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_STAY_AWAY, STALE_AFTER, STEADY,
 };
 
 /// A hub is given so many depots whose configs it lacks before their next choice is given as many.
 const MOVES_IN_A_ROUND: usize = 128;
 /// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
 const CALLS_HOME: usize = 120;
-/// How long an empty dial bucket takes to pay for a handshake.
-const SAVING_UP: Duration = Duration::from_secs(HANDSHAKE_BYTES.div_ceil(DIAL_BYTES_PER_S) as i64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct StandbyLink {
@@ -165,6 +161,20 @@ impl Placement {
     /// Whether the process that holds this depot is asking at any hub.
     pub fn is_asking(&self, depot: DepotId, ownership: &Ownership) -> bool {
         self.of(depot).any(|(_, link)| link.is_asked_by_holder(ownership))
+    }
+
+    pub fn has_request(&self, depot: DepotId) -> bool {
+        self.asking.contains(&depot)
+    }
+
+    /// Whether a move has had to wait for budget at any time `since`.
+    pub fn was_short(&self, since: Mono) -> bool {
+        self.short_at >= Some(since)
+    }
+
+    /// Those that it has idle links to.
+    pub fn hubs_of(&self, depot: DepotId) -> impl Iterator<Item = HubId> {
+        self.of(depot).map(|link| link.0)
     }
 
     fn of(&self, depot: DepotId) -> impl Iterator<Item = (HubId, &StandbyLink)> {
@@ -336,7 +346,7 @@ impl State {
                 continue;
             }
             let wait =
-                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_WAIT_FOR_SPARE };
+                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_STAY_AWAY };
             // Nothing is reported during a move, so one that can wait starts only just after a report.
             let is_home_well = may_call_home
                 && reported.binary_search(&id).is_ok()
@@ -568,48 +578,5 @@ impl State {
     /// The hub whose cohort a depot is in.
     pub(super) fn hub_of(&self, depot: DepotId) -> Option<HubId> {
         self.cohorts[&self.depots[depot as usize].cohort?].hub
-    }
-
-    /// Whether a depot that is stale may be so because its reports or its move have had to wait for budget.
-    pub(crate) fn is_held_up_by_limit(&self, depot: DepotId) -> bool {
-        let (record, since) = (&self.depots[depot as usize], self.now - STALE_AFTER);
-        // Nothing of one that is long gone can be waiting, unless it has asked, or some hub has been unable to say so.
-        let is_waiting_at = |hub| self.budget.was_refused(hub, since);
-        let may_have_asked = |hub: HubId| self.hubs[hub as usize].witness.was_held_up(self.ticks, STALE_AFTER);
-        let may_be_back = !record.liveness.is_older(self.now, 3 * STALE_AFTER + self.leeway(depot))
-            || self.placement.asking.contains(&depot)
-            || self.placement.short_at >= Some(since)
-            || record.ownership.placed_at().chain(self.hub_of(depot)).any(is_waiting_at)
-            || (0..self.hubs.len() as HubId).any(|hub| may_have_asked(hub) && is_waiting_at(hub));
-        // A hub that lost its root while it was waiting for credit may have to save up for a handshake too.
-        let is_saving_up = |hub: HubId| {
-            let since = since - SAVING_UP;
-            self.hubs[hub as usize].has_only_lost_its_root(since) && self.budget.was_refused(hub, since)
-        };
-        // So may one that has restarted since, and for a second if the first was with a root that is cut off. It looks just like one
-        // that has died, so it is named only while there is no other to move to.
-        let is_last_hope = |hub: HubId| {
-            let record = &self.hubs[hub as usize];
-            let is_back = matches!(record.health(), Health::Up { since } if self.now - since >= LEADERLESS);
-            let has_others = || (0..).zip(&self.hubs).any(|(other, it)| other != hub && it.has_links());
-            self.budget.was_refused(hub, since - 2 * SAVING_UP) && !is_back && !has_others()
-        };
-        // A new process's wait for the place ends only once the root has heard from every hub.
-        let is_successor_late =
-            record.ownership.is_changing_hands(self.ticks) && self.budget.was_any_refused(since - OWNER_HOLD);
-        (may_be_back && self.was_held_up_by_limit(depot, STALE_AFTER))
-            || self.hub_of(depot).is_some_and(is_saving_up)
-            || record.via.is_some_and(is_last_hope)
-            || is_successor_late
-    }
-
-    pub(super) fn was_held_up_by_limit(&self, depot: DepotId, within: Duration) -> bool {
-        let since = self.now - within;
-        let was_refused = |hub| self.budget.was_refused(hub, since);
-        // One whose hub has failed may be waiting at any hub that cannot afford to say so.
-        let is_anywhere = self.hub_of(depot).is_none_or(|hub| !self.hubs[hub as usize].is_up());
-        self.placement.short_at >= Some(since)
-            || self.placement.of(depot).map(|link| link.0).chain(self.hub_of(depot)).any(was_refused)
-            || (is_anywhere && self.budget.was_any_refused(since))
     }
 }

@@ -89,8 +89,7 @@ fn throttled_does_not_name_a_dead_hub_while_no_other_is_starved() {
 
 /// The other hub has held a message for so long that a request of that depot's could be waiting behind it.
 #[test]
-#[should_panic(expected = "a hub that is not being slowed is named")]
-fn known_issue_throttled_names_a_dead_hub_while_another_is_starved() {
+fn throttled_does_not_name_a_dead_hub_while_another_is_starved() {
     watch_a_dead_hub_whose_depot_is_off(2000);
 }
 

@@ -52,6 +52,7 @@ mod root_clocks;
 mod rule_ends;
 mod rule_times;
 mod runs_across_stays;
+mod short_budgets;
 mod slow_copies;
 mod storage;
 mod strays;

@@ -401,10 +401,9 @@ fn known_issue_a_hub_that_has_just_dialled_twice_waits_long_to_dial_again() {
     }
 }
 
-/// Each restore takes the hubs' word for the last minute's traffic, and must date that up to 10 s late.
+/// Each restore takes the hubs' word for the last minute's traffic, and must date that up to 2 s late.
 #[test]
-#[should_panic(expected = "a depot with a path is stale")]
-fn known_issue_many_restores_in_a_row_make_spent_traffic_count_for_too_long() {
+fn many_restores_in_a_row_leave_no_depot_stale_with_the_limit_out_of_use() {
     for (restores, gap) in (4..9).flat_map(|restores| (4000..=10_000).step_by(1500).map(move |gap| (restores, gap))) {
         let mut world = World::new(Plan { roots: 3, ..calm(2, 3) }, false).unwrap();
         world.run_for(10_000).unwrap();

@@ -361,7 +361,7 @@ fn known_issue_a_stolen_hub_key_draws_away_a_depot_that_stands_by_there() {
 fn a_false_minute_makes_no_other_stale(wait: Millis) {
     let lie = |message: &mut HubToRoot| {
         if let HubToRoot::Resumed { before, .. } = message {
-            *before = Some((Usage([200, 0, 0, 0, 0, 0]), Duration::ZERO));
+            *before = Some((Usage([200; 30]), Duration::ZERO));
         }
     };
     let mut world = under_attack_after(wait, THIEF_HUB, ToRoot(lie));

@@ -7,6 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use tiertrack_query::HubId;
+
 use super::{Budget, Limit, WINDOW};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::ANSWER;
@@ -67,8 +69,7 @@ impl Budget {
         }
     }
 
-    /// Call at each tick.
-    pub fn make_up_time(&mut self, now: Mono, limit: Limit) {
+    pub(super) fn make_up_time(&mut self, now: Mono, limit: Limit) {
         let Some((read, should_read)) = self.standstills.claim.take() else { return };
         let first = self.standstills.recent.iter().find(|it| it.0 >= read).filter(|it| now - it.1 <= WINDOW);
         let Some(&(_, last_entry)) = first.filter(|_| should_read > self.clock(now)) else { return };
@@ -78,17 +79,16 @@ impl Budget {
         let mut entered = Duration::ZERO;
         while entered < lost.min(WINDOW) {
             let step = STEP.min(lost - entered);
-            let bytes = limit.hubs * limit.dial_bytes_per_s() * step.as_millis() as u64 / 1000;
-            self.enter_in_doubt(last_entry - entered, bytes);
+            (0..limit.hubs).for_each(|hub| self.assume_dials(last_entry - entered, hub as HubId, step, limit));
             entered += step;
         }
     }
 
     /// Makes the entries up to this time older.
     fn age(&mut self, up_to: Mono, by: Duration) {
+        self.minute.age(up_to, by);
         let written_off = self.accounts.values_mut().flat_map(|account| &mut account.written_off);
-        let entries = self.spent.iter_mut().chain(&mut self.in_doubt).chain(&mut self.on_hubs_word);
-        let entries = entries.chain(written_off).map(|entry| &mut entry.0);
+        let entries = written_off.map(|entry| &mut entry.0);
         for at in entries.chain(self.standstills.recent.iter_mut().map(|it| &mut it.1)).filter(|at| **at <= up_to) {
             *at = *at - by;
         }
@@ -98,13 +98,14 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::super::tests::LIMIT;
+    use super::super::{Assumed, Counted};
     use super::*;
     use tiertrack_protocol::timing::MINUTE;
 
     #[test]
     fn only_what_was_spent_before_a_standstill_grows_older_by_it_and_only_once() {
         let (mut budget, at) = (Budget::default(), |seconds: i64| Mono::from_millis(1000 * seconds));
-        let certain = |budget: &Budget, now| budget.certainly_spent(at(now));
+        let certain = |budget: &Budget, now| budget.minute.within(at(now), MINUTE, Counted);
         budget.follow_leader(at(0), 1);
         budget.charge(at(10), 50_000);
         budget.charge(at(20), 4000);
@@ -115,7 +116,7 @@ mod tests {
             budget.make_up_time(at(21), LIMIT);
         }
         assert_eq!([21, 29, 31, 41].map(|now| certain(&budget, now)), [54_300, 54_300, 4300, 300]);
-        assert_eq!(budget.spent_within(at(21), MINUTE), 54_300 + 40 * 4 * 60);
+        assert_eq!(budget.minute.within(at(21), MINUTE, Assumed), 40 * 4 * 60);
     }
 
     /// Only two minutes of the first standstill were made up, and the second hub has been cut off since before it.
@@ -130,7 +131,7 @@ mod tests {
         budget.follow_leader(at(51), 3);
         budget.hear_elapsed(at(15), Duration::from_secs(635));
         budget.make_up_time(at(52), LIMIT);
-        assert_eq!(budget.certainly_spent(at(52)), 50_000);
+        assert_eq!(budget.minute.within(at(52), MINUTE, Counted), 50_000);
     }
 
     #[test]
@@ -142,6 +143,6 @@ mod tests {
         }
         budget.hear_elapsed(at(2), Duration::from_secs(100));
         budget.make_up_time(at(11), LIMIT);
-        assert_eq!(budget.certainly_spent(at(11)), 2000);
+        assert_eq!(budget.minute.within(at(11), MINUTE, Counted), 2000);
     }
 }

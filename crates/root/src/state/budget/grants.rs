@@ -1,0 +1,255 @@
+//! Who is granted what: rations are drawn first, and then the surplus is shared out.
+
+use std::collections::BTreeSet;
+
+use tiertrack_query::HubId;
+
+use super::minute::Evidence::Counted;
+use super::{Account, Budget, Limit, SHORT_WINDOW, WINDOW, over};
+use tiertrack_protocol::credit::Credit;
+use tiertrack_protocol::packets::{
+    ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, ip_bytes,
+};
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_protocol::timing::MINUTE;
+
+/// A hub is given credit for this many reports, so that grants can stand in for heartbeats. More would save a few requests, but
+/// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
+const FLOAT_REPORTS: u64 = 7;
+/// Reports grow after a failure, so this part of the limit is rationed however small they are.
+const LEAST_RATIONED_PART: u64 = 3;
+/// A message that needs more than this part of a minute is granted in parts, each once the last has come.
+const LARGEST_PART: u64 = 4;
+/// Each part costs two packets, so none comes out of the surplus that is under this part of a hub's share.
+const SMALLEST_PART: u64 = 32;
+
+/// Totals for a hub's active link.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub credit: u64,
+    pub repaid: u64,
+}
+
+/// The least grant that lets a hub get on, or nothing if it needs none.
+fn need(credit: &Credit) -> u64 {
+    match credit.shortfall() {
+        // A hub that has stopped must not be left holding the whole network's budget.
+        _ if credit.owes_a_part() => 0,
+        0 if !credit.is_blocked() => 0,
+        0 => (credit.spent + with_slack(credit.usual())).saturating_sub(credit.granted),
+        shortfall => shortfall,
+    }
+}
+
+fn is_low(credit: &Credit) -> bool {
+    credit.balance() < 2 * credit.usual()
+}
+
+/// A report is as often larger than the last as smaller.
+fn with_slack(report: u64) -> u64 {
+    report * 5 / 4
+}
+
+/// What is left to grant, and who has been granted something.
+struct Round {
+    room: u64,
+    surplus: u64,
+    served: BTreeSet<HubId>,
+}
+
+impl Round {
+    /// Grants up to `most`, unless there is no room for `least`. A grant also costs its acknowledgement, and the header of one
+    /// more packet if a message has to go in parts.
+    fn grant(&mut self, hub: HubId, credit: &mut Credit, least: u64, most: u64) -> Option<u64> {
+        let overhead = if self.served.contains(&hub) { 0 } else { ACK_BYTES + ip_bytes(1) };
+        let bytes = self.room.checked_sub(overhead).map(|room| room.min(most)).filter(|&bytes| bytes >= least)?;
+        (self.room, self.surplus) = (self.room - overhead - bytes, self.surplus.saturating_sub(overhead + bytes));
+        credit.granted += bytes;
+        self.served.insert(hub);
+        Some(bytes)
+    }
+}
+
+impl Budget {
+    /// Call at each tick. `depots` says how many a hub speaks for.
+    pub fn tick(&mut self, now: Mono, elapsed: Duration, limit: Limit, depots: impl Fn(HubId) -> usize) {
+        self.make_up_time(now, limit);
+        self.minute.expire(now);
+
+        // Half of the limit is shared evenly, and half by depots.
+        let all_depots = self.accounts.keys().map(|&hub| depots(hub) as u64).sum::<u64>().max(1);
+        let share_of = |whole: u64, hub| (whole / limit.hubs + whole * depots(hub) as u64 / all_depots) / 2;
+        let routine = |(&hub, account): (&HubId, &Account)| {
+            let report = account.credit.map_or(0, |credit| with_slack(credit.usual()) + ACK_BYTES);
+            (1000 * report / limit.fresh_spacing().as_millis() as u64).min(share_of(limit.usable() / 60, hub))
+        };
+        self.routine = self.accounts.iter().map(routine).sum();
+        // Handshakes need no credit, and reports may have grown since the surplus was spent. Rations that were then paid in full would
+        // run out.
+        let rations = self.rations(limit).min(self.pace(now, limit));
+        for (&hub, account) in &mut self.accounts {
+            account.ration = share_of(rations, hub);
+            let needed = account.credit.map_or(0, |credit| need(&credit) + ACK_BYTES);
+            let most = needed + 2 * over(limit.fresh_spacing(), account.ration);
+            account.saved = (account.saved + over(elapsed, account.ration).max(1)).min(most);
+            account.dial_debt = account.dial_debt.saturating_sub(over(elapsed, DIAL_BYTES_PER_S).div_ceil(8));
+        }
+
+        let is_in_use = |window| self.minute.within(now, window, Counted) >= limit.part(IN_USE_PERCENT, window);
+        if is_in_use(SHORT_WINDOW) || is_in_use(MINUTE) {
+            self.in_use_at = Some(now);
+        }
+        let is_idle = self.in_use_at < Some(now - SHORT_WINDOW);
+        self.beyond_surplus = if is_idle { limit.part(IN_USE_PERCENT, SHORT_WINDOW) } else { 0 };
+    }
+
+    /// All hubs' rations, in bytes a second.
+    fn rations(&self, limit: Limit) -> u64 {
+        self.routine.max(limit.usable() / 60 / LEAST_RATIONED_PART)
+    }
+
+    /// The greatest rate that can be kept up for the coming minute.
+    fn pace(&self, now: Mono, limit: Limit) -> u64 {
+        let until_it_expires = |(length, bytes): (Duration, u64)| {
+            1000 * limit.usable().saturating_sub(bytes) / (WINDOW - length).as_millis() as u64
+        };
+        let stretches = self.minute.stretches(now).take_while(|stretch| stretch.0 <= WINDOW - SHORT_WINDOW);
+        stretches.map(until_it_expires).min().unwrap_or(0)
+    }
+
+    /// Whether a hub has more credit in hand than its routine reports need.
+    pub fn has_much_credit(&self, hub: HubId, limit: Limit) -> bool {
+        let credit = self.accounts.get(&hub).and_then(|account| account.credit);
+        credit.is_some_and(|credit| credit.owes_a_part() || credit.balance() > limit.share() / LARGEST_PART)
+    }
+
+    pub fn needs_credit(&self, hub: HubId) -> bool {
+        let account = self.accounts.get(&hub);
+        account
+            .is_some_and(|it| it.credit.is_some_and(|credit| need(&credit) > 0 || is_low(&credit) || it.dial_debt > 0))
+    }
+
+    /// Grants what can be granted, out of all but the `reserved` bytes. The `addressed` hubs are being sent a packet anyway, so they
+    /// are topped up early. A root that `is_behind` grants one report at a time, so that its queue cannot grow.
+    pub fn serve(
+        &mut self,
+        now: Mono,
+        limit: Limit,
+        reserved: u64,
+        addressed: &BTreeSet<HubId>,
+        is_behind: bool,
+    ) -> Vec<(HubId, Grant)> {
+        let mut queue = Vec::new();
+        for (&hub, account) in &mut self.accounts {
+            let is_waiting = account.credit.is_some_and(|credit| need(&credit) > 0 || credit.shortfall() > 0);
+            account.waiting_since = account.waiting_since.or(Some(now)).filter(|_| is_waiting);
+            let is_due = |credit| is_waiting || is_low(&credit) || account.dial_debt > 0 || addressed.contains(&hub);
+            if account.credit.is_some_and(is_due) {
+                queue.push((account.turn(), hub));
+            }
+        }
+        if queue.is_empty() {
+            return Vec::new();
+        }
+        queue.sort_unstable();
+        let kept_back = self.rations(limit).max(1);
+        let (room, surplus) = (self.room(now, limit), self.room_beside(now, limit, kept_back, WINDOW));
+        let [room, surplus] = [room, surplus].map(|bytes| bytes.saturating_sub(reserved));
+        let mut round = Round { room, surplus, served: BTreeSet::new() };
+
+        for (_, hub) in &queue {
+            self.accounts.entry(*hub).and_modify(|account| account.draw_ration(*hub, limit, &mut round));
+        }
+        for (_, hub) in &queue {
+            let Some(Account { credit: Some(credit), ration, saved, waiting_since, .. }) = self.accounts.get_mut(hub)
+            else {
+                continue;
+            };
+            let needed = need(credit).min(limit.usable() / LARGEST_PART);
+            if needed > 0 {
+                let is_held = credit.shortfall() > 0;
+                let is_overdue =
+                    self.beyond_surplus > 0 && (is_held || *waiting_since < Some(now - limit.fresh_spacing()));
+                let slack = if is_held { 0 } else { with_slack(credit.usual()) - credit.usual() };
+                let least = needed
+                    .saturating_sub(slack)
+                    .max(needed / 2)
+                    .min(limit.share() / if is_held || is_overdue { SMALLEST_PART } else { LARGEST_PART });
+                // Rations are drawn a report at a time, so a burst must leave them a beat's worth more.
+                let surplus = round.surplus.saturating_sub(if is_held {
+                    over(limit.beat, kept_back.saturating_sub(*ration))
+                } else {
+                    0
+                });
+                let available = surplus.max(if is_overdue { self.beyond_surplus.max(least) } else { 0 });
+                let Some(bytes) = round.grant(*hub, credit, least, needed.min(available)) else {
+                    // Nobody else has any until this one has had its turn.
+                    round.surplus = 0;
+                    continue;
+                };
+                self.beyond_surplus = self.beyond_surplus.saturating_sub(bytes);
+                // The report that has waited behind a held message will need them.
+                *saved = saved.saturating_sub(if is_held { 0 } else { bytes });
+            }
+            let float = (FLOAT_REPORTS * credit.usual()).saturating_sub(credit.left_over());
+            let its_part = round.surplus * (*ration).max(limit.dial_bytes_per_s()) / kept_back / 2;
+            // A grant for every report would add a tenth to their cost, and so keep the surplus small.
+            let least = if round.surplus > 0 { (2 * credit.usual()).min(round.room / limit.hubs / 2) } else { 0 };
+            if credit.shortfall() == 0 && !is_behind {
+                let is_free = round.served.contains(hub) || addressed.contains(hub);
+                round.grant(*hub, credit, if is_free { 1 } else { 2 * credit.usual() }, float.min(its_part.max(least)));
+            }
+        }
+        for (_, hub) in &queue {
+            let Some(account) = self.accounts.get_mut(hub) else { continue };
+            if round.surplus > limit.kept_for_dials(account.dial_debt) {
+                account.repay(*hub, account.dial_debt, limit, &mut round);
+            }
+            account.note_wait(now, limit);
+        }
+        let grant = |hub| {
+            let account = &self.accounts[&hub];
+            Some((hub, Grant { credit: account.credit?.granted, repaid: account.repaid }))
+        };
+        round.served.into_iter().filter_map(grant).collect()
+    }
+}
+
+impl Account {
+    fn repay(&mut self, hub: HubId, bytes: u64, limit: Limit, round: &mut Round) {
+        let cost = limit.kept_for_dials(bytes) + ACK_BYTES;
+        if bytes > 0 && cost <= round.room {
+            (round.room, round.surplus) = (round.room - cost, round.surplus.saturating_sub(cost));
+            (self.dial_debt, self.repaid) = (self.dial_debt - bytes, self.repaid + bytes);
+            round.served.insert(hub);
+        }
+    }
+
+    fn draw_ration(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
+        // A hub that loses its root must be able to afford the next. Its standby link can wait for the surplus.
+        if self.dial_debt > DIAL_BURST_BYTES / 2 {
+            self.repay(hub, self.dial_debt - HANDSHAKE_BYTES, limit, round);
+        }
+        let Some(credit) = &mut self.credit else { return };
+        let needed = need(credit).min(limit.share() / LARGEST_PART);
+        if needed > 0 && needed + ACK_BYTES <= self.saved && round.grant(hub, credit, needed, needed).is_some() {
+            self.saved -= needed + ACK_BYTES;
+        }
+    }
+
+    /// Its place in the queue for the surplus. A held message keeps its hub's reports back, so those go first, from the smallest.
+    fn turn(&self) -> (u64, Mono) {
+        let held = self.credit.map(|credit| credit.shortfall()).filter(|&bytes| bytes > 0);
+        (held.unwrap_or(u64::MAX), self.waiting_since.unwrap_or(Mono::NEVER))
+    }
+
+    /// A hub that is given credit by its next beat has not been slowed.
+    fn note_wait(&mut self, now: Mono, limit: Limit) {
+        let Some(credit) = &self.credit else { return };
+        let has_nothing = credit.granted == 0 || credit.shortfall() > 0;
+        if credit.is_blocked() && (has_nothing || now - self.spent_at >= limit.beat) {
+            self.refused_at = Some(now);
+        }
+        self.waiting_since.take_if(|_| need(credit) == 0 && credit.shortfall() == 0);
+    }
+}

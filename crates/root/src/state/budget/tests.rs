@@ -1,0 +1,188 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::packets::ACK_BYTES;
+
+pub const LIMIT: Limit = Limit { bytes_per_s: 4 * 480, hubs: 4, beat: Duration::from_secs(2) };
+const STEP: usize = 100;
+
+fn at(seconds: i64) -> Mono {
+    Mono::from_millis(1000 * seconds)
+}
+
+/// Model hubs, each of which reports at every beat that it has credit for.
+struct Fleet {
+    budget: Budget,
+    limit: Limit,
+    /// What each hub's reports cost, and how many depots it has.
+    costs: Vec<u64>,
+    depots: Vec<usize>,
+    due: Vec<Mono>,
+    /// What is left of a large message at each.
+    held: Vec<u64>,
+    now: Mono,
+    sent: Vec<(Mono, u64)>,
+    reports: Vec<(Mono, HubId)>,
+}
+
+impl Fleet {
+    fn new(limit: Limit, costs: &[u64]) -> Fleet {
+        let (mut budget, hubs) = (Budget::default(), costs.len());
+        (0..hubs).for_each(|hub| budget.open(Mono::ZERO, hub as HubId));
+        let due = (0..hubs as i64).map(|hub| Mono::from_millis(500 * hub % 2000)).collect();
+        let (costs, depots, held, (now, sent, reports)) =
+            (costs.to_vec(), vec![1; hubs], vec![0; hubs], Default::default());
+        Fleet { budget, limit, costs, depots, due, held, now, sent, reports }
+    }
+
+    fn credit(&mut self, hub: HubId) -> &mut Credit {
+        self.budget.spend(self.now, hub, 0).unwrap()
+    }
+
+    fn hold(&mut self, hub: HubId, bytes: u64) {
+        self.held[hub as usize] = bytes;
+        self.credit(hub).note(&HubToRoot::Want(bytes), 0);
+    }
+
+    fn serve(&mut self) {
+        if self.now.round_down(TICK) == self.now {
+            self.budget.tick(self.now, TICK, self.limit, |hub| self.depots[hub as usize]);
+        }
+        for _ in self.budget.serve(self.now, self.limit, 0, &BTreeSet::new(), false) {
+            self.budget.charge(self.now, ACK_BYTES as i64);
+            self.sent.push((self.now, ACK_BYTES));
+        }
+    }
+
+    fn run_until(&mut self, seconds: i64) -> &mut Fleet {
+        for now in (self.now.as_millis()..1000 * seconds).step_by(STEP).map(Mono::from_millis) {
+            self.now = now;
+            self.serve();
+            for (no, hub) in (0..self.costs.len()).zip(0..) {
+                let (credit, cost) = (*self.credit(hub), self.costs[no]);
+                if self.held[no] == 0 && now >= self.due[no] && !credit.is_blocked() {
+                    self.hold(hub, cost);
+                    self.credit(hub).note(&HubToRoot::Idle(None), cost);
+                    self.reports.push((now, hub));
+                    self.due[no] = now + self.limit.beat;
+                }
+                let part = self.held[no].min(credit.balance());
+                self.held[no] -= part;
+                self.budget.spend(now, hub, part);
+                self.sent.extend((part > 0).then_some((now, part)));
+            }
+        }
+        self.now = at(seconds);
+        self
+    }
+
+    fn longest_gap(&self, hub: HubId) -> Duration {
+        let times = Vec::from_iter(self.reports.iter().filter(|it| it.1 == hub).map(|it| it.0).chain([self.now]));
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
+    /// How much of the limit each sliding minute has used.
+    fn percents(&self) -> impl Iterator<Item = u64> {
+        (0..(self.now - MINUTE).as_millis()).step_by(500).map(Mono::from_millis).map(|from| {
+            let bytes: u64 = self.sent.iter().filter(|it| (from..from + MINUTE).contains(&it.0)).map(|it| it.1).sum();
+            100 * bytes / self.limit.part(100, MINUTE)
+        })
+    }
+}
+
+#[test]
+fn greedy_hubs_get_most_of_the_limit_and_never_more_in_any_minute_and_none_starves() {
+    let mut fleet = Fleet::new(LIMIT, &[3000, 3000, 1500, 200]);
+    fleet.run_until(600).percents().for_each(|percent| assert!((70..=87).contains(&percent), "{percent}%"));
+    let gaps = [0, 1, 2, 3].map(|hub| fleet.longest_gap(hub));
+    assert!(gaps.iter().all(|&gap| gap <= Duration::from_secs(10)), "{gaps:?}");
+}
+
+#[test]
+fn one_hub_may_use_what_the_others_do_not_and_nobody_waits() {
+    let mut fleet = Fleet::new(LIMIT, &[2300, 100, 100, 100]);
+    fleet.run_until(600);
+    assert!((0..4).all(|hub| fleet.longest_gap(hub) <= LIMIT.beat + Duration::from_millis(STEP as i64)));
+}
+
+#[test]
+fn no_burst_or_overload_spends_what_other_hubs_routine_reports_need() {
+    for (cost, burst) in [(300, 20_000), (300, 500_000), (30_000, 0)] {
+        let mut fleet = Fleet::new(LIMIT, &[300; 4]);
+        fleet.run_until(70).costs[0] = cost;
+        fleet.hold(0, burst);
+        assert!(fleet.run_until(400).percents().all(|percent| percent <= 87));
+        let gaps = [1, 2, 3].map(|hub| fleet.longest_gap(hub));
+        assert!(gaps.iter().all(|&gap| gap <= LIMIT.fresh_spacing() + TICK), "{cost}, {burst}: {gaps:?}");
+    }
+}
+
+/// Of 100 hubs with 10 to 3,000 depots, whose reports come to 80 kB/s, the second largest has a day's backlog in one message.
+#[test]
+fn rations_fit_hubs_of_very_different_sizes() {
+    let depots = Vec::from_iter((1..=100).map(|rank| if rank > 90 { 10 } else { 12_000 / (rank + 3) }));
+    let costs = Vec::from_iter(depots.iter().map(|&depots| 100 + 4 * depots as u64));
+    let mut fleet = Fleet { depots, ..Fleet::new(Limit { bytes_per_s: 200_000, hubs: 100, ..LIMIT }, &costs) };
+    assert!(!fleet.run_until(70).budget.was_any_refused(at(10)));
+    fleet.hold(1, 50_000_000);
+    assert!(fleet.run_until(200).percents().all(|percent| percent < 95));
+    assert!((0..100).all(|hub| hub == 1 || fleet.longest_gap(hub) <= LIMIT.fresh_spacing() + TICK));
+}
+
+#[test]
+fn a_hub_that_stops_in_the_middle_of_a_large_message_holds_little_and_can_be_judged_silent() {
+    let mut fleet = Fleet::new(LIMIT, &[90; 4]);
+    fleet.hold(0, 5 * LIMIT.usable());
+    for now in (0..180).step_by(2).map(at) {
+        fleet.now = now;
+        fleet.serve();
+        assert!(fleet.credit(0).can_speak() && fleet.budget.has_much_credit(0, LIMIT));
+        assert!((1..4).all(|hub| !fleet.credit(hub).is_blocked()), "at {now:?}");
+        (1..4).for_each(|hub| _ = fleet.budget.spend(now, hub, 90));
+    }
+}
+
+/// The root cannot tell a dead hub from one that is spending its credit and dialling, so it has to count both.
+#[test]
+#[should_panic(expected = "a hub is throttled")]
+fn known_issue_after_failures_reports_stop_a_little_below_three_quarters_of_the_limit() {
+    let mut fleet = Fleet::new(LIMIT, &[400; 4]);
+    (0..8).for_each(|it| fleet.credit(it / 2).note(&HubToRoot::Idle(None), 400));
+    fleet.serve();
+    fleet.budget.charge(Mono::ZERO, LIMIT.part(74, MINUTE) as i64);
+    fleet.now = at(35);
+    for hub in [2, 3] {
+        fleet.budget.close(Mono::ZERO, hub, false);
+        fleet.budget.assume_dials(fleet.now, hub, Duration::from_secs(35), LIMIT);
+    }
+    fleet.budget.open(fleet.now, 0);
+    fleet.serve();
+    assert!(!fleet.budget.was_refused(0, fleet.now), "a hub is throttled");
+}
+
+#[test]
+fn a_handshake_is_repaid_only_once_the_minute_has_room_for_it() {
+    let mut budget = Fleet::new(LIMIT, &[90]).budget;
+    budget.charge(Mono::ZERO, LIMIT.part(88, MINUTE) as i64);
+    budget.owe_handshake(0);
+    let mut repaid = |now| budget.serve(now, LIMIT, 0, &BTreeSet::new(), false).first().map_or(0, |it| it.1.repaid);
+    assert_eq!([repaid(at(59)), repaid(at(62))], [0, HANDSHAKE_BYTES]);
+}
+
+#[test]
+fn a_backlog_does_not_wait_for_bytes_that_may_never_have_been_sent() {
+    let mut budget = Budget::default();
+    budget.charge(Mono::ZERO, LIMIT.part(48, MINUTE) as i64);
+    budget.minute.enter(Mono::ZERO, Assumed, LIMIT.part(25, MINUTE));
+    assert!(budget.has_spare(at(20), LIMIT));
+}
+
+#[test]
+fn restored_roots_do_not_count_the_credit_that_hubs_had_left() {
+    let (mut budget, now, age, unit) = (Budget::default(), at(100), Duration::from_secs(2), usage_unit(LIMIT));
+    budget.inherit(now, Usage(std::array::from_fn(|part| if part == 0 { 14 } else { 4 })), age, LIMIT);
+    budget.refund_inherited(now, age, 10 * unit);
+    assert_eq!(budget.minute.within(now, MINUTE, Inherited), 116 * unit);
+    assert_eq!(budget.minute.within(now, SHORT_WINDOW, Inherited), 26 * unit);
+}
