@@ -61,6 +61,31 @@ impl<'a> RangeCoder<'a> {
             End::Reading { offset, .. } => offset.checked_sub(ones).map(|rest| *offset = rest).is_none(),
         };
         self.range = if bit { ones } else { self.range - ones };
+        self.widen();
+        bit
+    }
+
+    /// The same for eight bits at even odds, in one step.
+    #[inline]
+    pub fn byte(&mut self, byte: u8) -> u8 {
+        self.range >>= 8;
+        let byte = match &mut self.end {
+            End::Writing { low, bytes } => {
+                *low = carry(*low + u64::from(byte) * u64::from(self.range), bytes);
+                byte
+            }
+            End::Reading { offset, .. } => {
+                let byte = (*offset / self.range).try_into().unwrap_or(u8::MAX);
+                *offset -= u32::from(byte) * self.range;
+                byte
+            }
+        };
+        self.widen();
+        byte
+    }
+
+    #[inline]
+    fn widen(&mut self) {
         while self.range < NARROWEST {
             self.range <<= 8;
             match &mut self.end {
@@ -71,7 +96,6 @@ impl<'a> RangeCoder<'a> {
                 End::Reading { offset, input } => *offset = input.shift_into(*offset),
             }
         }
-        bit
     }
 
     /// How many bytes have been written, but for the last few.

@@ -106,6 +106,11 @@ impl<'a> Coder<'a> {
         self.mixer.shrink(counters);
     }
 
+    /// Call before a list of so many slots, each of which looks at a few counters.
+    pub(super) fn expect_slots(&mut self, slots: usize) {
+        self.mixer.warm_for(2 * slots);
+    }
+
     /// The frame that was written.
     pub(super) fn finish(self) -> Vec<u8> {
         let mut frame = self.range.finish();
@@ -283,7 +288,7 @@ impl<'a> Coder<'a> {
         }
         let mut bytes = deflated.unwrap_or(plain);
         bytes.resize(length as usize, 0);
-        bytes.iter_mut().for_each(|byte| *byte = self.raw(8, (*byte).into()) as u8);
+        bytes.iter_mut().for_each(|byte| *byte = self.range.byte(*byte));
         if self.is_reading() {
             let inflate =
                 |bytes: Vec<u8>| miniz_oxide::inflate::decompress_to_vec_with_limit(&bytes, size as usize).ok();

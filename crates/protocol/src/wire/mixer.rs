@@ -1,8 +1,10 @@
 //! Guesses each bit from how it went before in several contexts at once.
 //!
-//! Each context has a counter in one hash table of fixed size, so memory is bounded whatever a peer sends, and a
+//! Each context has a counter in one hash table of limited size, so memory is bounded whatever a peer sends, and a
 //! collision costs only bits. The counters' opinions are added as log-odds, with weights that are learned too. All of
 //! it is integer arithmetic, so both ends of a link agree on any machine.
+
+use std::hint::select_unpredictable;
 
 use tiertrack_range::Chance;
 
@@ -22,6 +24,10 @@ pub(super) use context;
 pub(super) fn stir(hash: u64, part: u64) -> u64 {
     (hash.rotate_left(26) ^ part).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
+
+/// A table has so many counters until half of them are taken. That is enough for a link that only stands by.
+const FIRST_COUNTERS: usize = 1 << 10;
+const COUNTERS_IN_A_CACHE_LINE: usize = 16;
 
 const MOST_CONTEXTS: usize = 7;
 /// A counter's weight depends on how much it has seen: nothing, a little, some, or plenty.
@@ -76,7 +82,7 @@ static RATES: [u16; 256] = {
     table
 };
 
-#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
+#[derive(Clone, Copy, Default)]
 struct Counter {
     chance: Chance,
     seen: u8,
@@ -90,8 +96,8 @@ impl Counter {
     }
 
     fn learn(&mut self, bit: bool) {
-        let step = miss(self.chance, bit) * i32::from(RATES[usize::from(self.seen)]) / (1 << RATE_BITS);
-        (self.chance, self.seen) = ((i32::from(self.chance) + step) as Chance, (self.seen + 1).min(MEMORY));
+        let step = miss(self.chance, bit).wrapping_mul(RATES[usize::from(self.seen)].into()) / (1 << RATE_BITS);
+        (self.chance, self.seen) = (self.chance.wrapping_add(step as Chance), self.seen.min(MEMORY - 1) + 1);
     }
 }
 
@@ -104,6 +110,9 @@ type Weights = [[i32; GRADES]; MOST_CONTEXTS];
 #[derive(Clone)]
 pub(super) struct Mixer {
     counters: Vec<Counter>,
+    /// How many it is to have, and how many more contexts it will meet before it does.
+    most: usize,
+    room: usize,
     /// One set for each kind of decision, as departures from an even mix.
     weights: Vec<Option<Box<Weights>>>,
 }
@@ -111,18 +120,36 @@ pub(super) struct Mixer {
 impl Mixer {
     pub fn new(counters: usize) -> Mixer {
         assert!(counters.is_power_of_two());
-        // Zeroed memory takes no room until it is touched, and an idle link touches little.
-        Mixer { counters: bytemuck::zeroed_vec(counters), weights: Vec::new() }
+        let first = vec![Counter::default(); counters.min(FIRST_COUNTERS)];
+        Mixer { counters: first, most: counters, room: FIRST_COUNTERS / 2, weights: Vec::new() }
     }
 
     /// Makes do with at most this many counters from now on.
     pub fn shrink(&mut self, counters: usize) {
         assert!(counters.is_power_of_two());
-        self.counters = self.counters.iter().take(counters).copied().collect();
+        self.most = self.most.min(counters);
+        self.counters.truncate(counters);
+    }
+
+    /// Reads the table from end to end, unless that would cost more than so many misses. A hub's thousands of tables do not stay in its
+    /// cache, and memory gives ten lines in order in the time of one at random.
+    pub fn warm_for(&self, misses: usize) {
+        if self.counters.len() <= 10 * COUNTERS_IN_A_CACHE_LINE * misses {
+            std::hint::black_box(
+                self.counters.iter().step_by(COUNTERS_IN_A_CACHE_LINE).fold(0, |all, it| all | it.seen),
+            );
+        }
+    }
+
+    /// Each counter is repeated, so that it is wherever its context will now look.
+    #[cold]
+    fn grow(&mut self) {
+        (self.counters, self.room) = (self.counters.repeat(self.most / self.counters.len()), usize::MAX);
     }
 
     /// Gives `code` the chance of a one, and learns from the bit that it returns. `contexts` go from general to
     /// specific, and `node` tells apart the bits that share them.
+    #[inline]
     pub fn bit(&mut self, kind: usize, node: u64, contexts: &[Context], code: impl FnOnce(Chance) -> bool) -> bool {
         let (size, salt) = (self.counters.len(), context!(kind, node));
         let (place, check) = find(size, salt, 0, contexts[0]);
@@ -134,37 +161,59 @@ impl Mixer {
             first.learn(bit);
             return bit;
         }
+        match *contexts {
+            [a] => self.mix(kind, salt, [a], code),
+            [a, b] => self.mix(kind, salt, [a, b], code),
+            [a, b, c] => self.mix(kind, salt, [a, b, c], code),
+            [a, b, c, d] => self.mix(kind, salt, [a, b, c, d], code),
+            [a, b, c, d, e] => self.mix(kind, salt, [a, b, c, d, e], code),
+            [a, b, c, d, e, f] => self.mix(kind, salt, [a, b, c, d, e, f], code),
+            _ => self.mix::<MOST_CONTEXTS>(kind, salt, contexts.try_into().expect("no bit has more contexts"), code),
+        }
+    }
 
+    /// With `N` known, its loops unroll and its look-ups overlap. No sum can overflow, so none is checked.
+    #[inline(never)]
+    fn mix<const N: usize>(
+        &mut self,
+        kind: usize,
+        salt: u64,
+        contexts: [Context; N],
+        code: impl FnOnce(Chance) -> bool,
+    ) -> bool {
         if self.weights.len() <= kind {
             self.weights.resize(kind + 1, None);
         }
-        let weights = self.weights[kind].get_or_insert_default();
-        let even = (1 << WEIGHT_BITS) / contexts.len() as i32;
-        let mut inputs = [(0, 0, Counter::default()); MOST_CONTEXTS];
-        let inputs = &mut inputs[..contexts.len()];
-        for (i, (input, &context)) in inputs.iter_mut().zip(contexts).enumerate() {
-            let (place, check) = find(size, salt, i, context);
-            let found = self.counters[place];
-            *input = (place, 0, Counter { seen: found.seen * u8::from(found.check == check), check, ..found });
-        }
-        let (mut opinion, mut sum) = (0, 0_i64);
-        for (weights, (_, input, counter)) in weights.iter().zip(&mut *inputs) {
+        let (weights, counters) = (self.weights[kind].get_or_insert_default(), &mut self.counters[..]);
+        let even = (1 << WEIGHT_BITS) / N as i64;
+        let found: [_; N] = std::array::from_fn(|i| {
+            let (place, check) = find(counters.len(), salt, i, contexts[i]);
+            let old = counters[place];
+            (place, Counter { seen: select_unpredictable(old.check == check, old.seen, 0), check, ..old })
+        });
+        let (mut opinions, mut opinion, mut sum) = ([0; N], 0, 0_i64);
+        for (i, (_, counter)) in found.iter().enumerate() {
             // A new context repeats the opinion of the more general one before it.
-            let own = i32::from(LOG_ODDS[usize::from(counter.chance >> 4)]);
-            opinion = if counter.seen == 0 { opinion } else { own };
-            sum += i64::from(even + weights[counter.grade()]) * i64::from(opinion);
-            *input = opinion;
+            opinion = select_unpredictable(counter.seen == 0, opinion, LOG_ODDS[usize::from(counter.chance >> 4)]);
+            sum = sum.wrapping_add((even + i64::from(weights[i][counter.grade()])) * i64::from(opinion));
+            opinions[i] = i32::from(opinion);
         }
         let chance = CHANCES[(((sum >> WEIGHT_BITS) as i32).clamp(-SUREST, SUREST) + SUREST) as usize];
         let bit = code(chance);
 
-        let error = miss(chance, bit);
-        for (weights, &(place, opinion, mut counter)) in weights.iter_mut().zip(&*inputs) {
-            let (weight, step) = (&mut weights[counter.grade()], (error * opinion + (1 << (CAUTION - 1))) >> CAUTION);
-            *weight = (*weight + step).clamp(-HEAVIEST, HEAVIEST);
-            counter.chance = if counter.seen == 0 { chance } else { counter.chance };
+        let (error, mut new) = (miss(chance, bit), 0);
+        for (i, &(place, mut counter)) in found.iter().enumerate() {
+            let step = error.wrapping_mul(opinions[i]).wrapping_add(1 << (CAUTION - 1)) >> CAUTION;
+            let weight = &mut weights[i][counter.grade()];
+            *weight = weight.wrapping_add(step).clamp(-HEAVIEST, HEAVIEST);
+            new += usize::from(counter.seen == 0);
+            counter.chance = select_unpredictable(counter.seen == 0, chance, counter.chance);
             counter.learn(bit);
-            self.counters[place] = counter;
+            counters[place] = counter;
+        }
+        self.room = self.room.saturating_sub(new);
+        if self.room == 0 {
+            self.grow();
         }
         bit
     }

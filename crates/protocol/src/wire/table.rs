@@ -155,6 +155,7 @@ impl<I: Id> Table<I> {
             return coder.plain(changes);
         }
         let newcomers = self.admit(coder, on, changes);
+        coder.expect_slots(self.rows.len());
 
         let given = std::mem::take(changes);
         let (mut given, mut movers) = (given.iter().peekable(), Vec::<Mover<I>>::new());
