@@ -22,6 +22,7 @@ mod relay;
 mod revisions;
 mod uplink;
 mod watch;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +57,7 @@ pub use self::uplink::Minute;
 use self::uplink::Uplink;
 use self::uplink::schedule::Schedule;
 use self::watch::Watch;
+pub use self::workers::WORKER_THREAD;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Home, HubToRoot, Membership, Revision, RootHeartbeat, RootToHub, Sync};
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono, Wall};

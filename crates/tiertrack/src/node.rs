@@ -63,7 +63,20 @@ pub fn raise_file_limit() {
 
 /// Runs `main` on this thread alone, which is all that a hub or a depot needs.
 pub fn block_on<T>(main: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(8).enable_all().build()?;
+    block_on_runtime(&mut tokio::runtime::Builder::new_current_thread(), main)
+}
+
+/// The same, but the tasks that it spawns run on the machine's other cores, up to eight.
+pub fn block_on_with_workers<T>(main: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let workers = (std::thread::available_parallelism()?.get() - 1).clamp(1, 8);
+    block_on_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(workers).thread_name("links"), main)
+}
+
+fn block_on_runtime<T>(
+    runtime: &mut tokio::runtime::Builder,
+    main: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let runtime = runtime.max_blocking_threads(8).enable_all().build()?;
     let outcome = runtime.block_on(main);
     // A name look-up that hangs must not hold up the exit.
     runtime.shutdown_background();

@@ -17,6 +17,7 @@ use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, Quer
 use self::planning::Planner;
 use super::cohort::member::Member;
 use crate::depots::index::Members;
+use crate::workers::in_parts;
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::rebalance::Motion;
 use tiertrack_protocol::time::Mono;
@@ -83,6 +84,24 @@ impl Account {
     fn with(&self, old: Allowance, new: Allowance) -> Allowance {
         if self.rule.is_shared() { self.lent - old + new } else { self.lent.max(new) }
     }
+
+    fn add_to(self, accounts: &mut HashMap<Cell, Account>, cell: Cell) {
+        let add = |it: &mut Account| (it.borrowers, it.lent) = (it.borrowers + self.borrowers, it.with(0, self.lent));
+        accounts.entry(cell).and_modify(add).or_insert(self);
+    }
+}
+
+fn accounts_of(members: &[&Member], tuning: Tuning) -> HashMap<Cell, Account> {
+    let mut accounts = HashMap::default();
+    for member in members {
+        let borrowers = u64::from(!member.is_quiet());
+        for (measure, &lent) in member.config().layout.measures.iter().zip(&member.loan.reserves) {
+            for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
+                Account { rule: measure.rule, borrowers, lent }.add_to(&mut accounts, feed.cell);
+            }
+        }
+    }
+    accounts
 }
 
 /// The hub's grants, and what it has lent of them. Every report looks up every cell of every member here.
@@ -155,46 +174,45 @@ impl Allowances {
 
     /// Adds up what is lent, and confirms the latest grant if that is within it.
     pub fn tally(&mut self, members: &Members, tuning: Tuning) {
-        self.accounts.clear();
-        for member in members.values().filter(|member| member.is_adopted()) {
-            for (measure, &reserve) in member.config().layout.measures.iter().zip(&member.loan.reserves) {
-                for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
-                    let new = Account { rule: measure.rule, borrowers: 0, lent: 0 };
-                    let account = self.accounts.entry(feed.cell).or_insert(new);
-                    (account.borrowers, account.lent) =
-                        (account.borrowers + u64::from(!member.is_quiet()), account.with(0, reserve));
-                }
-            }
-        }
+        let mut adopted = Vec::from_iter(members.values().filter(|member| member.is_adopted()));
+        let mut parts = in_parts(&mut adopted, |part| accounts_of(part, tuning)).into_iter();
+        self.accounts = parts.next().unwrap_or_default();
+        parts.flatten().for_each(|(cell, account)| account.add_to(&mut self.accounts, cell));
         if self.accounts.iter().all(|(&cell, account)| account.lent <= self.grant(cell)) {
             self.honoured = self.granted;
         }
     }
 
-    /// The changes to one member's slices. A message costs a packet, so they shrink only when they must, and grow only
-    /// if `may_grow` and they can double or a plan says so.
-    pub fn relend(
-        &mut self,
+    /// The slices that one member should have in place of its own. A message costs a packet, so they shrink only when they must, and grow
+    /// only if `may_grow` and they can double or a plan says so.
+    pub fn offers(
+        &self,
         depot: DepotId,
-        member: &mut Member,
+        member: &Member,
         tuning: Tuning,
         may_grow: bool,
     ) -> Vec<(MeasureNo, Allowance)> {
-        let layout = member.config().layout.clone();
-        let (mut changes, loan) = (Vec::new(), &mut member.loan);
-        for (no, measure) in layout.measures.iter().enumerate() {
-            let (slice, reserve) = (loan.slices[no], loan.reserves[no]);
+        let mut offers = Vec::new();
+        for ((no, measure), &slice) in (0..).zip(&member.config().layout.measures).zip(&member.loan.slices) {
             let (offer, ceiling) = self.offer(depot, measure, tuning);
-            let must_shrink = slice > ceiling;
             let is_worthwhile = offer > slice && (offer >= 2 * slice || offer == ceiling);
-            let can_grow = may_grow && is_worthwhile && self.take(measure, reserve, offer);
-            if must_shrink || can_grow {
-                (loan.slices[no], loan.reserves[no]) = (offer, reserve.max(offer));
-                changes.push((no as MeasureNo, offer));
-            }
+            offers.extend((slice > ceiling || (may_grow && is_worthwhile)).then_some((no, offer)));
         }
-        loan.number += u32::from(!changes.is_empty());
-        changes
+        offers
+    }
+
+    /// Lends those of [`Allowances::offers`] for which there is room, and leaves just those in the list.
+    pub fn relend(&mut self, member: &mut Member, offers: &mut Vec<(MeasureNo, Allowance)>) {
+        let (layout, loan) = (member.config().layout.clone(), &mut member.loan);
+        offers.retain(|&(no, offer)| {
+            let (slice, reserve) = (&mut loan.slices[no as usize], &mut loan.reserves[no as usize]);
+            let is_lent = offer <= *slice || self.take(&layout.measures[no as usize], *reserve, offer);
+            if is_lent {
+                (*slice, *reserve) = (offer, offer.max(*reserve));
+            }
+            is_lent
+        });
+        loan.number += u32::from(!offers.is_empty());
     }
 
     /// The slice that a measure should have, and the most that it may keep.

@@ -4,3 +4,4 @@ pub mod adoption;
 pub mod backlog;
 pub mod member;
 pub mod report;
+mod sums;

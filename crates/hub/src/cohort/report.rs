@@ -1,15 +1,15 @@
 //! What is in a hub's report: the difference between what its members say and what the root will hold.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use tiertrack_query::{Allowance, Cell, DepotId, ExcursionEvent, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Spans, Time};
 
 use super::member::Member;
+use super::sums::{Summing, Sums};
 use crate::Hub;
 use crate::allowance::ceilings::Leaders;
 
 use tiertrack_protocol::Intervals;
-use tiertrack_protocol::intervals::merge_into;
 use tiertrack_protocol::message::{BacklogId, HubReport, Staging};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{PARK_AFTER, PARK_AFTER_WHEN_SHORT, PARK_EVERY};
@@ -103,35 +103,13 @@ impl Hub {
             self.parked_at = self.clock;
         }
         let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
-        let (stream, leavers) = (self.stream.as_ref()?, self.leavers());
+        let (stream, leavers) = (self.stream.as_ref()?, BTreeSet::from_iter(self.leavers()));
 
-        let (mut members, mut parked, mut merged, mut entries) = (Vec::new(), Vec::new(), Spans::new(), Spans::new());
-        // A parked depot takes with it the allowance that its intervals use. The root does the same sum.
-        let mut set_aside: BTreeMap<Cell, Allowance> = BTreeMap::new();
         let staying = self.members.iter().filter(|(depot, member)| member.is_adopted() && !leavers.contains(depot));
-        let (leaders, nobody) = (Leaders::among(staying.map(|(_, member)| member), tuning), Leaders::default());
-        for (&depot, member) in self.members.iter().filter(|(_, member)| member.is_adopted()) {
-            // A query that has been deleted is in nobody's layout.
-            for (&key, &span) in member.untold_entries() {
-                allowances.rule(key.id).into_iter().for_each(|rule| merge_into(&mut entries, key, rule, span));
-            }
-            let (layout, spans) = (&member.config().layout, || member.spans(tuning, false));
-            let parts = member.parts_at(member.cursor(), spans());
-            if leavers.contains(&depot) {
-                let mut used: BTreeMap<Cell, i128> = BTreeMap::new();
-                for (key, _, span) in parts.filter(|(_, rule, _)| rule.is_shared()) {
-                    used.entry(key.id).and_modify(|used| *used = span.width().max(*used)).or_insert(span.width());
-                }
-                used.into_iter().for_each(|(cell, used)| *set_aside.entry(cell).or_default() += used as Allowance);
-                let is_extreme = |no: MeasureNo| layout.measures[no as usize].rule.fold.is_extreme();
-                parked.push((depot, spans().filter(|(key, span)| *span != Span::ZERO || is_extreme(key.id)).collect()));
-            } else {
-                parts.for_each(|(key, rule, span)| merge_into(&mut merged, key, rule, span));
-            }
-            // Nobody could lower a parked depot's ceilings, so it is given none.
-            let per_depot = if leavers.contains(&depot) { &nobody } else { &leaders }.changes(member, tuning);
-            members.extend(member.news(depot, per_depot, self.clock));
-        }
+        let leaders = Leaders::among(staying.map(|(_, member)| member), tuning);
+        let summing = Summing { allowances, tuning, clock: self.clock, leaders, leavers };
+        let Sums { members, parked, merged, entries, set_aside } = summing.of_all(&self.members);
+        let (merged, entries) = (merged.into_spans(), entries.into_spans());
 
         let beats = if members.is_empty() { 0 } else { beats };
         let grant = |cell| allowances.grant(cell).saturating_sub(set_aside.get(&cell).copied().unwrap_or(0));

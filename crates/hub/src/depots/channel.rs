@@ -20,6 +20,8 @@ pub(super) struct Channel {
     /// Encoded, and waiting for the next message that cannot wait.
     unsent: Vec<u8>,
     decoder: Decoder<DepotToHub>,
+    /// What the bytes that it is about to be given came to.
+    ahead: Option<Messages>,
     /// A beat, and how many more bytes the hub's own thread will decode in it.
     decoding_left: Option<(i64, usize)>,
     /// A beat, and how many messages came in it.
@@ -42,8 +44,16 @@ impl Channel {
 
     /// It decodes no more than `most` bytes in a beat, and leaves the next frame over.
     pub fn decode(&mut self, bytes: &[u8], beat: i64, most: usize) -> Messages {
+        if let Some(messages) = self.ahead.take() {
+            return messages;
+        }
         self.decoding_left.take_if(|left| left.0 != beat);
         self.decoder.decode_within(bytes, &mut self.decoding_left.get_or_insert((beat, most)).1)
+    }
+
+    /// The next call of [`Channel::decode`] must be for the same bytes.
+    pub fn decode_ahead(&mut self, bytes: &[u8], beat: i64, most: usize) {
+        self.ahead = Some(self.decode(bytes, beat, most));
     }
 
     pub fn has_left_over(&self) -> bool {

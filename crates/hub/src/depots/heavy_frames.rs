@@ -69,13 +69,15 @@ impl Hub {
 
     /// `None` if there is no such link.
     pub(super) fn decode_light_frames(&mut self, conn: Conn, bytes: &[u8]) -> Option<Messages> {
-        let (beat, link) = (self.beat(), self.links.get_mut(&conn)?);
-        let Some(heavy_frames) = &mut self.heavy_frames else {
-            return Some(link.channel.decode(bytes, beat, usize::MAX));
-        };
-        let messages = link.channel.decode(bytes, beat, if link.was_welcomed() { LIGHT } else { LIGHT_BEFORE_WELCOME });
-        heavy_frames.waiting.extend(link.channel.has_left_over().then_some(conn));
+        let (beat, most) = (self.beat(), self.light_bytes(self.links.get(&conn)?.was_welcomed()));
+        let channel = &mut self.links.get_mut(&conn)?.channel;
+        let messages = channel.decode(bytes, beat, most);
+        self.heavy_frames.iter_mut().for_each(|frames| frames.waiting.extend(channel.has_left_over().then_some(conn)));
         Some(messages)
+    }
+
+    pub(super) fn light_bytes(&self, was_welcomed: bool) -> usize {
+        self.heavy_frames.as_ref().map_or(usize::MAX, |_| if was_welcomed { LIGHT } else { LIGHT_BEFORE_WELCOME })
     }
 }
 

@@ -5,6 +5,7 @@
 
 pub mod accounts;
 mod application;
+mod batches;
 mod channel;
 mod heartbeats;
 pub mod heavy_frames;

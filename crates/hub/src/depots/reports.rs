@@ -4,10 +4,11 @@ use super::Stage;
 use super::index::{LinkIndex, beat_as_time};
 use crate::Hub;
 use crate::cohort::member::Member;
+use crate::workers::in_parts;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{DepotReport, HubToDepot};
-use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{GATHER, LEND_EVERY};
 use tiertrack_protocol::validate::Fault;
 
@@ -24,7 +25,8 @@ impl Hub {
         let member = link.depot().and_then(|depot| Some((depot, self.members.get_mut(&depot)?)));
         let (depot, member) = member.ok_or("it is not a member")?;
         let (was_behind, told_confirmed) = (member.is_behind(), member.told_confirmed());
-        let is_quiet = member.is_quiet();
+        // One with too little leeway to skip a beat is gathered like any other.
+        let is_quiet = member.rest(self.tuning) > Duration::ZERO;
         let has_excursion = report.excursions.iter().any(|it| it.stage != tiertrack_query::Stage::Continuing);
         member.take_report(depot, (pieces, report), self.tuning, (horizon, today), clock)?;
         // One that has missed the gathering would be two beats old before the next report, with no time left to move.
@@ -67,17 +69,23 @@ impl Hub {
     /// Adjusts the slices of the depots that are reporting.
     pub(crate) fn lend(&mut self) {
         self.allowances.review_if_due(self.clock, self.tuning, &mut self.members);
-        let mut messages = Vec::new();
-        for conn in self.conns(|link| link.is_reporting() && !link.is_quiet()) {
-            let link = self.links.get_mut(&conn).expect("it was there a moment ago");
-            let Some(depot) = link.depot() else { continue };
-            let member = self.members.get_mut(&depot).filter(|member| member.is_adopted() && !member.is_parking());
+        let mut borrowers = Vec::from_iter(self.links.iter().filter_map(|(&conn, link)| {
+            let depot = link.depot().filter(|_| link.is_reporting() && !link.is_quiet())?;
+            let member = self.members.get(&depot).filter(|member| member.is_adopted() && !member.is_parking())?;
             // The reports that are held back carry their own copy of the loan.
-            let Some(member) = member.filter(|member| !member.is_staging()) else { continue };
-            let slices =
-                self.allowances.relend(depot, member, self.tuning, self.clock - link.session.lent_at() >= LEND_EVERY);
+            (!member.is_staging()).then(|| (conn, depot, member, self.clock - link.session.lent_at() >= LEND_EVERY))
+        }));
+        let (allowances, tuning, mut messages) = (&self.allowances, self.tuning, Vec::new());
+        let offer = |&(conn, depot, member, may_grow): &(Conn, _, &Member, _)| {
+            (conn, depot, allowances.offers(depot, member, tuning, may_grow))
+        };
+        for (conn, depot, mut slices) in
+            in_parts(&mut borrowers, |part| Vec::from_iter(part.iter().map(offer))).into_iter().flatten()
+        {
+            let member = self.members.get_mut(&depot).expect("it was there a moment ago");
+            self.allowances.relend(member, &mut slices);
             if !slices.is_empty() {
-                link.session.note_loan(self.clock);
+                self.links.modify(conn, |link| link.session.note_loan(self.clock));
                 messages.push((conn, HubToDepot::Lend { number: member.loan.number, slices }));
             }
         }

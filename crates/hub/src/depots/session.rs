@@ -96,6 +96,11 @@ impl Session {
         (self.stage, self.depot, self.number, self.prompted_at) = (Stage::Welcomed, depot, self.number + 1, clock);
     }
 
+    #[cfg(test)]
+    pub fn pass_for_welcomed(&mut self) {
+        self.number += 1;
+    }
+
     /// It has been made a member at its place.
     pub fn join(&mut self) {
         self.depot = self.place.take().map(|place| place.depot);

@@ -15,7 +15,7 @@ mod pump;
 mod remote;
 mod tls;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
@@ -74,6 +74,8 @@ pub struct Links {
     watched: Vec<Route>,
     children: Option<Listener>,
     open: BTreeMap<Conn, Connection>,
+    /// Those of them that are children's, by name.
+    of_children: BTreeSet<(String, Conn)>,
     revoked: Vec<u64>,
     /// The removals of authorities that the open links have come after.
     removals: u64,
@@ -118,6 +120,7 @@ impl Links {
             watched: Vec::new(),
             children,
             open: BTreeMap::new(),
+            of_children: BTreeSet::new(),
             revoked: Vec::new(),
             removals: 0,
             shunned: None,
@@ -185,6 +188,16 @@ impl Links {
         }
     }
 
+    /// What an open link has said already, if anything.
+    pub fn try_next(&mut self) -> Option<Arrival> {
+        loop {
+            let (conn, news) = self.news.try_recv().ok()?;
+            if let Some(arrival) = self.hear(conn, news) {
+                return Some(arrival);
+            }
+        }
+    }
+
     /// Starts what a step asks for, and sets the time of the next tick. It never blocks, and works on any thread.
     pub fn apply(&mut self, effects: Effects) {
         self.wake_at = effects.wake_at;
@@ -198,7 +211,7 @@ impl Links {
                 }
                 // Last words get a moment to leave. Otherwise dropping the link ends it at once, with one packet.
                 Effect::Close(conn) => {
-                    if let Some(link) = self.open.remove(&conn).filter(|_| just_sent.contains(&conn)) {
+                    if let Some(link) = self.forget(conn).filter(|_| just_sent.contains(&conn)) {
                         self.runtime.spawn(tokio::time::timeout(pump::LAST_WORDS, link.task));
                     }
                 }
@@ -303,16 +316,23 @@ impl Links {
                 None => tracing::info!("the link upward ended: {error}"),
             },
         }
-        self.open.remove(&conn);
+        self.forget(conn);
         Some(Arrival::Closed(conn))
     }
 
+    fn forget(&mut self, conn: Conn) -> Option<Connection> {
+        let mut link = self.open.remove(&conn)?;
+        link.child.take().map(|child| self.of_children.remove(&(child.name, conn)));
+        Some(link)
+    }
+
     fn admit(&mut self, stream: Stream, peer: Peer) -> Arrival {
-        let is_theirs = |link: &Connection| link.child.as_ref().is_some_and(|child| child.name == peer.name);
-        for (&conn, _) in self.open.iter().rev().filter(|(_, link)| is_theirs(link)).skip(LINKS_PER_CHILD - 1) {
+        let theirs = self.of_children.range((peer.name.clone(), 0)..=(peer.name.clone(), Conn::MAX));
+        for &(_, conn) in theirs.rev().skip(LINKS_PER_CHILD - 1) {
             self.end(conn, "it has too many links");
         }
         self.last_accepted += 2;
+        self.of_children.insert((peer.name.clone(), self.last_accepted));
         self.spawn(self.last_accepted, Some(peer.clone()), |pump| pump.serve_child(stream));
         Arrival::Accepted(self.last_accepted, peer)
     }

@@ -27,6 +27,8 @@ pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Handshakes in progress on one port. Each holds under 64 KiB; beyond this, see [`CappedListener`].
 const HANDSHAKES: usize = 512;
+/// The same at a hub. After an outage 3,000 depots dial within 0.6 s, and each takes two round trips of 150 ms.
+const HANDSHAKES_OF_DEPOTS: usize = 2048;
 /// A link is dead once something sent on it has gone unacknowledged for this long. Children send every beat, so this
 /// notices silent loss without a single extra packet.
 const SILENCE: Duration = Duration::from_millis(2500);
@@ -126,7 +128,8 @@ impl Listener {
         listener.delay_acks()?;
         let address = listener.address();
         let ((admit, admitted), own) = (mpsc::channel(1), identity.clone());
-        let serve = listener.serve(HANDSHAKES, move |tcp, from, authenticated| {
+        let most = if roles.contains(&Role::Depot) { HANDSHAKES_OF_DEPOTS } else { HANDSHAKES };
+        let serve = listener.serve(most, move |tcp, from, authenticated| {
             let (identity, admit, roles, desk) = (identity.clone(), admit.clone(), roles.clone(), desk.clone());
             async move {
                 match greet(tcp, &identity, &roles, desk.as_ref()).await {

@@ -79,7 +79,7 @@ impl HubSite {
             let effects = tokio::select! {
                 biased;
                 arrival = process.uplinks.next() => match arrival {
-                    Arrival::Tick => process.driver.hear(arrival),
+                    Arrival::Tick => process.driver.hear(arrival, || None),
                     _ => {
                         self.cross_backbone(Input::FromRoots(process.run, arrival));
                         continue;
@@ -92,10 +92,22 @@ impl HubSite {
                         return;
                     }
                     let Some(arrival) = self.take(&mut process, input) else { continue };
-                    process.driver.hear(arrival)
+                    process.driver.hear(arrival, || self.next_waiting(mailbox))
                 }
             };
             self.carry(&mut process, effects);
+        }
+    }
+
+    fn next_waiting(&mut self, mailbox: &mut Mailbox<Input>) -> Option<Arrival> {
+        loop {
+            let (Input::Packet(packet), late) = mailbox.next_due_if(|input| matches!(input, Input::Packet(_)))? else {
+                return None;
+            };
+            self.meter.note_lateness(late);
+            if let Some(arrival) = self.endpoint.receive(packet) {
+                return Some(arrival);
+            }
         }
     }
 

@@ -60,6 +60,13 @@ impl<T> Mailbox<T> {
         }
     }
 
+    /// The same without waiting, of those that had been sent by the last call of [`Mailbox::next`].
+    pub fn next_due_if(&mut self, is_wanted: impl Fn(&T) -> bool) -> Option<(T, Duration)> {
+        let first = self.waiting.first_entry().filter(|first| is_wanted(first.get()))?;
+        let late = Instant::now().checked_duration_since(first.key().0?)?;
+        Some((first.remove(), late))
+    }
+
     fn keep(&mut self, (due, message): (Option<Instant>, T)) {
         self.count += 1;
         self.waiting.insert((due, self.count), message);

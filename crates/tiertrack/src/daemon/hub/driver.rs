@@ -15,6 +15,9 @@ use super::keeper::Keeper;
 use crate::clock;
 use crate::link::Arrival;
 
+/// Nothing is sent until they have all been heard, which for so many reports takes about 10 ms.
+const MOST_AT_ONCE: usize = 128;
+
 type Step = dyn FnOnce(&mut Hub, Now) -> Effects + Send;
 
 /// The outcome of some work that was done on another thread.
@@ -43,7 +46,7 @@ pub struct Driver {
 
 impl Driver {
     /// The names of the threads that it starts.
-    pub const THREADS: [&str; 3] = ["store", "archive", "hub-errand"];
+    pub const THREADS: [&str; 4] = ["store", "archive", "hub-errand", tiertrack_hub::WORKER_THREAD];
 
     pub fn start(hub: Hub, name: &str, storage: &Storage, registry: &mut Registry) -> anyhow::Result<Driver> {
         let archiver = Archiver::start(storage.archive.as_ref(), name, registry)?;
@@ -70,8 +73,10 @@ impl Driver {
         effects
     }
 
-    pub fn hear(&mut self, arrival: Arrival) -> Effects {
-        let effects = self.hub.step(clock::now(), arrival.event());
+    /// Takes an arrival together with those that are `waiting` behind it.
+    pub fn hear(&mut self, first: Arrival, waiting: impl FnMut() -> Option<Arrival>) -> Effects {
+        let arrivals = Vec::from_iter([first].into_iter().chain(std::iter::from_fn(waiting)).take(MOST_AT_ONCE));
+        let effects = self.hub.step_all(clock::now(), arrivals.iter().map(Arrival::event).collect());
         self.hand_out_work();
         effects
     }

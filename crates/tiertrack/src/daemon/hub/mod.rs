@@ -1,4 +1,4 @@
-//! `tiertrack hub`: the protocol's [`Hub`] on one thread, between its depots and the roots.
+//! `tiertrack hub`: the protocol's [`Hub`] on one thread, between its depots and the roots. Handshakes and TLS run on others.
 //!
 //! It keeps a copy of its depots' records, as its watchers do. No answer rests on its disk, and it holds no tokens of its own.
 
@@ -89,7 +89,7 @@ pub fn run(
     Args { node, listen, advertise, roots, watched, watchers, archive, no_archive, store_limit }: Args,
 ) -> anyhow::Result<()> {
     crate::heap::keep_small(4);
-    node::block_on(async {
+    node::block_on_with_workers(async {
         let stop = node::stop_signal()?;
         let dialer = node.dialer(Role::Hub)?;
         let (mut registry, identity) = (http::node_registry(&dialer.identity), dialer.identity.clone());
@@ -147,7 +147,7 @@ async fn drive(
     let mut root = None;
     loop {
         let effects = tokio::select! {
-            arrival = links.next() => driver.hear(arrival),
+            arrival = links.next() => driver.hear(arrival, || links.try_next()),
             finished = driver.next_finished() => driver.finish(finished),
             Some(visit) = visits.recv() => {
                 relay.receive(&mut driver.hub, visit);
