@@ -675,7 +675,7 @@ impl ReportedState {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Place {
-    /// The process to welcome, or to refuse. `None` if this is only a member's new config.
+    /// The process to welcome, or to refuse. `None` if this is only a config: a member's new one, or that of a depot which stands by.
     pub verdict: Option<(ProcessId, Verdict)>,
     pub depot: DepotId,
     pub cohort: Option<CohortId>,

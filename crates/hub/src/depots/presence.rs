@@ -38,6 +38,11 @@ impl Announcer {
         }
     }
 
+    /// The root has sent this config for a depot's idle link, and takes it as held.
+    pub fn note_config(&mut self, name: &str, digest: tiertrack_protocol::Digest) {
+        self.told.get_mut(name).into_iter().flatten().for_each(|told| told.config = Some(tag(digest)));
+    }
+
     /// The root has answered this depot's request, to no effect, and must be told how things stand now.
     pub fn repeat(&mut self, name: &str) {
         self.told.insert(name.to_owned(), None);
@@ -184,8 +189,7 @@ impl Hub {
             return;
         };
         let Some((process, verdict)) = place.verdict else {
-            self.take_up_revisions();
-            return place.config.into_iter().for_each(|config| self.reconfigure(place.depot, config));
+            return place.config.into_iter().for_each(|config| self.hear_config(name, place.depot, config));
         };
         let has_spoken = |link: &DepotLink| link.stage() != Stage::New;
         let conn = self.conns_named(name, |link| has_spoken(link) && link.hello.process == process).pop();

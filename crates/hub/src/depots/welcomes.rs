@@ -119,6 +119,18 @@ impl Hub {
         }
     }
 
+    /// Takes a config that a member lacked, or one to keep in case a depot that stands by here has to come.
+    pub(super) fn hear_config(&mut self, name: &str, depot: DepotId, config: Arc<DepotConfig>) {
+        if self.members.contains_key(&depot) {
+            self.take_up_revisions();
+            return self.reconfigure(depot, config);
+        }
+        for conn in self.conns_named(name, |link| link.stage() == Stage::Idle) {
+            self.links.modify(conn, |link| link.config = Some(config.clone()));
+        }
+        self.announcer.note_config(name, config.digest);
+    }
+
     /// Takes a member's new config. The depot is then welcomed again, under it.
     pub(crate) fn reconfigure(&mut self, depot: DepotId, config: Arc<DepotConfig>) {
         if let Some(member) = self.members.get_mut(&depot).filter(|member| member.is_adopted()) {

@@ -440,6 +440,7 @@ impl State {
         }
         self.placement.renew_calls_home(self.is_behind);
         self.place_depots();
+        self.send_standby_configs();
         self.grant_credit();
     }
 

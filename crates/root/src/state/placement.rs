@@ -12,6 +12,7 @@
 
 mod congestion;
 mod outdated;
+mod standby_configs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

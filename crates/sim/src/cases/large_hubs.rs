@@ -1,4 +1,4 @@
-//! What a hub's work grows with. It is counted, so a busy machine cannot disturb it.
+//! What the work of a hub, and of a move, grows with. It is counted, so a busy machine cannot disturb it.
 
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::action::Action;
