@@ -101,11 +101,21 @@ impl HubDisk {
         }
         self.disk.set_faults(Faults { failing: 0..0, ..faults });
         (self.store, self.due) = (None, NEVER);
+        let held = self.unconfirmed_but_held();
+        self.unconfirmed.clear();
+        held
+    }
+
+    fn unconfirmed_but_held(&self) -> Vec<Write> {
         let store = Store::open(Box::new(MemoryDisk::holding(self.disk.files())), self.limits);
         let mut store = store.expect("that disk has no faults");
         let mut is_held =
             |depot: &str, it: &Stretch| store.read(&Query::new(depot, it.end(), it.after, Time::MAX)).lacks.is_empty();
-        self.unconfirmed.drain(..).filter(|write| write.stretches.iter().all(|it| is_held(&write.depot, it))).collect()
+        self.unconfirmed
+            .iter()
+            .filter(|write| write.stretches.iter().all(|it| is_held(&write.depot, it)))
+            .cloned()
+            .collect()
     }
 
     pub fn take(&mut self, now: Instant, requests: Vec<(RequestId, Request)>) {
@@ -172,7 +182,10 @@ impl World {
         let (now, relay) = (self.now, &mut self.relays[hub]);
         let (faults, disk) = (relay.disk.disk.faults(), &mut relay.disk);
         match fault {
-            DiskFault::Backup => disk.image = (MemoryDisk::holding(disk.disk.files()), self.hub_copies.writes(hub)),
+            DiskFault::Backup => {
+                disk.unconfirmed_but_held().into_iter().for_each(|write| self.hub_copies.note_write(hub, write, false));
+                disk.image = (MemoryDisk::holding(disk.disk.files()), self.hub_copies.writes(hub));
+            }
             DiskFault::Old | DiskFault::Lost if relay.process.is_some() => {}
             DiskFault::Old | DiskFault::Lost => {
                 let (image, writes) = if fault == DiskFault::Old { disk.image.clone() } else { Default::default() };

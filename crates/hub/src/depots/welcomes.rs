@@ -119,6 +119,11 @@ impl Hub {
         }
     }
 
+    /// How many depots that stand by here could be welcomed with no config from the root, unless that has changed.
+    pub fn standbys_with_configs(&self) -> usize {
+        self.conns(|link| link.depot().is_none() && link.config.is_some()).len()
+    }
+
     /// Takes a config that a member lacked, or one to keep in case a depot that stands by here has to come.
     pub(super) fn hear_config(&mut self, name: &str, depot: DepotId, config: Arc<DepotConfig>) {
         if self.members.contains_key(&depot) {
