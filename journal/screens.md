@@ -1,0 +1,45 @@
+# What a screen costs in a large fleet
+
+**Problem.** The national fleet has 200 streams of a few queries, and 5,000 views of one depot. One query's answer was 4.8 MB at 30,000 depots, nearly all of it `sources`.
+Reading the code showed more:
+
+| Work | How often |
+|---|---|
+| A pass over every depot, to see whether this root can judge staleness | For each screen, five times a second |
+| A copy of every depot, while reports wait, and then every `Source` | For each frame |
+| For each depot with a silent sensor, a pass over all its measures' sensors | For each frame |
+| Serialising and deflating the changed sources | For each different list of queries |
+| Ten signs for each depot, in a map whose keys are strings | Each second, at the leader |
+
+The page also took every row of every query, and drew a mark for each depot. A root took only 1,024 connections.
+
+## Options
+
+Only the last was built. The others' figures are arithmetic, for 30,000 depots of which 500 change between two frames.
+
+| | For | Against |
+|---|---|---|
+| Leave out `sources` by default | The cheapest | The contract says that `sources` has every depot |
+| Copy only the depots that a request needs | No state between reads | A national row needs them all: about 10 MB under the lock. Silent sensors' cells would still be found afresh |
+| Keep each depot's view in the state | Reads cost nothing | Every report pays, at every root, with no screen open |
+| **A reader that follows the state's list of changed depots** | The lock is held for 500 copies. What follows from silent sensors is kept until they change | A missed change would be a wrong answer |
+
+Against that risk, the simulator takes all its answers through one long-lived reader. At each recovery it also compares them with those of a new reader on a restored state.
+
+Staleness is not kept in the table, since time alone changes it. It is judged from the view whenever it is needed.
+
+## Other choices
+
+- **An event is two deflated pieces,** the sources and the rows. Pieces already joined into one gzip stream, so screens of different queries share the first.
+- **A view of one depot has its own frame, once a second.** A shared frame would have to hold every row of every query by depot: 300,000 rows, to show ten.
+- **The summary is in the stream, and is not polled.** Polls come at random times, so each would need its own barrier and its own pass.
+- **Readers of all queries have their own frames.** One scrape of `/metrics` would otherwise make every screen wait for all rows.
+
+## What still passes over the fleet
+
+These read a few fields of every depot, and allocate only for those with trouble. We left them, since a sixth of the depots change in every beat anyway.
+
+- A shared frame finds each row's least coverage, and which sources have turned stale.
+- A round of alarms looks at every source, clock and certificate, but keeps a sign only if it is not absent, or its depot has an alarm.
+
+`GET /api/v1/alarms` and `/api/v1/nodes` are not paged. With 10,000 depots away, each open page fetches about 2 MB of alarms a second. A search for sensors reads all their labels.
