@@ -85,7 +85,10 @@ impl<L: Log> Depot<L> {
 
     /// Has the gaps with `from <= logged_at <= to` fetched for a reader, unless they have expired. Returns whether there is reason to wait.
     pub fn fetch_log(&mut self, now: Now, from: Time, to: Time) -> bool {
-        let from = from.max(self.clock.at(now).saturating_sub(self.retention));
+        self.fetch_even_if_expired(from.max(self.clock.at(now).saturating_sub(self.retention)), to)
+    }
+
+    pub(crate) fn fetch_even_if_expired(&mut self, from: Time, to: Time) -> bool {
         let is_wanted = |gap: &Gap| gap.after < to && from <= gap.to && !self.holes.has(gap.end);
         let gap = self.log.gaps().into_iter().rfind(is_wanted).filter(|_| !self.log.is_short_of_room());
         self.is_rebasing() || (gap.is_some_and(|gap| self.fetch_gap(gap)) && !self.parents.open().is_empty())

@@ -185,8 +185,9 @@ pub struct Depot<L> {
     note_replies: BTreeMap<u64, Option<(u64, tiertrack_protocol::relay::Outcome)>>,
     /// How far the roots covered it when it last heard of a change of rules, since this start.
     rules_came_at: Time,
-    /// The runs that previews have lately reported, for its own list to take their ids.
-    previewed: Vec<tiertrack_query::ExcursionEvent>,
+    /// The runs that previews have lately reported, for its own list to take their ids once the roots have them. Each has the time and version
+    /// of its report.
+    previewed: Vec<((Time, tiertrack_query::Version), tiertrack_query::ExcursionEvent)>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     fault: Option<String>,

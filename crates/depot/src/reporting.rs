@@ -85,7 +85,7 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
-        self.previewed.append(&mut session.previewed);
+        self.previewed.extend(session.previewed.drain(..).map(|it| ((report.cursor.time, report.cursor.version), it)));
         self.previewed.truncate(super::local::MOST_KEPT);
         self.begin_rest(now.mono);
         self.fault = None;

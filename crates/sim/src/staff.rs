@@ -139,7 +139,11 @@ impl World {
         if self.has_seen_it_all(depot) {
             // What a rule's end cuts depends on which of its changes the depot had reported under.
             let shown = |id, it: Extent| (!it.is_cut).then_some((id, (it.start, it.end.map(|end| (end, it.extremes)))));
-            let ours = BTreeMap::from_iter(listing.excursions().filter_map(|it| shown(&it.id, it.extent)));
+            // A depot's retirement cuts what the roots have open, whatever it has logged and not yet reported.
+            let was_retired = self.oracle.truths[depot].events.was_retired;
+            let is_cut = |id: &String| was_retired && at_root.get(id).is_some_and(|it| it.1.is_cut);
+            let ours = listing.excursions().filter(|it| it.extent.end.is_none() || !is_cut(&it.id));
+            let ours = BTreeMap::from_iter(ours.filter_map(|it| shown(&it.id, it.extent)));
             let theirs = BTreeMap::from_iter(at_root.iter().filter_map(|(text, (id, it))| shown(text, it.extent(*id))));
             if let Some(id) = ours.keys().chain(theirs.keys()).find(|&id| ours.get(id) != theirs.get(id)) {
                 bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));

@@ -59,6 +59,7 @@ pub struct Events {
     pub was_cloned: bool,
     /// Where each copy ended that was put back on a machine which had acknowledged more.
     pub put_back_to: Vec<Time>,
+    pub was_retired: bool,
     pub damage: Vec<Gap>,
     /// The last log time that any of its disks has dropped.
     pub trimmed_to: Option<Time>,

@@ -36,7 +36,7 @@ const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
 /// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.
@@ -57,8 +57,10 @@ struct Progress {
     /// Those that it has all the events of.
     rules: BTreeSet<RuleId>,
     broke_at: Time,
-    /// The end of the log's last gap when it began. What that held may add to the list, if it is fetched.
+    /// The end of the log's last gap when it began, or last looked back. What that held may add to the list, if it is fetched.
     began_after: Time,
+    /// A run reaches back to that.
+    lacks_a_beginning: bool,
 }
 
 /// Tells one log's readings from another's. A mark would not do, since news of the catalog is logged at the first log time that is not sealed,
@@ -167,10 +169,14 @@ impl LocalExcursions {
             (_, None) => {
                 Arc::make_mut(&mut progress.record).go_back_to(earliest);
                 (progress.place, progress.broke_at, progress.began_after) = (None, floor.logged_at, last_gap);
+                progress.lacks_a_beginning = false;
                 Follower::at(log, (layout, &BTreeSet::new()), floor, (earliest, to.max(earliest)), None)?
             }
         };
         let (events, read) = follower.advance(log, to, SLICE)?;
+        if follower.take_met_gap() && last_gap > floor.logged_at {
+            (progress.began_after, progress.lacks_a_beginning) = (last_gap, true);
+        }
         let (time, rules) = (follower.time(), follower.rules());
         let digest = readings_digest(&log.tip_at(time)?);
         let has_more = time < to || follower.has_newcomers();
@@ -178,8 +184,8 @@ impl LocalExcursions {
             Arc::make_mut(&mut progress.record).take((&self.name, depot), event, !progress.rules.contains(&event.rule));
         }
         if !has_more {
-            Record::review(&mut progress.record, depot, time);
-            for event in std::mem::take(&mut depot.previewed) {
+            Record::review(&mut progress.record, (&self.name, depot), time);
+            for (_, event) in Vec::from_iter(depot.previewed.extract_if(.., |it| it.0.0 < depot.confirmed)) {
                 Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), event);
             }
         }
@@ -202,6 +208,10 @@ impl LocalExcursions {
         let for_spells = numbering.layout.site.unless.iter().map(|unless| 2 * unless.reach()).max();
         if let Some(length) = for_runs.then_some(2 * LOOK_BACK).or(for_spells) {
             depot.fetch_log(now, time - length, time);
+        }
+        // What there is of a run may be shorter than its rule's `for`, and the siren must not wait for that again.
+        if self.progress.lacks_a_beginning {
+            depot.fetch_even_if_expired(self.progress.began_after, self.progress.began_after);
         }
     }
 

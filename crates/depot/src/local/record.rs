@@ -164,8 +164,9 @@ impl Record {
         let (site, mut monitors) = (&of_root.site, numbering.layout.monitors.iter());
         let predicate = &monitors.find(|it| it.rule == rule_id && it.sensors.contains(&sensor))?.predicate;
         let rule = site.rule(rule_id)?.clone();
-        let is_same_run =
-            |(key, it): &(&Key, &LocalExcursion)| key.2 == start && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0);
+        let is_same_run = |(key, it): &(&Key, &LocalExcursion)| {
+            key.2 == start && !(it.may_repeat && key.1 > rule_id) && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
+        };
         let ordinal =
             self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
         let middle = sensor_in_ids((site.depot, name), &of_root.sensors, numbering.at_root(sensor)?, site.numbered_to);
@@ -207,7 +208,7 @@ impl Record {
     }
 
     /// Call once every rule has been followed to `time`. It copies the record only if there is something to change.
-    pub fn review<L: Log>(record: &mut Arc<Record>, depot: &Depot<L>, time: Time) {
+    pub fn review<L: Log>(record: &mut Arc<Record>, (name, depot): (&str, &Depot<L>), time: Time) {
         let site = &depot.numbering.layout.site;
         let reviewed = |(&key, old): (&Key, &LocalExcursion)| {
             let (mut extent, caption) = (old.extent, site.rule(key.1));
@@ -225,15 +226,19 @@ impl Record {
         if !changed.is_empty() || !doubted.is_empty() || record.0.len() > MOST_KEPT {
             let record = Arc::make_mut(record);
             record.0.extend(changed);
-            doubted.into_iter().for_each(|key| record.drop_repeat(depot, key));
+            doubted.into_iter().for_each(|key| record.drop_repeat((name, depot), key));
             record.keep_newest(MOST_KEPT);
         }
     }
 
     /// A run that a rule and its replacement both find is listed once, unless the change of rule has cut it at the roots. It has not
     /// if they hear of it first under the new rule, as they may after an outage.
-    fn drop_repeat<L: Log>(&mut self, depot: &Depot<L>, key: Key) {
+    fn drop_repeat<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), key: Key) {
         let Some(mut new) = self.0.remove(&key) else { return };
+        // A repeat under a rule between the two may just have been dropped.
+        if let Some(again) = self.new_excursion((name, depot), key, new.extent, new.listed_at) {
+            (new.ordinal, new.id) = (again.ordinal, again.id);
+        }
         let is_twin = |(other, it): &(&Key, &LocalExcursion)| {
             other.1 < key.1 && it.extent.start == new.extent.start && it.rule.name == new.rule.name
         };

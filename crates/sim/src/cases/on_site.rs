@@ -89,6 +89,26 @@ fn an_open_excursion_keeps_its_id_on_an_empty_disk_or_an_old_one() {
 }
 
 #[test]
+fn a_run_is_listed_on_an_empty_disk_though_what_it_needed_of_it_is_shorter_than_the_rule() {
+    let mut world = hushed(Plan { has_staff: true, retention: 20_000, ..plan() });
+    put_rule(&mut world, 60_000);
+    (0..200).for_each(|_| read(&mut world, 0, WARM, 1000));
+    let id = write(&mut world, "a");
+    play(&mut world, &[(MEND, 10_000), (WIPE, 0), (START, 20_000)]);
+    assert_eq!(write(&mut world, "b"), id);
+    assert_eq!(at_root(world), [(id, "ab".into())]);
+}
+
+#[test]
+fn a_rule_that_is_changed_twice_at_once_lists_a_run_once_more() {
+    let mut world = staffed();
+    (0..3).for_each(|_| warm_up(&mut world));
+    [6000, 7000].into_iter().for_each(|held_for| put_rule(&mut world, held_for));
+    warm_up(&mut world);
+    assert_eq!((at_depot(&world).len(), at_root(world).len()), (2, 2));
+}
+
+#[test]
 fn a_late_reading_widens_an_excursion_at_its_depot_and_leaves_its_id_and_its_note() {
     let mut world = staffed();
     play(&mut world, &[(CUT, 1000)]);

@@ -74,6 +74,10 @@ impl Oracle {
                 let has_moves = roster.fleet() != self.roster.fleet() && roster.note_moves(version, moved_at);
                 ensure!(!has_moves || moved_at >= Some(time), "moved_at is wrong: {moved_at:?}, and asked at {time}");
                 self.truths.resize_with(roster.depots.len(), DepotTruth::uncovered);
+                self.truths
+                    .iter_mut()
+                    .zip(&roster.depots)
+                    .for_each(|(truth, it)| truth.events.was_retired |= it.retired);
                 self.roster = roster.clone();
                 Effect::Fleet(roster)
             }

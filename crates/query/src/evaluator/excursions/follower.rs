@@ -14,6 +14,7 @@ pub struct Follower {
     floor: Floor,
     finder: ExcursionFinder,
     newcomers: Option<Newcomers>,
+    has_met_gap: bool,
 }
 
 /// The rules that have yet to reach the others.
@@ -40,7 +41,13 @@ impl Follower {
             RunSearch::of_places(log, floor, (0..finder.tracks.len()).collect(), finder, true)
         };
         let search = new.iter().map(|monitor| monitor.terms.since.unwrap_or(-1)).min().map(search).transpose()?;
-        Ok(Follower { layout: layout.clone(), floor, finder, newcomers: search.map(Newcomers::LookingBack) })
+        Ok(Follower {
+            layout: layout.clone(),
+            floor,
+            finder,
+            newcomers: search.map(Newcomers::LookingBack),
+            has_met_gap: false,
+        })
     }
 
     pub fn is_of(&self, layout: &Arc<Layout>) -> bool {
@@ -60,9 +67,14 @@ impl Follower {
         self.newcomers.is_some()
     }
 
+    /// Whether it has found a run that may have begun in a gap of the log, since this was last asked.
+    pub fn take_met_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_met_gap)
+    }
+
     /// Moves towards `to` by about so many readings at `most`. Returns the events, and how many it read. After an error it must be dropped.
     pub fn advance(&mut self, log: &dyn Log, to: Time, most: u64) -> io::Result<(Vec<ExcursionEvent>, u64)> {
-        let (Follower { layout, floor, finder, newcomers }, mut all) = (self, Vec::new());
+        let (Follower { layout, floor, finder, newcomers, has_met_gap }, mut all) = (self, Vec::new());
         let mut step = |finder: &mut ExcursionFinder, to: Time| {
             let (after, mut events) = (finder.time, Events::default());
             let read = finder.advance(log, *floor, to, most, &mut events)?;
@@ -76,7 +88,10 @@ impl Follower {
             read += search.step(log, most)?;
         }
         *newcomers = match newcomers.take() {
-            Some(Newcomers::LookingBack(search)) if search.is_done() => Some(Newcomers::CatchingUp(search.finish())),
+            Some(Newcomers::LookingBack(search)) if search.is_done() => {
+                *has_met_gap |= search.finder.has_met_gap();
+                Some(Newcomers::CatchingUp(search.finish()))
+            }
             other => other,
         };
         if let Some(Newcomers::CatchingUp(behind)) = newcomers {
