@@ -8,7 +8,7 @@ mod listing;
 mod notes;
 mod record;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -56,6 +56,8 @@ struct Progress {
     place: Option<(Time, u64)>,
     /// Those that it has all the events of.
     rules: BTreeSet<RuleId>,
+    /// Restored roots may give a rule's id to another, which this tells apart.
+    rules_since: BTreeMap<RuleId, Option<Time>>,
     broke_at: Time,
     /// The end of the log's last gap when it began, or last looked back. What that held may add to the list, if it is fetched.
     began_after: Time,
@@ -156,6 +158,9 @@ impl LocalExcursions {
         let floor = Floor { logged_at: log.tip().facts.broke.map_or(-1, |it| it.logged_at), time: -1 };
         let last_gap = log.gaps().last().map_or(-1, |gap| gap.to);
         let (earliest, progress) = (last_gap.max(floor.logged_at).max(to - LOOK_BACK), &mut self.progress);
+        let since = BTreeMap::from_iter(layout.monitors.iter().map(|it| (it.rule, it.terms.since)));
+        let are_same = since.iter().all(|(rule, since)| progress.rules_since.get(rule).is_none_or(|old| old == since));
+        (progress.place, progress.rules_since) = (progress.place.filter(|_| are_same), since);
         let is_on_line = |&(time, digest): &(Time, u64)| {
             let is_filled = last_gap.max(to - 2 * LOOK_BACK) < progress.began_after;
             (last_gap <= time && !is_filled && progress.broke_at == floor.logged_at)

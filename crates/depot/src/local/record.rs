@@ -37,7 +37,7 @@ pub struct LocalExcursion {
     broke_at: Option<Time>,
     /// It was found by looking back for a new rule, and may prove to be listed under the old one.
     may_repeat: bool,
-    /// It is cut only because the list is being made afresh, and goes on if its run is found again.
+    /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
     /// Its id has the start that a preview first gave the roots.
     was_previewed: bool,
@@ -218,8 +218,13 @@ impl Record {
                 (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
             }
             let (is_explained, rule) = (extent.is_explained(time), caption.unwrap_or(&old.rule));
-            ((extent, is_explained, rule) != (old.extent, old.is_explained, &old.rule))
-                .then(|| (key, LocalExcursion { extent, is_explained, rule: rule.clone(), ..old.clone() }))
+            // Restored roots may lack a rule until a hub gives it back.
+            let is_interrupted = old.is_interrupted || caption.is_none();
+            ((extent, is_explained, is_interrupted, rule)
+                != (old.extent, old.is_explained, old.is_interrupted, &old.rule))
+                .then(|| {
+                    (key, LocalExcursion { extent, is_explained, is_interrupted, rule: rule.clone(), ..old.clone() })
+                })
         };
         let changed = Vec::from_iter(record.0.iter().filter_map(reviewed));
         let doubted = Vec::from_iter(record.0.iter().filter(|it| it.1.may_repeat).map(|it| *it.0));

@@ -74,6 +74,19 @@ fn restored_roots_are_sent_a_depots_notes_again() {
 }
 
 #[test]
+fn a_run_is_still_open_after_the_roots_are_restored_from_before_its_rule() {
+    let mut world = hushed(Plan { has_staff: true, ..plan() });
+    play(&mut world, &[(Action::BackupRoots, 1000)]);
+    put_rule(&mut world, 5000);
+    (0..3).for_each(|_| warm_up(&mut world));
+    let id = write(&mut world, "a");
+    play(&mut world, &[(Action::RestoreRoots, 40_000)]);
+    warm_up(&mut world);
+    assert_eq!(Vec::from_iter(at_depot(&world).iter().map(|it| it.extent.end)), [None]);
+    assert_eq!(at_root(world), [(id, "a".into())]);
+}
+
+#[test]
 fn an_open_excursion_keeps_its_id_on_an_empty_disk_or_an_old_one() {
     for fault in [WIPE, RESTORE] {
         let mut world = staffed();
