@@ -26,4 +26,11 @@ One simulated network in three has staff, who write notes at the depots througho
 - A note was dropped when the roots did not list its excursion yet. Then one was given to an overlapping excursion too soon. A note now says how far its depot had listed, and the roots look for another only once they cover that.
 - The saved list rested on the log's mark, which records that are logged in the past also change. So it was made afresh again and again. It now rests on a digest of the readings.
 
+Longer searches then failed one seed in 120:
+
+- Restored roots lacked a rule for two seconds, until a hub gave it back. The depot cut its excursions, and the siren stayed silent for good. They now go on when the rule returns.
+- A rebuilt disk had less of a run than the rule's `for`, and only listed runs had their beginnings fetched.
+- The report with a run's first preview was lost, or seemed so during a move and then arrived. The id now follows whichever the roots have.
+- A note's retries backed off while the traffic limit kept its hub from passing it on, so it came minutes after the throttle had ended.
+
 Rules' names and units in every amendment took the test of 1,000 rules to 29,068 bytes, against its limit of 28,800. Only those that have changed are sent.

@@ -16,4 +16,7 @@ Nothing is carried between steps, so restarts, moves and restores needed no code
 
 **One spell.** An excursion must lie within a single spell and its grace. If spells could be chained, a sensor that flaps would explain a dead freezer for ever.
 
+**Flapping.** At first every turn of a spell was told for each sensor that it could explain. One flapping sensor among eight made 47 events in 3 s, and under a limit of 1% its depot went stale (seed 331789).
+A start that is newer than the rule's `for` cannot have been listed, so nothing is now told of it until it is.
+
 The simulator's judge works the times out again from what the sensors sent. It is exact only where the log is whole, the rule is in force and the sensors have no profile.

@@ -28,11 +28,13 @@ pub struct Token {
     pub role: Role,
     /// Only in a depot's config, where it signs the notes of a token that may make them.
     pub name: Option<String>,
+    /// The sensors that it may see.
+    pub only: crate::Selector,
 }
 
 impl Token {
     pub fn new(hash: TokenHash, role: Role) -> Token {
-        Token { hash, role, name: None }
+        Token { hash, role, name: None, only: crate::Selector::default() }
     }
 }
 

@@ -45,17 +45,18 @@ impl Selector {
         self.admits(&entry.name, &entry.sensors[usize::from(sensor)].name, catalog.labels(depot, sensor))
     }
 
-    /// A depot's working sensors that it admits.
-    pub fn sensors_at(&self, catalog: &Catalog, depot: DepotId) -> impl Iterator<Item = SensorNo> {
-        let working =
-            (0..=SensorNo::MAX).zip(catalog.depots[depot as usize].sensors.iter()).filter(|it| it.1.retired.is_none());
-        working.map(|it| it.0).filter(move |&sensor| self.admits_sensor(catalog, depot, sensor))
+    /// The depots at which it admits a working sensor, in order.
+    pub fn depots<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = DepotId> {
+        let admits = catalog.having(&self.0);
+        (0..catalog.depots.len() as DepotId).filter(move |&depot| {
+            let mut sensors = (0..=SensorNo::MAX).zip(catalog.depots[depot as usize].sensors.iter());
+            sensors.any(|(no, sensor)| admits(depot, no) && sensor.retired.is_none())
+        })
     }
 
     /// What is probably not meant.
     pub fn warnings(&self, catalog: &Catalog) -> Vec<String> {
-        let has_any =
-            (0..catalog.depots.len() as DepotId).any(|depot| self.sensors_at(catalog, depot).next().is_some());
+        let has_any = self.is_all() || self.depots(catalog).next().is_some();
         Vec::from_iter((!has_any).then(|| format!("no sensor has {self}; check the spelling")))
     }
 }

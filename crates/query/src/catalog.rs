@@ -251,6 +251,22 @@ impl Catalog {
         all.map(move |label| (self.schema.name(label), self.label(&self.depots[depot as usize], sensor.into(), label)))
     }
 
+    /// A test of whether a sensor has all of these texts under these names. `sensor` and `depot` count as labels.
+    pub fn having<'a>(&'a self, labels: &'a BTreeMap<String, String>) -> impl Fn(DepotId, SensorNo) -> bool {
+        let label_named = |name: &String| {
+            let own = (0..self.schema.sensor_labels.len()).map(Label::OfSensor);
+            let all = own.chain((0..self.schema.depot_labels.len()).map(Label::OfDepot));
+            all.chain([Label::Sensor, Label::Depot]).find(|&it| !name.is_empty() && self.schema.name(it) == name)
+        };
+        let wanted: Option<Vec<_>> = labels.iter().map(|(name, text)| Some((label_named(name)?, text))).collect();
+        move |depot, sensor| {
+            let has = |&(label, text): &(Label, &String)| {
+                self.label(&self.depots[depot as usize], sensor.into(), label) == text
+            };
+            wanted.as_ref().is_some_and(|all| all.iter().all(has))
+        }
+    }
+
     /// One of the labels of a depot's sensor.
     pub(crate) fn label<'a>(&'a self, depot: &'a DepotEntry, sensor: usize, label: Label) -> &'a str {
         match label {

@@ -57,6 +57,7 @@ function App() {
     </header>
     <div class="banners">${isLost && html`<${Lost} />`}${isReady && html`<${Unsaved} />`}</div>
     <main class=${isLost ? "lost" : ""}>
+      ${isReady && !store.seesAll && html`<p class="dim only">Only sensors with ${Object.entries(store.caller.only).map((it) => it.join("=")).join(", ")}</p>`}
       ${isReady ? html`<${View} at=${at} />` : html`<p class="empty">Connecting… ${link.trouble}</p>`}
     </main>
   `;

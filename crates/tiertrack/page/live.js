@@ -54,6 +54,7 @@ export const link = {
   hasStatus: () => performance.now() - link.statusAt < POLL_MS + 2 * LOST_MS,
 };
 
+const seesAll = () => store.seesAll && store.caller.token === token.get();
 const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 export function connect() {
@@ -141,7 +142,7 @@ async function pollAlarms() {
 }
 
 async function pollNodes() {
-  if (route().view !== "network" || performance.now() - link.nodesAt < NODES_POLL_MS) return;
+  if (!seesAll() || route().view !== "network" || performance.now() - link.nodesAt < NODES_POLL_MS) return;
   const { nodes } = await get("nodes", null, AbortSignal.timeout(ABANDON_MS));
   store.nodes = new Map(nodes.map((node) => [node.name, node]));
   link.nodesAt = performance.now();
@@ -160,8 +161,10 @@ export async function pollExcursions() {
 }
 
 async function pollTraffic() {
-  store.setStatus(await get("status", null, AbortSignal.timeout(ABANDON_MS)));
-  link.statusAt = performance.now();
+  if (seesAll()) {
+    store.setStatus(await get("status", null, AbortSignal.timeout(ABANDON_MS)));
+    link.statusAt = performance.now();
+  }
   if (store.lacksTexts()) await loadQueries();
 }
 

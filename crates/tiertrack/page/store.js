@@ -153,6 +153,11 @@ class Store {
     return this.#textsAt > -Infinity;
   }
 
+  /** Whether the token is known to see the whole network, and not only some sensors. */
+  get seesAll() {
+    return this.caller !== null && this.caller.only === undefined;
+  }
+
   get mayEdit() {
     return this.caller?.role === "admin";
   }

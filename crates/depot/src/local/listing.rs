@@ -1,8 +1,9 @@
 //! A depot's excursions, notes and sensors at one moment, for another thread to read at length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tiertrack_protocol::Selector;
 use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo};
 
@@ -20,6 +21,8 @@ pub struct Listing {
     pub(super) notes: Arc<ByExcursion>,
     numbering: Arc<Numbering>,
     restore_id: u64,
+    /// Unless it is of all the sensors.
+    shown: Option<Arc<BTreeSet<SensorNo>>>,
 }
 
 impl Listing {
@@ -27,7 +30,28 @@ impl Listing {
         // The roots have cut all that a retired depot had open.
         let record = if depot.config()?.is_retired() { Arc::default() } else { list.progress.record.clone() };
         let (numbering, restore_id) = (depot.numbering.clone(), depot.restore_id());
-        Some(Listing { depot: list.name.clone(), record, notes: list.notes.all(), numbering, restore_id })
+        Some(Listing { depot: list.name.clone(), record, notes: list.notes.all(), numbering, restore_id, shown: None })
+    }
+
+    /// The same, without the other sensors and their excursions.
+    pub fn only(self, selector: &Selector) -> Listing {
+        let shown = (!selector.is_all()).then(|| {
+            let (labels, all) = (self.labels(), (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors));
+            Arc::new(
+                all.filter(|&(no, it)| selector.admits(&self.depot, &it.name, labels(no))).map(|it| it.0).collect(),
+            )
+        });
+        Listing { shown, ..self }
+    }
+
+    pub fn shows(&self, sensor: SensorNo) -> bool {
+        self.shown.as_ref().is_none_or(|shown| shown.contains(&sensor))
+    }
+
+    /// Whether it shows the sensor of this name under all the labels that it has had.
+    pub fn shows_all_of(&self, name: &str) -> bool {
+        let all = self.numbering.all_of_name(name);
+        !all.is_empty() && all.iter().all(|&sensor| self.shows(sensor))
     }
 
     /// Whether nothing has changed since `other` was taken.
@@ -39,7 +63,7 @@ impl Listing {
 
     /// In no useful order.
     pub fn excursions(&self) -> impl Iterator<Item = &LocalExcursion> {
-        self.record.all()
+        self.record.all().filter(|it| self.shows(it.sensor))
     }
 
     /// Those that were made here, oldest first.
@@ -57,7 +81,10 @@ impl Listing {
     }
 
     pub fn working_sensors(&self) -> impl Iterator<Item = SensorNo> {
-        (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors).filter(|it| it.1.retired.is_none()).map(|it| it.0)
+        (0..=SensorNo::MAX)
+            .zip(&self.numbering.layout.sensors)
+            .filter(|it| it.1.retired.is_none() && self.shows(it.0))
+            .map(|it| it.0)
     }
 
     /// Gives each sensor's labels, with its depot's.

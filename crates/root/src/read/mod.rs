@@ -2,5 +2,6 @@
 
 pub mod answers;
 mod depots;
+pub mod scope;
 pub mod snapshot;
 pub mod sources;

@@ -4,11 +4,13 @@
 //! Reports wait while the state is read, so this only copies. The rows are made from the copy, by [`ReadSnapshot::answers`].
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use tiertrack_query::{Catalog, Cell, DepotId, HubId, Key, Query, QueryId, Span, Time};
 
 use super::depots::{DepotTable, DepotViews};
+use super::scope::Scope;
 use super::sources::Sources;
 use crate::state::derived::index::Index;
 use crate::state::ledger::Page;
@@ -33,6 +35,15 @@ pub struct Selection {
     pub from: Option<Time>,
     /// And at this time or earlier. By default, up to the current one.
     pub to: Option<Time>,
+    /// Whatever is outside this is treated as if it did not exist.
+    pub scope: Option<Arc<Scope>>,
+}
+
+impl Selection {
+    /// Whether it is of only some depots.
+    pub fn is_narrow(&self) -> bool {
+        self.depots.is_some() || self.scope.is_some()
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,6 +92,11 @@ impl ReadSnapshot {
         &self.catalog
     }
 
+    /// Those that it has answers to.
+    pub fn queries(&self) -> impl Iterator<Item = &Query> {
+        self.query_views.iter().map(|it| -> &Query { &self.catalog.queries[&it.query] })
+    }
+
     pub fn sources(&self) -> &Sources {
         &self.sources
     }
@@ -127,12 +143,25 @@ impl Reader {
         time: Time,
         leaders: &[LeaderClock],
     ) -> Result<ReadSnapshot, SelectionError> {
+        // The catalog may have changed in the moment since.
+        let renewed = |it: &Arc<Scope>| match it.is_of(&state.catalog) {
+            true => it.clone(),
+            false => Scope::new(&it.only, &state.catalog).into(),
+        };
+        let scope = selection.scope.as_ref().map(renewed);
         let find = |name: &String| {
-            state.index.depots.get(name).copied().ok_or_else(|| SelectionError::UnknownDepot(name.clone()))
+            let is_own = |id: &DepotId| scope.as_ref().is_none_or(|it| it.depots.binary_search(id).is_ok());
+            state
+                .index
+                .depots
+                .get(name)
+                .copied()
+                .filter(is_own)
+                .ok_or_else(|| SelectionError::UnknownDepot(name.clone()))
         };
         let only = selection.depots.as_ref().map(|names| names.iter().map(find).collect::<Result<BTreeSet<_>, _>>());
         let only = only.transpose()?.map(Vec::from_iter);
-        let query_views = state.query_views(selection, only.as_deref(), time)?;
+        let query_views = state.query_views(selection, only.as_deref(), scope.as_deref(), time)?;
         self.0.follow(state);
         let mut sources = Sources {
             version: state.version,
@@ -142,7 +171,8 @@ impl Reader {
             index: state.index.clone(),
             throttled: Vec::new(),
             depots: self.0.views.clone(),
-            only,
+            only: only.or_else(|| Some(scope.as_ref()?.depots.clone())),
+            scope,
         };
         sources.throttled = state.throttled_hubs(&sources);
         Ok(ReadSnapshot {
@@ -211,6 +241,10 @@ impl State {
             let is_named = &mut throttled[sources.hub_and_home(id)[0] as usize];
             *is_named = *is_named || self.is_held_up_by_limit(id);
         }
+        if sources.scope.is_some() {
+            let own = HashSet::from_iter(sources.ids().map(|id| sources.hub_and_home(id)[0]));
+            (0..=HubId::MAX).zip(&mut throttled).for_each(|(hub, is_named)| *is_named &= own.contains(&hub));
+        }
         throttled
     }
 
@@ -219,14 +253,18 @@ impl State {
         &self,
         selection: &Selection,
         depots: Option<&[DepotId]>,
+        scope: Option<&Scope>,
         time: Time,
     ) -> Result<Vec<QueryView>, SelectionError> {
         let is_wanted = |(_, query): &(_, &Query)| {
             depots.is_none() || (query.ranking.is_none() && query.columns.iter().any(|it| it == "depot"))
         };
-        let find = |name: &String| self.catalog.query(name).ok_or_else(|| SelectionError::UnknownQuery(name.clone()));
+        let is_own = |&(id, _): &(_, &Query)| scope.is_none_or(|it| it.rows_in(id) > 0);
+        let find = |name: &String| {
+            self.catalog.query(name).filter(is_own).ok_or_else(|| SelectionError::UnknownQuery(name.clone()))
+        };
         let mut queries: Vec<(QueryId, &Query)> = match &selection.queries {
-            None => self.catalog.standing().filter(is_wanted).collect(),
+            None => self.catalog.standing().filter(is_wanted).filter(is_own).collect(),
             Some(names) => names.iter().map(find).collect::<Result<_, _>>()?,
         };
         queries.sort_unstable_by_key(|(_, query)| &query.name);
@@ -242,6 +280,10 @@ impl State {
                 let cells = fed.range(Cell { query: id, group: 0 }..=Cell { query: id, group: u32::MAX });
                 Vec::from_iter(BTreeSet::from_iter(cells.map(|cell| cell.group as usize / query.cells_per_group())))
             });
+            let rows = match (rows, scope.map(|it| &it.rows[&id])) {
+                (Some(fed), Some(own)) => Some(fed.into_iter().filter(|row| own.binary_search(row).is_ok()).collect()),
+                (fed, own) => fed.or_else(|| own.cloned()),
+            };
             let view = QueryView {
                 query: id,
                 rows,

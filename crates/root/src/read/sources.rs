@@ -1,12 +1,15 @@
 //! The sources at one moment: all of them, those that differ from an earlier moment's, or a summary.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
+use itertools::Either;
 use tiertrack_protocol::Shared;
 use tiertrack_protocol::answers::{Answers, HomeSummary, Source, Summary};
 use tiertrack_query::{Catalog, DepotId, HubId, Time};
 
 use super::depots::{DepotView, DepotViews, SilentSensor};
+use super::scope::Scope;
 use crate::LeaderClock;
 use crate::state::derived::index::Index;
 
@@ -26,6 +29,7 @@ pub struct Sources {
     pub(super) depots: DepotViews,
     /// The depots that were asked for, in order, unless all were.
     pub(super) only: Option<Vec<DepotId>>,
+    pub(super) scope: Option<Arc<Scope>>,
 }
 
 impl Sources {
@@ -66,7 +70,8 @@ impl Sources {
     }
 
     pub fn id_of(&self, name: &str) -> Option<DepotId> {
-        self.index.depots.get(name).copied()
+        let is_own = |id: &DepotId| self.scope.as_ref().is_none_or(|it| it.depots.binary_search(id).is_ok());
+        self.index.depots.get(name).copied().filter(is_own)
     }
 
     /// The depots in the fleet that pass a test of their name, their hub's and their home's. In order.
@@ -83,7 +88,7 @@ impl Sources {
         let (mut homes, mut troubled) = (Vec::from_iter((0..self.catalog.hubs.len() as HubId).map(of_hub)), Vec::new());
         for id in self.ids().filter(|&id| !self.depots[id as usize].released) {
             let (depot, [hub, home], is_stale) = (&self.depots[id as usize], self.hub_and_home(id), self.is_stale(id));
-            let (silent, is_away) = (self.silent(id).len() as u32, hub != home);
+            let (silent, is_away) = (self.shown_silent(id).count() as u32, hub != home);
             homes[hub as usize].guests += u32::from(is_away);
             let home = &mut homes[home as usize];
             home.depots += 1;
@@ -106,7 +111,7 @@ impl Sources {
     pub fn source(&self, id: DepotId) -> Source {
         let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
         let [hub, home] = self.hub_and_home(id).map(|hub| self.hub_name(hub).into());
-        let silent = self.silent(id).iter().map(|it| (entry.sensors[usize::from(it.no)].name.to_string(), it.since));
+        let silent = self.shown_silent(id).map(|it| (entry.sensors[usize::from(it.no)].name.to_string(), it.since));
         Source {
             depot: entry.name.as_str().into(),
             hub,
@@ -148,6 +153,14 @@ impl Sources {
     pub(super) fn silent(&self, id: DepotId) -> &[SilentSensor] {
         let depot = &self.depots[id as usize];
         depot.silent.at(&self.catalog, depot.time_for_silence(self.time, &self.leaders))
+    }
+
+    fn shown_silent(&self, id: DepotId) -> impl Iterator<Item = &SilentSensor> {
+        let all = self.silent(id).iter();
+        match &self.scope {
+            Some(scope) => Either::Left(all.filter(move |it| scope.only.admits_sensor(&self.catalog, id, it.no))),
+            None => Either::Right(all),
+        }
     }
 
     pub(super) fn hub_and_home(&self, id: DepotId) -> [HubId; 2] {

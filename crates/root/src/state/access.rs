@@ -112,9 +112,9 @@ fn is_acknowledgement(entry: &AuditEntry) -> bool {
 }
 
 impl State {
-    /// The name and role of a token.
-    pub fn authorize(&self, hash: &TokenHash) -> Option<(&str, &Role)> {
-        self.tokens().find(|(_, entry)| entry.token.hash == *hash).map(|(name, entry)| (name, &entry.token.role))
+    /// A token, and its name.
+    pub fn authorize(&self, hash: &TokenHash) -> Option<(&str, &Token)> {
+        self.tokens().find(|(_, entry)| entry.token.hash == *hash).map(|(name, entry)| (name, &entry.token))
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = (&str, &TokenEntry)> {

@@ -107,6 +107,9 @@ impl State {
                 {
                     return refuse(format!("there is no depot named {depot}; add it to the fleet first"));
                 }
+                if !token.only.is_all() && !matches!(token.role, Role::View | Role::Acknowledge) {
+                    return refuse("only a token that views or acknowledges can be limited to some sensors".into());
+                }
                 Act::CreateToken { name, token }
             }
             Change::RevokeToken { name } => {
@@ -175,7 +178,8 @@ impl State {
                 if !self.access.revoked_tokens.contains(&token.hash) {
                     self.access.add_token(name.clone(), token.clone(), *time);
                 }
-                format!("created token {name} with role {:?}", token.role)
+                let only = if token.only.is_all() { String::new() } else { format!(", only for {}", token.only) };
+                format!("created token {name} with role {:?}{only}", token.role)
             }
             Act::RevokeToken { name, .. } => format!("revoked token {name}"),
             Act::RevokeCertificate { serial } => format!("revoked certificate {serial}"),

@@ -123,7 +123,7 @@ function Heading({ answer: { name }, text }) {
       ${store.mayEdit && html`<a class="button" href=${href({ view: "answers", query: name, edit: "yes" })}>Edit</a>`}
     </div>
   `;
-  const warnings = useFetch(`queries/${encodeURIComponent(name)}`, null, text?.revision).data?.warnings;
+  const warnings = useFetch(store.seesAll ? `queries/${encodeURIComponent(name)}` : null, null, text?.revision).data?.warnings;
   const cost = store.status?.query_bytes_per_s[name];
   const facts = [
     ["within", text?.within === 0 ? "exact" : text && `±${withinText(text.within)}`],
@@ -136,7 +136,7 @@ function Heading({ answer: { name }, text }) {
   ];
   return html`
     <${Card} title=${name} class="named" aside=${actions}>
-      <code class="sql">${text?.sql}</code>
+      ${store.seesAll && html`<code class="sql">${text?.sql}</code>`}
       ${warnings?.map((warning) => html`<p class="warning" role="alert">Warning: ${warning}.</p>`)}
       <p class="facts">${facts.map(([key, value]) => value && html`<span>${key} <b>${value}</b></span>`)}</p>
     <//>

@@ -177,7 +177,7 @@ function Line({ it, isChosen }) {
 }
 
 function Rules() {
-  const rules = useFetch("rules", null, Math.floor(store.time / RULES_REFETCH_MS)).data?.rules;
+  const rules = useFetch(store.seesAll ? "rules" : null, null, Math.floor(store.time / RULES_REFETCH_MS)).data?.rules;
   if (rules === undefined) return null;
   const warned = rules.flatMap(({ name, warnings }) => warnings.map((warning) => `Rule ${name}: ${warning}.`));
   const line = (rule) => html`<dt>${rule.name}</dt><dd><code>${rule.when}</code> for ${rule.for}</dd>`;

@@ -28,11 +28,12 @@ export function Network({ at }) {
       </div>
       <div class="stack">
         ${at.depot && source === null && html`<p class="card problem">There is no depot named ${at.depot} in the fleet.</p>`}
-        ${source && html`<${Depot} source=${source} /><${Rejections} key=${source.depot} source=${source} />`}
-        ${source?.pending > 0 && html`<${Pending} key=${source.depot} source=${source} />`}
+        ${source && html`<${Depot} source=${source} />`}
+        ${source && store.seesAll && html`<${Rejections} key=${source.depot} source=${source} />`}
+        ${source?.pending > 0 && store.seesAll && html`<${Pending} key=${source.depot} source=${source} />`}
         ${source && html`<${Latest} key=${source.depot} depot=${source.depot} />`}
         <${Depots} search=${at.search?.trim() ?? ""} />
-        <${Releases} />
+        ${store.seesAll && html`<${Releases} />`}
       </div>
     </div>
   `;
@@ -76,7 +77,7 @@ function Depot({ source }) {
         <dt>Covered to</dt><dd>${source.covered_to === null ? "nothing yet" : `${moment(source.covered_to)} UTC`}</dd>
         <dt>Archived to</dt><dd>${source.archived_to === null ? unarchived : `${moment(source.archived_to)} UTC`}</dd>
         <dt>Readings</dt><dd>${number(source.readings)}</dd>
-        <dt>Release</dt><dd>${releaseOf(source.depot)}</dd>
+        ${store.seesAll && html`<dt>Release</dt><dd>${releaseOf(source.depot)}</dd>`}
         ${expires && html`<dt>Certificate until</dt><dd>${new Date(expires).toISOString().slice(0, 10)}</dd>`}
         ${source.reset_at !== null && html`<dt>Disk lost after</dt><dd>${moment(source.reset_at)} UTC</dd>`}
         ${source.lost.map(([from, to]) => html`<dt>Readings lost</dt><dd>${moment(from)} to ${moment(to)} UTC</dd>`)}

@@ -43,6 +43,10 @@ impl ApiError {
         Self::new(StatusCode::FORBIDDEN, message)
     }
 
+    pub fn out_of_scope(only: &tiertrack_protocol::Selector) -> Self {
+        Self::forbidden(format!("this token sees only sensors with {only}; ask with one that has no such limit"))
+    }
+
     pub fn not_found(message: impl Display) -> Self {
         Self::new(StatusCode::NOT_FOUND, message)
     }

@@ -42,6 +42,7 @@ mod promises;
 mod releases;
 mod renewal;
 mod roots;
+mod scoped_tokens;
 mod screens;
 mod slow_and_faulty_sensors;
 mod thieves;

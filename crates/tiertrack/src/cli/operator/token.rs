@@ -5,8 +5,8 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{from_value, to_value};
 use tiertrack_protocol::Role;
 
-use super::ClientArgs;
-use crate::daemon::root::api::access::{NewToken, TokenList};
+use super::{ClientArgs, label, selector};
+use crate::daemon::root::api::access::{NewToken, Secret, TokenList};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -19,6 +19,9 @@ pub enum Command {
         /// The depot that a `send` token is good at.
         #[arg(long, required_if_eq("role", "send"))]
         depot: Option<String>,
+        /// Let it see only the sensors that have this label. If repeated, they must have all.
+        #[arg(long, value_name = "LABEL=TEXT", value_parser = label)]
+        only: Vec<(String, String)>,
         #[command(flatten)]
         client: ClientArgs,
     },
@@ -53,7 +56,7 @@ pub enum RoleName {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Create { name, role, depot, client } => {
+        Command::Create { name, role, depot, only, client } => {
             let role = match (role, depot) {
                 (RoleName::Send, Some(depot)) => Role::Send(depot),
                 (RoleName::View, None) => Role::View,
@@ -61,8 +64,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 (RoleName::Admin, None) => Role::Admin,
                 _ => bail!("--depot goes with --role send, and with no other"),
             };
-            let made = client.connect()?.post("/api/v1/tokens", &to_value(NewToken { name, role })?)?;
-            println!("{}", from_value::<String>(made["token"].clone())?);
+            let asked = to_value(NewToken { name, role, only: selector(only)? })?;
+            let Secret { token, warnings } = from_value(client.connect()?.post("/api/v1/tokens", &asked)?)?;
+            warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+            println!("{token}");
         }
         Command::List { json: true, client } => println!("{}", client.connect()?.get("/api/v1/tokens")?),
         Command::List { json: false, client } => {
@@ -75,7 +80,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                     Role::Acknowledge => "acknowledge".into(),
                     Role::Admin => "admin".into(),
                 };
-                println!("{:width$}  {role}", token.name);
+                let only = if token.only.is_all() { String::new() } else { format!(", only {}", token.only) };
+                println!("{:width$}  {role}{only}", token.name);
             }
         }
         Command::Revoke { name, client } => {

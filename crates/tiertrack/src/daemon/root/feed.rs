@@ -5,7 +5,7 @@
 //! took. One that reads slowly just skips frames: nothing queues for it, and nobody waits for it. A frame holds only the queries
 //! that somebody has lately asked for, so a few rows of a large fleet cost little.
 //!
-//! A view of a few depots has frames of its own, which read nothing of the other depots.
+//! A view of a few depots has frames of its own, which read nothing of the other depots. So does a token that is limited to some sensors.
 //!
 //! Frames and their JSON are held on [leases](super::memory), so slow readers cannot keep many of them alive.
 
@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use tiertrack_root::{Selection, SelectionError, State};
+use tiertrack_protocol::Selector;
+use tiertrack_root::{Scope, Selection, SelectionError, State};
 use tokio::sync::Mutex;
 
 use super::change::Names;
@@ -60,17 +61,19 @@ pub(super) struct Feed {
     pub current: Arc<Pool>,
     pub past: Arc<Pool>,
     of_depots: Arc<Pool>,
+    /// All of one version of the catalog.
+    pub scopes: parking_lot::Mutex<BTreeMap<Selector, Arc<Scope>>>,
 }
 
 impl Default for Feed {
     fn default() -> Self {
-        let (frames, named, everything, history) = Default::default();
+        let (frames, named, everything, history, scopes) = Default::default();
         let started = Instant::now();
         let surest = Sure { asked: started }.into();
         let [current, past, of_depots] =
             [(CURRENT_BUDGET, CURRENT_WRITERS), (PAST_BUDGET, PAST_WRITERS), (DEPOT_BUDGET, DEPOT_WRITERS)]
                 .map(|(budget, writers)| Arc::new(Pool::new(budget, writers)));
-        Self { started, frames, surest, named, everything, history, current, past, of_depots }
+        Self { started, frames, surest, named, everything, history, current, past, of_depots, scopes }
     }
 }
 
@@ -132,7 +135,7 @@ impl Feed {
         let next_multiple = |after: Instant, stride: Duration| {
             after + stride - Duration::from_nanos(((after - self.started).as_nanos() % stride.as_nanos()) as u64)
         };
-        if selection.depots.is_some() {
+        if selection.is_narrow() {
             return next_multiple(Instant::now() + DEPOT_BEAT - BEAT, BEAT);
         }
         let skipped = (2 * self.crowd(selection).build_time.lock().as_nanos() / BEAT.as_nanos()) as u32;
@@ -171,7 +174,7 @@ impl Root {
                 root.build(sure, &root.feed.past, MOST_UNSHARED_ROWS, |_| selection)
             })
             .await
-        } else if selection.depots.is_some() {
+        } else if selection.is_narrow() {
             let select =
                 move |state: &State| Selection { queries: selection.queries.map(|it| known(state, &it)), ..selection };
             self.feed

@@ -86,7 +86,7 @@ impl Root {
         let look = move || {
             let snapshot = root.group.read(|state| root.read_for_answer(&state.0, &selection))?;
             let size = snapshot.size();
-            let sheet = as_csv.then(|| Sheet::new(snapshot.catalog(), selection.queries.as_deref()));
+            let sheet = as_csv.then(|| Sheet::new(snapshot.queries()));
             Ok((root.feed.past.keep(snapshot, size), Progress { sheet, ..Progress::default() }))
         };
         let (snapshot, progress) = self.feed.past.in_turn(look).await.map_err(refusal)?;

@@ -1,8 +1,9 @@
 //! A depot's own page, and what the control room's shows of defrosts and maintenance.
 
-use super::sign_in;
+use super::{go, sign_in};
 use crate::common::{Browser, Flow, Network, Sensors, succeeded};
 use crate::on_site::{await_excursion, cut_off, fleet_with_defrosts};
+use crate::scoped_tokens::{assert_no_leak, two_customers};
 
 #[test]
 fn a_depot_that_is_cut_off_shows_what_is_warm_and_takes_a_note() {
@@ -52,5 +53,27 @@ fn the_control_room_shows_what_is_explained_and_what_is_in_maintenance() {
     sensors.set("door1", 0.0);
     page.see(".excursion .badge", "past its grace");
     page.see(".headline", "2 to acknowledge");
+    assert_eq!(page.errors, [""; 0]);
+}
+
+#[test]
+fn a_customers_token_shows_every_view_with_nothing_of_another() {
+    let (network, token) = two_customers();
+    let mut page = sign_in(&network, &token);
+    for (address, selector, text) in [
+        ("#/excursions", ".excursion.open", "own at d1"),
+        ("#/sensors", "main", "own-mute"),
+        ("#/alarms", "main", "warmest"),
+        ("#/overview", ".watched", "12.5"),
+        ("#/answers?query=warmest", ".focus", "12.5"),
+        ("#/network?depot=d1", "main", "12.5"),
+    ] {
+        go(&mut page, address);
+        page.see(selector, text);
+        page.see(".only", "customer=acme");
+        assert_no_leak(address, &page.texts("body").concat());
+        page.check_layouts(&format!("only-{}", address[2..].split('?').next().unwrap()));
+    }
+    page.see(".live", "Live");
     assert_eq!(page.errors, [""; 0]);
 }

@@ -12,7 +12,7 @@ use crate::http::{ApiError, Bearer, hash_token};
 /// The request may send readings to this depot.
 pub struct MaySend;
 
-/// The request may read this depot's readings.
+/// The request may read all of this depot's readings.
 pub struct MayRead;
 
 impl FromRequestParts<Api> for MaySend {
@@ -30,11 +30,12 @@ impl FromRequestParts<Api> for MayRead {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        token(parts, api).await.map(|_| MayRead)
+        let Token { only, .. } = token(parts, api).await?;
+        only.is_all().then_some(MayRead).ok_or_else(|| ApiError::out_of_scope(&only))
     }
 }
 
-/// The request may see what the depot's page shows.
+/// The request may see what the depot's page shows, of the sensors that its token admits.
 pub struct Visitor {
     pub token: Token,
     listing: Option<Listing>,
@@ -44,7 +45,14 @@ impl FromRequestParts<Api> for Visitor {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        Ok(Visitor { token: token(parts, api).await?, listing: api.task.listings().borrow().clone() })
+        let token = token(parts, api).await?;
+        let whole = api.task.listings().borrow().clone();
+        match whole.map(|it| it.only(&token.only)) {
+            Some(own) if !token.only.is_all() && own.working_sensors().next().is_none() => {
+                Err(ApiError::out_of_scope(&token.only))
+            }
+            listing => Ok(Visitor { token, listing }),
+        }
     }
 }
 

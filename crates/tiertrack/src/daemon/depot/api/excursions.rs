@@ -1,5 +1,7 @@
 //! A depot's own excursions, and notes on them. The requests and replies are a root's.
 
+use std::collections::HashSet;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -71,8 +73,14 @@ async fn read<T: serde::de::DeserializeOwned>(body: Body) -> Result<T, ApiError>
 }
 
 async fn save(api: &Api, visitor: &Visitor, request: NoteForMany, by: String) -> Result<Acknowledgement, ApiError> {
-    visitor.listing()?;
+    let listing = visitor.listing()?;
     request.check()?;
+    if !visitor.token.only.is_all() {
+        let own = HashSet::<&String>::from_iter(listing.excursions().map(|it| &it.id));
+        if let Some(id) = request.ids.iter().find(|id| !own.contains(id)) {
+            return Err(ApiError::not_found(NoteError::Unknown(id.clone())));
+        }
+    }
     let given = Acknowledgement { by, at: api.task.date(), note: request.note };
     api.task.acknowledge(request.ids, given).await.map_err(|error| match &error {
         NoteError::Unknown(_) => ApiError::not_found(error),

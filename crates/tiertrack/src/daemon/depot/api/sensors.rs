@@ -17,7 +17,7 @@ use crate::http::ApiError;
 /// Show the name and role of the token that asks
 #[utoipa::path(get, path = "/api/v1/whoami", responses((status = 200, body = Caller)))]
 pub async fn whoami(Visitor { token, .. }: Visitor) -> Json<Caller> {
-    Json(Caller { name: token.name.unwrap_or_default(), role: token.role })
+    Json(Caller { name: token.name.unwrap_or_default(), role: token.role, only: token.only })
 }
 
 #[derive(Serialize, ToSchema)]
@@ -74,7 +74,8 @@ pub struct Latest {
 /// Show each sensor's last reading
 #[utoipa::path(get, path = "/api/v1/latest", operation_id = "get_latest", responses((status = 200, body = Latest)))]
 pub async fn latest(State(api): State<Api>, visitor: Visitor) -> Result<Json<Latest>, ApiError> {
-    let (listing, lasts) = (visitor.listing()?, api.task.last_readings().await);
+    let (listing, mut lasts) = (visitor.listing()?, api.task.last_readings().await);
+    lasts.retain(|it| listing.shows(it.sensor));
     let name = |no| listing.name_of(no).to_owned();
     let unit = |it: &tiertrack_depot::LastReading| {
         let (depot, reading) = (listing.depot.to_string(), it.reading?);
@@ -97,6 +98,9 @@ pub async fn history(
         return Err(ApiError::bad_request(format!("ask for up to 31 days, in 1 to {MOST_SAMPLES} points")));
     }
     let missing = ApiError::not_found(format!("there is no sensor named {:.60} at this depot", stretch.sensor));
+    if !listing.shows_all_of(&stretch.sensor) {
+        return Err(missing);
+    }
     let (samples, incomplete) = api.task.history(stretch.sensor, (from, to), points).await?.ok_or(missing)?;
     let point = |it: Sample| Point { time: it.time, min: units(it.least), max: units(it.greatest) };
     let (depot, points) = (listing.depot.to_string(), samples.into_iter().map(point).collect());

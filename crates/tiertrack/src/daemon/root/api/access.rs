@@ -6,12 +6,13 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::answers::AuditEntry;
-use tiertrack_protocol::{Role, Token};
+use tiertrack_protocol::{Role, Selector, Token};
 use tiertrack_root::{Change, TokenEntry};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Admin, Refusal, Viewer, check_addressable, parse};
+use super::{Admin, Refusal, ScopedViewer, check_addressable, parse};
 use crate::daemon::root::Root;
+use crate::daemon::root::handle::blocking;
 use crate::daemon::root::vetting::Author;
 use crate::http::{ApiError, hash_token, new_token};
 
@@ -24,12 +25,18 @@ pub struct NewToken {
     /// Letters, digits and `-_.@`.
     pub name: String,
     pub role: Role,
+    /// It sees only the sensors that have all of these labels. Not for `admin` or `send`.
+    #[serde(default, skip_serializing_if = "Selector::is_all")]
+    pub only: Selector,
 }
 
-#[derive(Serialize, ToSchema)]
-pub(super) struct Secret {
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Secret {
     /// Shown only this once. The roots keep its hash.
-    token: String,
+    pub token: String,
+    /// What is probably not meant: labels that no sensor has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -41,6 +48,8 @@ pub struct TokenList {
 pub struct ListedToken {
     pub name: String,
     pub role: Role,
+    #[serde(default, skip_serializing_if = "Selector::is_all")]
+    pub only: Selector,
     pub created_at: i64,
 }
 
@@ -48,12 +57,14 @@ pub struct ListedToken {
 pub(crate) struct Caller {
     pub name: String,
     pub role: Role,
+    #[serde(skip_serializing_if = "Selector::is_all")]
+    pub only: Selector,
 }
 
 /// The name and role of the token that asks.
 #[utoipa::path(get, path = "/api/v1/whoami", responses((status = 200, body = Caller), (status = "default", body = Refusal)))]
-pub(super) async fn whoami(viewer: Viewer) -> Json<Caller> {
-    Json(Caller { name: viewer.who, role: viewer.role })
+pub(super) async fn whoami(ScopedViewer(viewer): ScopedViewer) -> Json<Caller> {
+    Json(Caller { name: viewer.who, role: viewer.role, only: viewer.only })
 }
 
 /// Every token's name and role.
@@ -62,6 +73,7 @@ pub(super) async fn list_tokens(State(root): State<Root>, _: Admin) -> Json<Toke
     let listed = |(name, entry): (&str, &TokenEntry)| ListedToken {
         name: name.into(),
         role: entry.token.role.clone(),
+        only: entry.token.only.clone(),
         created_at: entry.created_at,
     };
     Json(TokenList { tokens: root.read(move |state| state.tokens().map(listed).collect()).await })
@@ -75,15 +87,22 @@ pub(super) async fn create_token(
     Admin(who): Admin,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Secret>), ApiError> {
-    let NewToken { name, role } = parse(&body)?;
+    let NewToken { name, role, only } = parse(&body)?;
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.@".contains(letter);
     if !(1..=LONGEST_NAME).contains(&name.len()) || !name.chars().all(is_plain) {
         return Err(ApiError::bad_request(format!("name the token with 1 to {LONGEST_NAME} letters, digits or -_.@")));
     }
     check_addressable(&name).map_err(ApiError::bad_request)?;
-    let token = new_token();
-    root.change(&who, Change::CreateToken { name, token: Token::new(hash_token(&token), role) }).await?;
-    Ok((StatusCode::CREATED, Json(Secret { token })))
+    only.check().map_err(ApiError::bad_request)?;
+    // It would admit every sensor that has been given none.
+    if only.0.values().any(String::is_empty) {
+        return Err(ApiError::bad_request("give each label in `only` a text"));
+    }
+    let (catalog, labels) = (root.glance(|state| state.shared_catalog()).await, only.clone());
+    let (token, warnings) = (new_token(), blocking(move || labels.warnings(&catalog)).await);
+    root.change(&who, Change::CreateToken { name, token: Token { only, ..Token::new(hash_token(&token), role) } })
+        .await?;
+    Ok((StatusCode::CREATED, Json(Secret { token, warnings })))
 }
 
 /// Revoke a token.

@@ -1,7 +1,7 @@
 //! The alarms that stand, and those that stood lately.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::mem::discriminant;
 
 use axum::Json;
@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use tiertrack_root::{AlarmRecord, Description, Episode, RowName, Side, Subject, Trouble};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Refusal, Viewer};
+use super::{Refusal, ScopedViewer};
 use crate::daemon::root::Root;
+use crate::http::ApiError;
 
 const MOST_CLEARED: usize = 200;
 
@@ -76,7 +77,7 @@ fn describe((trouble, episode): (&Trouble, &Episode)) -> Alarm {
     }
 }
 
-fn select(record: &AlarmRecord, after: Option<u64>) -> AlarmList {
+fn select(record: &AlarmRecord, after: Option<u64>, is_shown: impl Fn(&Trouble) -> bool) -> AlarmList {
     let alarms = &record.latest;
     let is_implied = |trouble: &Trouble| match trouble {
         Trouble::PossiblyBreached(row) => [None, Some(Side::Above), Some(Side::Below)]
@@ -84,10 +85,11 @@ fn select(record: &AlarmRecord, after: Option<u64>) -> AlarmList {
             .any(|limit| alarms.get(&Trouble::Breached(RowName { limit, ..row.clone() })).is_some_and(Episode::stands)),
         _ => false,
     };
-    let mut active: Vec<_> = alarms.iter().filter(|(_, episode)| episode.stands()).collect();
+    let mut active: Vec<_> = alarms.iter().filter(|(trouble, episode)| episode.stands() && is_shown(trouble)).collect();
     let same_kind = |a: &(&Trouble, _), b: &(&Trouble, _)| discriminant(a.0) == discriminant(b.0);
     active.chunk_by_mut(same_kind).for_each(|kind| kind.sort_by_key(|(_, episode)| Reverse(episode.raised_at)));
-    let mut history = record.history().skip_while(|(number, ..)| after.is_some_and(|after| *number >= after));
+    let history = record.history().skip_while(|(number, ..)| after.is_some_and(|after| *number >= after));
+    let mut history = history.filter(|(_, trouble, _)| is_shown(trouble));
     let cleared: Vec<_> = history.by_ref().take(MOST_CLEARED).collect();
     AlarmList {
         active: active.into_iter().filter(|(trouble, _)| !is_implied(trouble)).map(describe).collect(),
@@ -97,8 +99,27 @@ fn select(record: &AlarmRecord, after: Option<u64>) -> AlarmList {
 }
 
 /// The alarms, which are the same at every root.
+///
+/// A token that is limited to some sensors gets those of its rows, and `stale` for its depots.
 #[utoipa::path(get, path = "/api/v1/alarms", operation_id = "list_alarms", params(Page),
     responses((status = 200, body = AlarmList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer, Query(page): Query<Page>) -> Json<AlarmList> {
-    Json(root.read(move |state| select(&state.alarm_record(), page.after)).await)
+pub(super) async fn list(
+    State(root): State<Root>,
+    ScopedViewer(viewer): ScopedViewer,
+    Query(page): Query<Page>,
+) -> Result<Json<AlarmList>, ApiError> {
+    let Some((catalog, scope)) = viewer.scope(&root).await? else {
+        return Ok(Json(root.read(move |state| select(&state.alarm_record(), page.after, |_| true)).await));
+    };
+    let record = root.glance(|state| state.alarm_record()).await;
+    let own = move || {
+        let depots = HashSet::<&str>::from_iter(scope.depots().iter().map(|&id| &*catalog.depots[id as usize].name));
+        // The reasons for a depot's other alarms may name any of its sensors.
+        select(&record, page.after, |trouble| match trouble {
+            Trouble::Breached(row) | Trouble::PossiblyBreached(row) => scope.has_row(&catalog, &row.query, &row.group),
+            Trouble::Stale(depot) => depots.contains(&**depot),
+            _ => false,
+        })
+    };
+    viewer.scan(&root, own).await.map(Json)
 }

@@ -15,7 +15,7 @@ use tiertrack_protocol::answers::Answers;
 use tiertrack_root::{Selection, SelectionError};
 use utoipa::IntoParams;
 
-use super::{Refusal, Viewer};
+use super::{Refusal, ScopedViewer, Viewer};
 use crate::daemon::root::Root;
 use crate::daemon::root::events::{Coding, Envelope, Piece};
 use crate::daemon::root::frame::{Edition, Format, Frame, Seen, SourceDetail};
@@ -78,9 +78,16 @@ impl FromRequestParts<Root> for Wanted {
 }
 
 impl Wanted {
-    fn selection(&self) -> Selection {
+    async fn selection(&self, root: &Root, viewer: &Viewer) -> Result<Selection, ApiError> {
+        let scope = viewer.scope(root).await?.map(|(_, scope)| scope);
         let depots = (!self.depot.is_empty()).then(|| self.depot.iter().cloned().collect());
-        Selection { queries: self.edition().queries.map(Vec::from_iter), depots, from: self.from, to: self.to }
+        Ok(Selection {
+            queries: self.edition().queries.map(Vec::from_iter),
+            depots,
+            from: self.from,
+            to: self.to,
+            scope,
+        })
     }
 
     fn edition(&self) -> Edition {
@@ -93,8 +100,8 @@ impl Wanted {
     }
 
     /// A frame that has every query named.
-    async fn first_frame(&self, root: &Root, viewer: &Viewer) -> Result<Arc<Frame>, ApiError> {
-        let frame = root.frame(&self.selection(), viewer.since, viewer.sure).await?;
+    async fn first_frame(&self, root: &Root, viewer: &Viewer, selection: &Selection) -> Result<Arc<Frame>, ApiError> {
+        let frame = root.frame(selection, viewer.since, viewer.sure).await?;
         let shown = frame.seen.shown.get()?;
         let exists = |name: &&String| shown.answers.iter().any(|answer| answer.query == **name);
         if let Some(name) = self.edition().queries.iter().flatten().find(|name| !exists(name)) {
@@ -109,7 +116,7 @@ impl Wanted {
     responses((status = 200, content((Answers = "application/json"), (String = "text/csv"))), (status = "default", body = Refusal)))]
 pub(super) async fn snapshot(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     wanted: Wanted,
     request: HeaderMap,
 ) -> Result<Response, ApiError> {
@@ -117,11 +124,13 @@ pub(super) async fn snapshot(
     let as_csv = wanted.format.as_ref().map_or(accepts_csv, |format| format == "csv");
     let content_type = if as_csv { "text/csv; charset=utf-8" } else { "application/json" };
     let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")];
+    let selection = wanted.selection(&root, &viewer).await?;
     if as_csv || wanted.from.is_some() || wanted.to.is_some() {
-        return Ok((headers, Body::from_stream(root.history(wanted.selection(), wanted.edition(), as_csv).await?))
-            .into_response());
+        return Ok(
+            (headers, Body::from_stream(root.history(selection, wanted.edition(), as_csv).await?)).into_response()
+        );
     }
-    let frame = wanted.first_frame(&root, &viewer).await?;
+    let frame = wanted.first_frame(&root, &viewer, &selection).await?;
     let parts = frame.write(None, &wanted.edition(), Format::Json).await?.map(|piece| piece.bytes.clone());
     let length = parts[0].get()?.len() + parts[1].get()?.len();
     Ok((headers, [(CONTENT_LENGTH, length)], Body::from_stream(stream::iter(parts).flat_map(Lease::slices)))
@@ -130,23 +139,24 @@ pub(super) async fn snapshot(
 
 /// The answers as server-sent events.
 ///
-/// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. With `depot` there is one. A change
+/// First a `snapshot`, then five `change` events a second, holding only the sources and rows that changed. With `depot`, or a limited token, there is one. A change
 /// may also have `deleted` (queries) and `retired` (sources), and in an answer `replaced` (forget its earlier rows) and
-/// `dropped_windows`. The stream ends when this root cannot be sure of its answers, the token is revoked, or
+/// `dropped_windows`. The stream ends when this root cannot be sure of its answers, the token is revoked or its depots change, or
 /// the client has fallen so far behind that the root needs the memory.
 /// It is compressed for a client that accepts gzip.
 #[utoipa::path(get, path = "/api/v1/answers/stream", operation_id = "stream_answers", params(Wanted),
     responses((status = 200, content_type = "text/event-stream", body = Answers), (status = "default", body = Refusal)))]
 pub(super) async fn stream(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     wanted: Wanted,
     request: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let (frame, coding) = (wanted.first_frame(&root, &viewer).await?, Coding::accepted(&request));
+    let selection = wanted.selection(&root, &viewer).await?;
+    let (frame, coding) = (wanted.first_frame(&root, &viewer, &selection).await?, Coding::accepted(&request));
     let (mut envelope, header) = Envelope::open(coding);
     let first = envelope.add_all(frame.write(None, &wanted.edition(), Format::Event(coding)).await?);
-    let screen = Screen { root, viewer, wanted, seen: frame.seen.clone(), envelope };
+    let screen = Screen { root, viewer, wanted, selection, seen: frame.seen.clone(), envelope };
     let changes = stream::unfold(Some(screen), async |screen| {
         let mut screen = screen?;
         Some(match screen.next_change().await {
@@ -163,17 +173,22 @@ struct Screen {
     root: Root,
     viewer: Viewer,
     wanted: Wanted,
+    selection: Selection,
     seen: Seen,
     envelope: Envelope,
 }
 
 impl Screen {
     async fn next_change(&mut self) -> Result<[Arc<Piece>; 2], ApiError> {
-        let (selection, mut too_old) = (self.wanted.selection(), TOO_OLD);
+        let (selection, mut too_old) = (&mut self.selection, TOO_OLD);
         loop {
-            let Viewer { since, sure, .. } =
-                self.viewer.renew(&self.root, self.root.feed.next_beat(&selection)).await?;
-            let frame = self.root.frame(&selection, since, sure).await?;
+            let Viewer { since, sure, .. } = self.viewer.renew(&self.root, self.root.feed.next_beat(selection)).await?;
+            if let Some((_, scope)) = self.viewer.scope(&self.root).await?
+                && selection.scope.replace(scope.clone()).is_some_and(|old| old.depots() != scope.depots())
+            {
+                return Err(ApiError::unavailable("this token's depots have changed; connect again"));
+            }
+            let frame = self.root.frame(selection, since, sure).await?;
             let pieces =
                 frame.write(Some(&self.seen), &self.wanted.edition(), Format::Event(self.envelope.coding)).await?;
             if frame.asked.elapsed() < too_old {

@@ -1,16 +1,21 @@
 //! Who is asking. Tokens are checked behind a read barrier, so a revoked one fails at every root at once.
 
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use tiertrack_protocol::{Role, TokenHash};
+use tiertrack_protocol::{Role, Selector, Token, TokenHash};
+use tiertrack_query::Catalog;
+use tiertrack_root::Scope;
 
+use crate::daemon::root::feed::Feed;
 use crate::daemon::root::vetting::Author;
 use crate::daemon::root::{Root, Sure};
 use crate::http::{ApiError, Bearer, hash_token};
 
-/// A request that may read.
+/// A request that may read. As a handler's argument it refuses a token that is limited to some sensors, so a new route cannot leak.
 pub struct Viewer {
     /// The token's name.
     pub who: String,
@@ -18,6 +23,7 @@ pub struct Viewer {
     /// When it asked. What any root had served by then, this root now holds.
     pub(super) since: Instant,
     pub(super) role: Role,
+    pub(super) only: Selector,
     hash: TokenHash,
 }
 
@@ -34,10 +40,12 @@ impl Viewer {
 
     /// Nor does this show that the roots have a time.
     pub(super) async fn look_up(root: &Root, sure: Sure, hash: TokenHash, since: Instant) -> Result<Self, ApiError> {
-        let found = root.glance(move |state| state.authorize(&hash).map(|(who, role)| (who.to_owned(), role.clone())));
+        let found = root.glance(move |state| state.authorize(&hash).map(|(who, it)| (who.to_owned(), it.clone())));
         match found.await.ok_or_else(ApiError::unauthorized)? {
-            (_, Role::Send(_)) => Err(ApiError::forbidden("this token can only send readings to its depot")),
-            (who, role) => Ok(Self { who, sure, since, role, hash }),
+            (_, Token { role: Role::Send(_), .. }) => {
+                Err(ApiError::forbidden("this token can only send readings to its depot"))
+            }
+            (who, Token { role, only, .. }) => Ok(Self { who, sure, since, role, only, hash }),
         }
     }
 
@@ -50,6 +58,32 @@ impl Viewer {
         let hash = self.hash;
         let is_good = root.glance(move |state| state.authorize(&hash).is_some());
         root.turns.scans.run(hash, is_good, work).await.ok_or_else(ApiError::unauthorized)
+    }
+
+    /// The catalog, and what this token may see of it, unless that is everything.
+    pub(super) async fn scope(
+        &self,
+        root: &Root,
+    ) -> Result<Option<(impl Deref<Target = Catalog> + Send + Sync + use<>, Arc<Scope>)>, ApiError> {
+        if self.only.is_all() {
+            return Ok(None);
+        }
+        let catalog = root.glance(|state| state.shared_catalog()).await;
+        let (feed, only) = (root.feed.clone(), self.only.clone());
+        let known = |feed: &Feed, only: &Selector, catalog: &Catalog| {
+            feed.scopes.lock().get(only).filter(|it| it.is_of(catalog)).cloned()
+        };
+        if let Some(scope) = known(&feed, &only, &catalog) {
+            return Ok(Some((catalog, scope)));
+        }
+        let make = move || {
+            let scope = known(&feed, &only, &catalog).unwrap_or_else(|| Scope::new(&only, &catalog).into());
+            let mut scopes = feed.scopes.lock();
+            scopes.retain(|_, it| it.is_of(&catalog));
+            scopes.insert(only, scope.clone());
+            Some((catalog, scope))
+        };
+        self.scan(root, make).await
     }
 
     fn into_author(self) -> Author {
@@ -67,8 +101,23 @@ impl FromRequestParts<Root> for Viewer {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
+        let ScopedViewer(viewer) = ScopedViewer::from_request_parts(parts, root).await?;
+        match viewer.only.is_all() {
+            true => Ok(viewer),
+            false => Err(ApiError::out_of_scope(&viewer.only)),
+        }
+    }
+}
+
+/// A request whose token may be limited to some sensors. A handler that takes one must show nothing of the others.
+pub struct ScopedViewer(pub Viewer);
+
+impl FromRequestParts<Root> for ScopedViewer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
         let Bearer(token) = Bearer::from_request_parts(parts, root).await?;
-        Self::admit(root, hash_token(&token), Instant::now()).await
+        Viewer::admit(root, hash_token(&token), Instant::now()).await.map(Self)
     }
 }
 
@@ -95,16 +144,16 @@ impl TryFrom<Viewer> for Admin {
     }
 }
 
-/// A request that may acknowledge excursions.
-pub struct Responder(pub Author);
+/// A request that may acknowledge the excursions of these sensors.
+pub struct Responder(pub Selector, pub Author);
 
 impl FromRequestParts<Root> for Responder {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, root: &Root) -> Result<Self, ApiError> {
-        let viewer = Viewer::from_request_parts(parts, root).await?;
+        let ScopedViewer(viewer) = ScopedViewer::from_request_parts(parts, root).await?;
         match viewer.role {
-            Role::Admin | Role::Acknowledge => Ok(Self(viewer.into_author())),
+            Role::Admin | Role::Acknowledge => Ok(Self(viewer.only.clone(), viewer.into_author())),
             _ => Err(ApiError::forbidden("this token can only view; sign in with one that may acknowledge")),
         }
     }

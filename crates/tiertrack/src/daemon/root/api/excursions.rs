@@ -6,10 +6,11 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
+use tiertrack_protocol::Selector;
 use tiertrack_query::Catalog;
 use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Outcome};
 
-use super::{Refusal, Responder, Viewer, parse};
+use super::{Refusal, Responder, ScopedViewer, parse};
 use crate::daemon::excursions::{ExcursionCounts, Filter, Note, NoteForMany, Subject};
 pub(crate) use crate::daemon::excursions::{ExcursionList, ListedExcursion};
 use crate::daemon::root::Root;
@@ -38,7 +39,12 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
     }
 }
 
-fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Result<ExcursionList, ApiError> {
+fn select(
+    catalog: &Catalog,
+    record: &ExcursionRecord,
+    only: &Selector,
+    filter: &Filter,
+) -> Result<ExcursionList, ApiError> {
     let after = record.ids_of(catalog, filter.after.as_slice()).map_err(ApiError::bad_request)?;
     let to = filter.to.map(|to| ExcursionId { start: to.saturating_add(1), depot: 0, sensor: 0, rule: 0 });
     let before = after.into_iter().map(|id| record.place_of(id)).chain(to.map(|id| (id, id.start))).min();
@@ -53,7 +59,9 @@ fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Resul
     } else {
         Box::new(record.newest_first(before, (filter.acknowledged, filter.explained) == (Some(false), Some(false))))
     };
-    let found = candidates.filter(|&(id, it)| filter.admits(subject(catalog, record, id, it)));
+    let is_own = catalog.having(&only.0);
+    let found =
+        candidates.filter(|&(id, it)| is_own(id.depot, id.sensor) && filter.admits(subject(catalog, record, id, it)));
     Ok(filter.first_page(found.map(|(id, it)| ListedExcursion::new(catalog, record, id, it))))
 }
 
@@ -62,22 +70,33 @@ fn select(catalog: &Catalog, record: &ExcursionRecord, filter: &Filter) -> Resul
     responses((status = 200, body = ExcursionList), (status = "default", body = Refusal)))]
 pub(super) async fn list(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    viewer.scan(&root, move || select(&catalog, &record, &filter)).await?.map(Json)
+    let only = viewer.only.clone();
+    viewer.scan(&root, move || select(&catalog, &record, &only, &filter)).await?.map(Json)
 }
 
 /// How many excursions need attention.
 #[utoipa::path(get, path = "/api/v1/excursions/counts", operation_id = "count_excursions",
     responses((status = 200, body = ExcursionCounts), (status = "default", body = Refusal)))]
-pub(super) async fn counts(State(root): State<Root>, viewer: Viewer) -> Result<Json<ExcursionCounts>, ApiError> {
+pub(super) async fn counts(
+    State(root): State<Root>,
+    ScopedViewer(viewer): ScopedViewer,
+) -> Result<Json<ExcursionCounts>, ApiError> {
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+    let only = viewer.only.clone();
     let count = move || {
-        let open = record.open().filter_map(|id| Some(subject(&catalog, &record, id, record.get(id)?)));
+        let admits = catalog.having(&only.0);
+        let is_own = |id: &ExcursionId| admits(id.depot, id.sensor);
+        let waiting = match only.is_all() {
+            true => record.unacknowledged(),
+            false => record.newest_first(None, true).filter(|it| is_own(&it.0)).count(),
+        };
+        let open = record.open().filter(is_own).filter_map(|id| Some(subject(&catalog, &record, id, record.get(id)?)));
         let mut counts = ExcursionCounts::from_iter(open);
-        counts.ended_unacknowledged = record.unacknowledged() - counts.open_unacknowledged;
+        counts.ended_unacknowledged = waiting - counts.open_unacknowledged;
         counts
     };
     viewer.scan(&root, count).await.map(Json)
@@ -91,12 +110,12 @@ pub(super) async fn counts(State(root): State<Root>, viewer: Viewer) -> Result<J
     responses((status = 200, body = Acknowledgement), (status = "default", body = Refusal)))]
 pub(super) async fn acknowledge(
     State(root): State<Root>,
-    Responder(who): Responder,
+    Responder(only, who): Responder,
     Path(id): Path<String>,
     body: Bytes,
 ) -> Result<Json<Acknowledgement>, ApiError> {
     let Note { note } = parse(&body)?;
-    commit(&root, &who, &[id], note).await.map(Json)
+    commit(&root, &who, &only, &[id], note).await.map(Json)
 }
 
 /// Acknowledge several excursions with one note. If any is unknown or has no room for it, none is acknowledged.
@@ -104,19 +123,30 @@ pub(super) async fn acknowledge(
     request_body = NoteForMany, responses((status = 204), (status = "default", body = Refusal)))]
 pub(super) async fn acknowledge_many(
     State(root): State<Root>,
-    Responder(who): Responder,
+    Responder(only, who): Responder,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let request: NoteForMany = parse(&body)?;
     request.check()?;
-    commit(&root, &who, &request.ids, request.note).await.map(|_| StatusCode::NO_CONTENT)
+    commit(&root, &who, &only, &request.ids, request.note).await.map(|_| StatusCode::NO_CONTENT)
 }
 
-async fn commit(root: &Root, who: &Author, ids: &[String], note: String) -> Result<Acknowledgement, ApiError> {
+async fn commit(
+    root: &Root,
+    who: &Author,
+    only: &Selector,
+    ids: &[String],
+    note: String,
+) -> Result<Acknowledgement, ApiError> {
     let look_up = async || {
         let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
         let ids = record.ids_of(&catalog, ids);
-        (ids.as_ref().is_ok_and(|ids| ids.iter().all(|&id| record.get(id).is_some())), ids)
+        let is_listed =
+            |&id: &ExcursionId| record.get(id).is_some() && only.admits_sensor(&catalog, id.depot, id.sensor);
+        match ids.as_ref().is_ok_and(|ids| ids.iter().all(is_listed)) {
+            false if !only.is_all() => (false, Err(format!("there is no such excursion of a sensor with {only}"))),
+            are_listed => (are_listed, ids),
+        }
     };
     let (are_listed, mut ids) = look_up().await;
     // This root may be behind the one that gave them.

@@ -1,5 +1,7 @@
 //! Drill-down: a row's last day, and what is fetched on demand from the depots through the leader.
 
+use std::collections::{BTreeMap, HashSet};
+
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -9,7 +11,7 @@ use tiertrack_protocol::inquiry::{History, Inquiry, InquiryResult, Units};
 use tiertrack_protocol::rejections::Rejections;
 use utoipa::IntoParams;
 
-use super::{Refusal, Viewer, parse};
+use super::{Refusal, ScopedViewer, Viewer, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::trends::TrendPoint;
 use crate::daemon::sensors::Stretch;
@@ -24,6 +26,22 @@ pub(super) struct Row {
     group: Option<String>,
 }
 
+impl Row {
+    /// Its group, if the token may see it.
+    async fn group_for(&self, root: &Root, viewer: &Viewer) -> Result<BTreeMap<String, String>, ApiError> {
+        let group = parse(self.group.as_deref().unwrap_or("{}").as_bytes())?;
+        match viewer.scope(root).await?.is_none_or(|(catalog, scope)| scope.has_row(&catalog, &self.query, &group)) {
+            true => Ok(group),
+            false => Err(unknown("row", viewer)),
+        }
+    }
+}
+
+/// The same for what is another's and for what does not exist.
+fn unknown(what: &str, viewer: &Viewer) -> ApiError {
+    ApiError::not_found(format!("there is no such {what} with {}", viewer.only))
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Site {
@@ -35,12 +53,13 @@ pub(super) struct Site {
     responses((status = 200, body = Vec<TrendPoint>), (status = "default", body = Refusal)))]
 pub(super) async fn trend(
     State(root): State<Root>,
-    _: Viewer,
-    Query(Row { query, group }): Query<Row>,
+    ScopedViewer(viewer): ScopedViewer,
+    Query(row): Query<Row>,
 ) -> Result<Json<Vec<TrendPoint>>, ApiError> {
+    let (group, query) = (row.group_for(&root, &viewer).await?, row.query);
     let missing = ApiError::not_found(format!("there is no query named {query}"));
     let id = root.glance(move |state| Some(state.catalog().query(&query)?.0)).await.ok_or(missing)?;
-    Ok(Json(root.trends.of(id, parse(group.as_deref().unwrap_or("{}").as_bytes())?)))
+    Ok(Json(root.trends.of(id, group)))
 }
 
 /// The sensors that are in a row now.
@@ -48,10 +67,10 @@ pub(super) async fn trend(
     responses((status = 200, body = Units), (status = "default", body = Refusal)))]
 pub(super) async fn units(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     Query(row): Query<Row>,
 ) -> Result<Response, ApiError> {
-    let group = parse(row.group.as_deref().unwrap_or("{}").as_bytes())?;
+    let group = row.group_for(&root, &viewer).await?;
     root.inquire(Inquiry::Units { query: row.query, group }, viewer.since).await.map(respond)
 }
 
@@ -66,10 +85,21 @@ pub(super) struct OfDepot {
     responses((status = 200, body = Units), (status = "default", body = Refusal)))]
 pub(super) async fn latest(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     Query(OfDepot { depot }): Query<OfDepot>,
 ) -> Result<Response, ApiError> {
-    root.inquire(Inquiry::Latest { depot }, viewer.since).await.map(respond)
+    let scope = viewer.scope(&root).await?;
+    let own = scope
+        .as_ref()
+        .map(|(catalog, it)| HashSet::<&str>::from_iter(it.sensors(catalog, |name| name == depot).map(|it| it.2)));
+    if own.as_ref().is_some_and(HashSet::is_empty) {
+        return Err(unknown("depot", &viewer));
+    }
+    let mut findings = root.inquire(Inquiry::Latest { depot }, viewer.since).await?;
+    if let (InquiryResult::Units(found), Some(own)) = (&mut findings, own) {
+        found.units.retain(|it| own.contains(&*it.sensor));
+    }
+    Ok(respond(findings))
 }
 
 /// One sensor's readings, folded into equal stretches.
@@ -77,10 +107,20 @@ pub(super) async fn latest(
     responses((status = 200, body = History), (status = "default", body = Refusal)))]
 pub(super) async fn history(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     Query(stretch): Query<Stretch>,
 ) -> Result<Response, ApiError> {
-    let (from, to, points) = stretch.as_of(root.time());
+    let (mut from, to, points) = stretch.as_of(root.time());
+    if let Some((catalog, scope)) = viewer.scope(&root).await? {
+        let name = stretch.sensor.clone();
+        let since = viewer.scan(&root, move || scope.owns_since(&catalog, &name)).await?;
+        if let Some(version) = since.ok_or_else(|| unknown("sensor", &viewer))? {
+            from = from.max(root.glance(move |state| state.time_of_fleet(version)).await);
+            if from > to {
+                return Err(unknown("history", &viewer));
+            }
+        }
+    }
     root.inquire(Inquiry::History { sensor: stretch.sensor, from, to, points }, viewer.since).await.map(respond)
 }
 

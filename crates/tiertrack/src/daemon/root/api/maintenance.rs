@@ -11,7 +11,7 @@ use tiertrack_root::{Acknowledgement, Change, Maintenance, MaintenanceWindow};
 use utoipa::ToSchema;
 
 use super::preconditions::revision;
-use super::{Admin, Refusal, Viewer, parse};
+use super::{Admin, Refusal, ScopedViewer, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
@@ -47,11 +47,21 @@ pub(crate) struct WindowList {
 /// The maintenance windows that have not ended.
 #[utoipa::path(get, path = "/api/v1/maintenance", operation_id = "list_maintenance",
     responses((status = 200, body = WindowList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<WindowList> {
+pub(super) async fn list(
+    State(root): State<Root>,
+    ScopedViewer(viewer): ScopedViewer,
+) -> Result<Json<WindowList>, ApiError> {
     let (record, now) = (root.glance(|state| state.excursions()).await, root.time());
     let mut maintenance = Vec::from_iter(record.maintenance().iter().filter(|it| now < it.to).cloned());
     maintenance.sort_by_key(|it| it.from);
-    Json(WindowList { maintenance })
+    if let Some((catalog, scope)) = viewer.scope(&root).await? {
+        let is_own = move |window: &MaintenanceWindow| {
+            let holds = catalog.having(&window.labels.0);
+            scope.sensors(&catalog, |_| true).any(|(depot, no, _)| holds(depot, no))
+        };
+        maintenance = viewer.scan(&root, || maintenance.into_iter().filter(is_own).collect()).await?;
+    }
+    Ok(Json(WindowList { maintenance }))
 }
 
 /// Hold the pages of the sensors that have some labels.

@@ -1,4 +1,4 @@
-//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`Responder`] or an [`Admin`], and
+//! The root's HTTP API. Every handler under `/api/v1` takes a [`Viewer`], a [`ScopedViewer`], a [`Responder`] or an [`Admin`], and
 //! getting one passes a read barrier first. So no handler can forget the token, or serve an older state.
 
 pub(crate) mod access;
@@ -35,7 +35,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::auth::{Admin, Responder, Viewer};
+pub use self::auth::{Admin, Responder, ScopedViewer, Viewer};
 pub(crate) use self::migration::CATCHING_UP;
 use super::Root;
 use super::memory::Lease;

@@ -11,7 +11,7 @@ use tiertrack_root::{Change, Outcome};
 use utoipa::ToSchema;
 
 use super::preconditions::{ETag, Precondition, etag, revision};
-use super::{Admin, Refusal, Viewer, check_addressable, parse};
+use super::{Admin, Refusal, ScopedViewer, Viewer, check_addressable, parse};
 use crate::daemon::root::Root;
 use crate::daemon::root::handle::blocking;
 use crate::http::ApiError;
@@ -50,14 +50,24 @@ fn describe((id, query): (QueryId, &Query)) -> StandingQuery {
 }
 
 /// Every query, by name.
+///
+/// A token that is limited to some sensors gets those in which it has rows, without their SQL, which may name others.
 #[utoipa::path(get, path = "/api/v1/queries", operation_id = "list_queries",
     responses((status = 200, body = QueryList), (status = "default", body = Refusal)))]
-pub(super) async fn list(State(root): State<Root>, _: Viewer) -> Json<QueryList> {
+pub(super) async fn list(
+    State(root): State<Root>,
+    ScopedViewer(viewer): ScopedViewer,
+) -> Result<Json<QueryList>, ApiError> {
     let all = root.read(|state| state.catalog().standing().map(describe).collect());
     let mut queries: Vec<StandingQuery> = all.await;
     queries.sort_by(|a, b| a.name.cmp(&b.name));
-    let rows = root.glance(|state| state.catalog().standing().map(|(_, query)| query.rows()).sum()).await;
-    Json(QueryList { queries, rows })
+    let Some((_, scope)) = viewer.scope(&root).await? else {
+        let rows = root.glance(|state| state.catalog().standing().map(|(_, query)| query.rows()).sum()).await;
+        return Ok(Json(QueryList { queries, rows }));
+    };
+    queries.retain(|query| scope.rows_in(query.id) > 0);
+    queries.iter_mut().for_each(|query| query.text.sql.clear());
+    Ok(Json(QueryList { rows: queries.iter().map(|query| scope.rows_in(query.id)).sum(), queries }))
 }
 
 /// One query.

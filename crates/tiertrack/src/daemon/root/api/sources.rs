@@ -9,7 +9,7 @@ use tiertrack_protocol::answers::Source;
 use tiertrack_root::{Selection, Sources};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Refusal, Viewer};
+use super::{Refusal, ScopedViewer};
 use crate::daemon::root::Root;
 use crate::daemon::root::feed::refusal;
 use crate::daemon::sensors::{MOST_WORDS, words};
@@ -63,7 +63,7 @@ fn find(all: &Sources, named: &BTreeSet<String>, search: &Search) -> Result<Sour
     responses((status = 200, body = SourceList), (status = "default", body = Refusal)))]
 pub(super) async fn list(
     State(root): State<Root>,
-    viewer: Viewer,
+    ScopedViewer(viewer): ScopedViewer,
     Query(search): Query<Search>,
     Query(pairs): Query<Vec<(String, String)>>,
 ) -> Result<Json<SourceList>, ApiError> {
@@ -73,7 +73,8 @@ pub(super) async fn list(
         return Err(ApiError::bad_request(format!("`limit` may be up to {MOST_LISTED}; use `after` for the rest")));
     }
     let named = pairs.into_iter().filter(|(key, _)| key == "depot").map(|(_, name)| name).collect();
-    let (reader, no_rows) = (root.clone(), Selection { queries: Some(Vec::new()), ..Selection::default() });
+    let scope = viewer.scope(&root).await?.map(|(_, scope)| scope);
+    let (reader, no_rows) = (root.clone(), Selection { queries: Some(Vec::new()), scope, ..Selection::default() });
     let snapshot = root.read(move |state| reader.read_for_answer(state, &no_rows)).await.map_err(refusal)?;
     viewer.scan(&root, move || find(snapshot.sources(), &named, &search)).await?.map(Json)
 }

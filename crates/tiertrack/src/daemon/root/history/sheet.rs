@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tiertrack_protocol::answers::{Answer, Numbers};
-use tiertrack_query::Catalog;
+use tiertrack_query::Query;
 
 use crate::utc::rfc3339;
 
@@ -17,10 +17,8 @@ pub struct Sheet {
 }
 
 impl Sheet {
-    /// For the queries that are named, or else for all.
-    pub fn new(catalog: &Catalog, names: Option<&[String]>) -> Sheet {
-        let shown = catalog.standing().filter(|(_, query)| names.is_none_or(|names| names.contains(&query.name)));
-        Sheet { labels: shown.flat_map(|(_, query)| query.columns.clone()).collect() }
+    pub fn new<'a>(shown: impl Iterator<Item = &'a Query>) -> Sheet {
+        Sheet { labels: shown.flat_map(|query| query.columns.clone()).collect() }
     }
 
     pub fn write(&self, with_header: bool, answers: &[Answer]) -> Vec<u8> {
