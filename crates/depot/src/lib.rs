@@ -182,12 +182,10 @@ pub struct Depot<L> {
     answering: Answering,
     releasing: Releasing,
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
-    note_replies: BTreeMap<u64, Option<(u64, tiertrack_protocol::relay::Outcome)>>,
+    note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// How far the roots covered it when it last heard of a change of rules, since this start.
     rules_came_at: Time,
-    /// The runs that previews have lately reported, for its own list to take their ids once the roots have them. Each has the time and version
-    /// of its report.
-    previewed: Vec<((Time, tiertrack_query::Version), tiertrack_query::ExcursionEvent)>,
+    previewed: local::Previewed,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     fault: Option<String>,
@@ -253,7 +251,7 @@ impl<L: Log> Depot<L> {
             releasing: Releasing::default(),
             note_replies: BTreeMap::new(),
             rules_came_at: Time::MAX,
-            previewed: Vec::new(),
+            previewed: local::Previewed::default(),
             dead_end: None,
             fault: None,
             out: Outbox::default(),

@@ -85,8 +85,7 @@ impl<L: Log> Depot<L> {
         }
         assert!(report.cursor.time <= self.sealed, "a report covers only log time that has been sealed");
         self.snapshots.keep(&session.evaluator, session.cursor);
-        self.previewed.extend(session.previewed.drain(..).map(|it| ((report.cursor.time, report.cursor.version), it)));
-        self.previewed.truncate(super::local::MOST_KEPT);
+        self.previewed.add(report.cursor, session.previewed.drain(..));
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);

@@ -61,7 +61,7 @@ impl<L: Log> Depot<L> {
         }
         // Restored roots cover less than they had confirmed.
         self.confirmed = self.confirmed.min(cursor.time);
-        self.previewed.retain(|&((time, version), _)| time <= cursor.time && version <= cursor.version);
+        self.previewed.welcomed(cursor);
         if own.as_ref().is_some_and(|own| own.layout.site.rules.last() != config.layout.site.rules.last()) {
             self.rules_came_at = cursor.time;
         }

@@ -6,6 +6,7 @@
 
 mod listing;
 mod notes;
+mod previewed;
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::listing::Listing;
 pub use self::notes::NoteError;
 use self::notes::Notes;
+pub(crate) use self::previewed::Previewed;
 pub use self::record::LocalExcursion;
-pub(crate) use self::record::MOST_KEPT;
 use self::record::Record;
 use super::Depot;
 
@@ -190,8 +191,8 @@ impl LocalExcursions {
         }
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), time);
-            for (_, event) in Vec::from_iter(depot.previewed.extract_if(.., |it| it.0.0 < depot.confirmed)) {
-                Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), event);
+            for sent in depot.previewed.take_firsts(depot.confirmed) {
+                Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), sent);
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));

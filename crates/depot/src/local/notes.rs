@@ -26,6 +26,8 @@ const MOST_ON_THE_WAY: usize = 16;
 /// The wait after the roots have said that they do not list a note's excursion yet. It doubles each time, up to about an hour.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 11;
+/// One that its hub could not pass on has cost the roots nothing.
+const MOST_UNHEARD_DOUBLINGS: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoteError {
@@ -116,8 +118,12 @@ impl Notes {
         let mut is_changed = false;
         for ((id, place), attempt) in &mut self.attempts {
             let Some(&(by, outcome)) = attempt.awaited.and_then(|id| replies.get(&id)?.as_ref()) else { continue };
+            attempt.failures =
+                attempt.failures.min(if outcome.is_some() { MOST_DOUBLINGS } else { MOST_UNHEARD_DOUBLINGS });
             (attempt.awaited, attempt.again_at) = (None, mono + (1 << attempt.failures) * FIRST_RETRY);
-            if let Some(own) = Arc::make_mut(&mut self.all).get_mut(id).filter(|_| outcome != Outcome::Unknown) {
+            if let Some(own) =
+                Arc::make_mut(&mut self.all).get_mut(id).filter(|_| outcome.is_some_and(|it| it != Outcome::Unknown))
+            {
                 (own[*place].taken_by, is_changed) = (Some(by), true);
             }
         }
@@ -154,7 +160,7 @@ impl<L: Log> Depot<L> {
     /// Keeps a message for [`Notes::send`], and says so, if it is the reply to a note.
     pub(crate) fn hear_of_note(&mut self, message: &Relayed) -> bool {
         let (roots, Body::Reply(runs)) = (self.restore_id(), &message.body) else { return false };
-        let reply = (roots, runs.first().map_or(Outcome::Unknown, |run| run.0));
+        let reply = (roots, runs.first().map(|run| run.0));
         self.note_replies.get_mut(&message.id).map(|awaited| *awaited = Some(reply)).is_some()
     }
 }

@@ -8,11 +8,12 @@ use tiertrack_query::{
     ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, SensorNo, Stage, Time, sensor_in_ids,
 };
 
+use super::previewed::Sent;
 use crate::Depot;
 use crate::numbering::Numbering;
 
 /// The newest this many are kept, and any that are open. That is a month of defrosts for 40 units, and about 1.5 MB.
-pub(crate) const MOST_KEPT: usize = 5000;
+pub(super) const MOST_KEPT: usize = 5000;
 
 /// With the start that its id has.
 type Key = (SensorNo, RuleId, Time);
@@ -39,8 +40,16 @@ pub struct LocalExcursion {
     may_repeat: bool,
     /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
-    /// Its id has the start that a preview first gave the roots.
-    was_previewed: bool,
+    naming: Naming,
+}
+
+/// Where the start in an id comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Naming {
+    Own,
+    /// A preview that may yet prove lost.
+    Previewed,
+    Confirmed,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -137,7 +146,11 @@ impl Record {
         };
         let (run, key) = (Extent::of_run(start, end, extremes.unwrap_or_default()), (sensor, rule, start));
         // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
-        let keys = self.overlapping(depot, (sensor, rule, start - Time::from(self.0.contains_key(&key))), end.limit());
+        let mut keys =
+            self.overlapping(depot, (sensor, rule, start - Time::from(self.0.contains_key(&key))), end.limit());
+        // While a rule is followed again, a run is open that has ended before those after it.
+        let first = keys.first().copied();
+        keys.retain(|key| Some(*key) == first || !self.0[key].is_interrupted || self.0[key].listed_at <= at);
         let resumed = |it: &LocalExcursion| match it.is_interrupted {
             true => Extent { end: Some(it.extent.start), is_cut: false, ..it.extent },
             false => it.extent,
@@ -165,7 +178,7 @@ impl Record {
         let predicate = &monitors.find(|it| it.rule == rule_id && it.sensors.contains(&sensor))?.predicate;
         let rule = site.rule(rule_id)?.clone();
         let is_same_run = |(key, it): &(&Key, &LocalExcursion)| {
-            key.2 == start && !(it.may_repeat && key.1 > rule_id) && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
+            key.2 == start && key.1 <= rule_id && it.rule.in_ids(key.1, 0) == rule.in_ids(rule_id, 0)
         };
         let ordinal =
             self.of_stay(numbering, &sensor).filter(is_same_run).map(|it| it.1.ordinal + 1).max().unwrap_or(0);
@@ -183,19 +196,21 @@ impl Record {
             is_explained: false,
             may_repeat: false,
             is_interrupted: false,
-            was_previewed: false,
+            naming: Naming::Own,
         })
     }
 
-    /// While a long look back goes on, the roots are told of a run from as far back as it has been read. Their id has that start.
-    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), event: ExcursionEvent) {
-        let (Stage::Confirmed(start) | Stage::Found { start, .. }) = event.stage else { return };
-        let key = (event.sensor, event.rule, start);
-        let found = self.overlapping(depot, key, start + 1).into_iter().find(|key| !self.0[key].was_previewed);
+    /// Gives a run the id that it has at the roots, if this is the first that they have heard of it.
+    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), sent: Sent) {
+        let keys = self.overlapping(depot, (sent.sensor, sent.rule, sent.start), sent.start + 1);
+        let found = keys.into_iter().find(|key| self.0[key].naming != Naming::Confirmed);
         let Some((old_key, old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return };
-        let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| start > old_key.2);
+        let key = (sent.sensor, sent.rule, if sent.is_lost { old.extent.start } else { sent.start });
+        let is_renamed = key.2 > old_key.2 || key != old_key && old.naming == Naming::Previewed;
+        let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| is_renamed);
         let (key, id, ordinal) = new.map_or((old_key, old.id.clone(), old.ordinal), |it| (key, it.id, it.ordinal));
-        self.0.insert(key, LocalExcursion { id, ordinal, was_previewed: true, ..old });
+        let naming = if sent.time < depot.confirmed && !sent.is_lost { Naming::Confirmed } else { Naming::Previewed };
+        self.0.insert(key, LocalExcursion { id, ordinal, naming, ..old });
     }
 
     fn of_stay<'a>(

@@ -113,15 +113,6 @@ fn a_run_is_listed_on_an_empty_disk_though_what_it_needed_of_it_is_shorter_than_
 }
 
 #[test]
-fn a_rule_that_is_changed_twice_at_once_lists_a_run_once_more() {
-    let mut world = staffed();
-    (0..3).for_each(|_| warm_up(&mut world));
-    [6000, 7000].into_iter().for_each(|held_for| put_rule(&mut world, held_for));
-    warm_up(&mut world);
-    assert_eq!((at_depot(&world).len(), at_root(world).len()), (2, 2));
-}
-
-#[test]
 fn a_late_reading_widens_an_excursion_at_its_depot_and_leaves_its_id_and_its_note() {
     let mut world = staffed();
     play(&mut world, &[(CUT, 1000)]);

@@ -38,11 +38,15 @@ pub fn explain(
             starts.entry((event.rule, event.sensor)).or_default().insert(start);
         }
     }
+    let newest = unless_gone(log.tip_at(after))?.map_or(Time::MAX, |tip| tip.newest().unwrap_or(after).max(after));
     let mut news = Vec::new();
     for (group, turns) in groups.iter().zip(turns(log, &groups, (after, to))?) {
         let &Unless { rule, at_most, ref sensors, .. } = group.unless;
         let mut tell = |sensor, stage| news.push(ExcursionEvent { rule, sensor, at: to, stage, extremes: None });
-        for range in joined(turns.iter().map(|time| (time - at_most, time + group.unless.reach())), 0) {
+        // No later start can have been listed before this step. So a sensor that flaps faster than the rule's `for` causes no events.
+        let last_listed = newest - layout.monitors.iter().find(|it| it.rule == rule).map_or(0, |it| it.terms.held_for);
+        let ranges = turns.iter().map(|time| (time - at_most, last_listed.min(time + group.unless.reach())));
+        for range in joined(ranges.filter(|range| range.0 <= range.1), 0) {
             for stage in group.cover(range, to)?.changes_from(&group.cover(range, after)?, range) {
                 sensors.iter().for_each(|&sensor| tell(sensor, stage));
             }
