@@ -93,7 +93,7 @@ impl Record {
     fn overlapping<L: Log>(&self, depot: &Depot<L>, (sensor, rule, from): Key, limit: Time) -> Vec<Key> {
         let broke_at = depot.log.tip().facts.broke.map(|it| it.logged_at);
         let goes_on = |(_, it): &(&Key, &LocalExcursion)| {
-            it.extent.is_cut || it.broke_at != broke_at || it.extent.overlaps(from, limit)
+            it.extent.is_cut || it.is_interrupted || it.broke_at != broke_at || it.extent.overlaps(from, limit)
         };
         let of_number = |&no: &SensorNo| {
             let earlier = self.0.range((no, rule, Time::MIN)..(no, rule, from)).rev().take_while(goes_on);
