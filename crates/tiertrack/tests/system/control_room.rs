@@ -108,6 +108,8 @@ fn every_route_demands_its_role() {
         "rules",
         "excursions",
         "catalog",
+        "maintenance",
+        "sources",
         "pending",
     ];
     let network = Network::start();
@@ -135,6 +137,7 @@ fn every_route_demands_its_role() {
                 "get" => client.stream(&url).map(drop),
                 "put" => client.put(&url, &hottest()).map(drop),
                 "post" => client.post(&url, &json!({})).map(drop),
+                "patch" => client.patch_if(&url, b"{}".into(), "any").map(drop),
                 _ => client.delete(&url).map(drop),
             };
             assert_eq!((refusal(call(&stranger)), refusal(call(&sender))), (401, 403), "{method} {path}");

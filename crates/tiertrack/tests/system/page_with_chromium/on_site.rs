@@ -65,7 +65,7 @@ fn a_customers_token_shows_every_view_with_nothing_of_another() {
         ("#/sensors", "main", "own-mute"),
         ("#/alarms", "main", "warmest"),
         ("#/overview", ".watched", "12.5"),
-        ("#/answers?query=warmest", ".focus", "12.5"),
+        ("#/answers?query=warmest", "main", "12.5"),
         ("#/network?depot=d1", "main", "12.5"),
     ] {
         go(&mut page, address);
