@@ -19,4 +19,8 @@ Nothing is carried between steps, so restarts, moves and restores needed no code
 **Flapping.** At first every turn of a spell was told for each sensor that it could explain. One flapping sensor among eight made 47 events in 3 s, and under a limit of 1% its depot went stale (seed 331789).
 A start that is newer than the rule's `for` cannot have been listed, so nothing is now told of it until it is.
 
+**Cost.** For 40 sensors at a reading a second, six hours that were sent in 3 s took 2.35 s of a core with `unless`, and 1.73 s without. All 20 units starting a defrost at once took 0.3 s.
+The searches use the log's cache of whole segments, so the depot's own memory went from 3 MB to 17 MB then, and to 30 MB after that upload. It was back at 3 MB in 18 s.
+Keeping only one sensor's readings would save that, and would decode each segment again for every unit, which at 20 ms a segment could hold up a siren.
+
 The simulator's judge works the times out again from what the sensors sent. It is exact only where the log is whole, the rule is in force and the sensors have no profile.
