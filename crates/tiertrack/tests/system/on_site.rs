@@ -165,7 +165,7 @@ fn a_depot_of_forty_sensors_lists_a_month_of_defrosts_in_under_30_mb() {
     let chart = depot.get(&format!("/api/v1/history?sensor=t7&from={start}&points=240")).unwrap();
     assert_eq!(chart["points"].as_array().unwrap().len(), 240);
 
-    // The pages of its program are left out, since a test's build is several times the size of a release, which has under 12 MB resident.
+    // The pages of its program are left out, since a test's build is several times the size of a release. See journal/footprint.md.
     let status = fs::read_to_string(format!("/proc/{}/status", network.node("d1").pid.unwrap())).unwrap();
     let own =
         status.lines().find_map(|it| it.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")?.parse::<u32>().ok());
