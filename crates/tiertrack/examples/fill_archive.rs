@@ -3,18 +3,18 @@
 //!
 //!     cargo run --release --example fill_archive -- FLEET file:///tmp/archive DAYS
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack::workload::sensors::{DepotTrace, Profile, Traces};
-use tiertrack_archive::{Archive, Compactor, Piece, Upload};
-use tiertrack_query::{Batch, Mark, Reading};
+use tiertrack_archive::{Archive, Compactor, FleetChange, Piece, Upload};
+use tiertrack_query::{Batch, Catalog, Mark, Reading};
 
 const MINUTE: i64 = 60_000;
 const HOUR: i64 = 60 * MINUTE;
-const DEPOTS_AT_ONCE: usize = 6;
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -23,6 +23,8 @@ async fn main() -> Result<()> {
     let (fleet, archive) = (tiertrack_query::load(fleet.as_ref())?.0, Archive::open(&url.parse()?)?);
     let last_hour = tiertrack::clock::now().wall.to_time() / MINUTE * MINUTE - HOUR;
     let start = last_hour + HOUR - days.parse::<i64>()? * 24 * HOUR;
+    let (catalog, cores) = (Catalog::found(&fleet, &BTreeMap::new())?, std::thread::available_parallelism()?.get());
+    archive.store_fleet(vec![FleetChange::between(&Catalog::default(), &catalog, start, &BTreeMap::new())]).await?;
 
     // History goes an hour at a time, and is merged as it would have been.
     let traces = Traces::new(&fleet, 1, Profile::Calm).depots.into_iter().zip(fleet.depots.clone());
@@ -40,7 +42,7 @@ async fn main() -> Result<()> {
         };
         tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(fill()))
     });
-    let mut depots: Vec<_> = history.buffered(DEPOTS_AT_ONCE).map(|done| done?).try_collect().await?;
+    let mut depots: Vec<_> = history.buffered(2 * cores).map(|done| done?).try_collect().await?;
 
     // The last hour is left unmerged, which is the most that a reader can meet.
     let mut stored = 0;
