@@ -4,6 +4,7 @@
 //! [`Evaluator`] over its [`Log`] to get a [`Span`] per measure, so only the root ever sees SQL.
 
 mod aggregate;
+mod alike;
 mod bounds;
 mod catalog;
 mod classes;

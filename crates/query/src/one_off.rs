@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::aggregate::Aggregate;
+use crate::alike::Inputs;
 use crate::figure::Known;
 use crate::sql::{self, Item, Parsed, Schema};
 use crate::{Estimate, Fold, Predicate, Sample, Span, Zone};
@@ -21,6 +22,7 @@ pub struct Contribution {
     pub group: Vec<String>,
     /// By part, with the sensor's text if that counts distinct ones.
     parts: Vec<(Predicate, Option<String>)>,
+    inputs: Inputs,
 }
 
 /// What some readings have given to one row, by part.
@@ -68,7 +70,8 @@ impl OneOff {
             (part.aggregate.terms(part.aggregate.fold(), &filter, &text), part.distinct.map(|it| text(it).to_owned()))
         });
         let group = self.parsed.group_by.iter().map(|&label| text(label).to_owned());
-        Some(Contribution { group: group.collect(), parts: parts.collect() })
+        let parts = Vec::from_iter(parts);
+        Some(Contribution { group: group.collect(), inputs: Inputs::of(parts.iter().map(|it| &it.0)), parts })
     }
 
     /// Over no readings.
@@ -87,19 +90,15 @@ impl OneOff {
         previous: Option<S>,
         readings: &[S],
     ) -> Option<Tally> {
-        let pairs = || {
-            let first = readings.first().map(|&first| (first, previous));
-            first.into_iter().chain(readings.windows(2).map(|pair| (pair[1], Some(pair[0]))))
-        };
-        let failing = pairs().position(|(reading, previous)| of.parts[0].0.holds(reading, previous))?;
+        let kinds = of.inputs.kinds(previous, readings);
+        let failing = kinds.iter().position(|it| of.parts[0].0.holds(it.reading, it.previous))?;
         let mut tally = self.blank();
         for (gathered, (predicate, text)) in tally.0.iter_mut().zip(&of.parts) {
-            let terms = pairs().skip(failing).filter_map(|(reading, previous)| predicate.term(reading, previous));
+            let terms =
+                kinds[failing..].iter().filter_map(|it| Some((predicate.term(it.reading, it.previous)?, it.count)));
             match gathered {
                 Gathered::Folded(fold, span) => *span = fold.of_all(terms),
-                Gathered::Values(counts) => Vec::from_iter(terms)
-                    .chunk_by(|a, b| a == b)
-                    .for_each(|alike| *counts.entry(alike[0]).or_default() += alike.len() as u64),
+                Gathered::Values(counts) => terms.for_each(|(term, count)| *counts.entry(term).or_default() += count),
                 Gathered::Texts(texts) => texts.extend(text.clone()),
             }
         }
@@ -131,7 +130,7 @@ impl OneOff {
 
 impl Contribution {
     pub fn reads_previous(&self) -> bool {
-        self.parts.iter().any(|(predicate, _)| predicate.reads_previous())
+        self.inputs.previous
     }
 }
 
@@ -175,15 +174,17 @@ impl Gathered {
 }
 
 impl Fold {
-    /// What merging [`Fold::of`] each would give.
-    fn of_all(self, terms: impl Iterator<Item = i64>) -> Option<Span> {
+    /// What merging [`Fold::of`] each term would give, as many times as it comes with.
+    fn of_all(self, terms: impl Iterator<Item = (i64, u64)>) -> Option<Span> {
         match self {
-            Fold::Max => terms.max().map(|term| self.of(term)),
-            Fold::Min => terms.min().map(|term| self.of(term)),
-            Fold::Count => Some(Span::exact(terms.count() as i128)),
+            Fold::Max => terms.map(|it| it.0).max().map(|term| self.of(term)),
+            Fold::Min => terms.map(|it| it.0).min().map(|term| self.of(term)),
+            Fold::Count => Some(Span::exact(terms.map(|it| i128::from(it.1)).sum())),
             Fold::Sum | Fold::Mean => {
-                let (sum, count) = terms.fold((0, 0), |(sum, count), term| (sum + i128::from(term), count + 1));
-                Some(Span { count: count * self.of(0).count, ..Span::exact(sum) })
+                let (sum, count) = terms.fold((0, 0), |(sum, count), (term, times)| {
+                    (sum + i128::from(term) * i128::from(times), count + times)
+                });
+                Some(Span { count: count as i64 * self.of(0).count, ..Span::exact(sum) })
             }
         }
     }

@@ -226,6 +226,12 @@ impl Predicate {
         self.terms().filter_map(Term::as_computed).flat_map(|it| [&it.when, &it.gives])
     }
 
+    /// Of all its formulas, and one for each step that gives `elapsed`.
+    pub(crate) fn ops(&self) -> impl Iterator<Item = &Op> {
+        let elapsed = self.terms().filter(|term| **term == Term::Elapsed).map(|_| &Op::Elapsed);
+        self.formulas().flat_map(Formula::ops).chain(elapsed)
+    }
+
     /// From the least to the greatest `value` for which it can hold.
     pub(crate) fn values(&self) -> RangeInclusive<i64> {
         let Steps { first, cuts } = &*self.0;

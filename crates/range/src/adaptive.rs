@@ -22,7 +22,7 @@ impl Default for Odds {
 
 impl Odds {
     /// A decoder ignores `bit`.
-    #[inline]
+    #[inline(always)]
     pub fn code(&mut self, coder: &mut RangeCoder, bit: bool) -> bool {
         let bit = coder.bit(self.one, bit);
         let shift = (u32::from(self.seen) + 2).ilog2();

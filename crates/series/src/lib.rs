@@ -91,9 +91,9 @@ impl Model {
         self.key = self.key.wrapping_add(self.key_steps.code(coder, i64::from(key) - self.key));
         let key = u32::try_from(self.key).map_err(|_| Malformed)?;
         self.key += 1;
-        let times = self.times.code(coder, given.iter().map(|point| point.time).collect())?;
-        let values = self.values.code(coder, times.len(), given.iter().map(|point| point.value).collect())?;
-        let points = times.into_iter().zip(values).map(|(time, value)| Point { time, value }).collect();
+        let mut points = given.to_vec();
+        self.times.code(coder, &mut points)?;
+        self.values.code(coder, &mut points)?;
         if coder.overran() { Err(Malformed) } else { Ok(Some(Run { key, points })) }
     }
 }

@@ -5,7 +5,7 @@
 
 use tiertrack_range::adaptive::{Coder, Integers, Odds};
 
-use crate::{Malformed, code_length};
+use crate::{Malformed, Point, code_length};
 
 /// How restless a sensor has lately been, and how far it is from its recent mean, are each put in this many classes.
 const ACTIVITIES: usize = 10;
@@ -26,19 +26,19 @@ pub(crate) struct Values {
 }
 
 impl Values {
-    /// A decoder is given no values.
-    pub fn code(&mut self, coder: &mut Coder, length: usize, mut values: Vec<i64>) -> Result<Vec<i64>, Malformed> {
-        let levels = self.levels(coder, length, &values)?;
-        if let [only] = levels[..] {
-            return Ok(vec![only; length]);
-        }
+    /// A decoder fills in the values.
+    pub fn code(&mut self, coder: &mut Coder, points: &mut [Point]) -> Result<(), Malformed> {
         let is_reading = coder.is_reading();
+        let levels = self.levels(coder, points.len(), if is_reading { &[] } else { points })?;
+        if let [only] = levels[..] {
+            points.iter_mut().for_each(|point| point.value = only);
+            return Ok(());
+        }
         let place_of = |value: i64| if is_reading { 0 } else { levels.partition_point(|&level| level < value) as i64 };
-        values.resize(length, 0);
-        let mut place = self.starts.code(coder, place_of(values[0]));
+        let mut place = self.starts.code(coder, place_of(points[0].value));
         // Running means, in 256ths: of the place, and of the size of a step.
         let (mut mean, mut activity) = (place.wrapping_mul(256), 32);
-        for (index, value) in values.iter_mut().enumerate() {
+        for (index, Point { value, .. }) in points.iter_mut().enumerate() {
             let step = match index {
                 0 => 0,
                 _ => self.step(coder, mean - place * 256, activity, place_of(*value) - place),
@@ -48,11 +48,11 @@ impl Values {
             mean += (place * 256 - mean) / 4;
             activity += (step.abs() * 256 - activity) >> 4;
         }
-        Ok(values)
+        Ok(())
     }
 
-    fn levels(&mut self, coder: &mut Coder, length: usize, values: &[i64]) -> Result<Vec<i64>, Malformed> {
-        let mut levels = values.to_vec();
+    fn levels(&mut self, coder: &mut Coder, length: usize, given: &[Point]) -> Result<Vec<i64>, Malformed> {
+        let mut levels = Vec::from_iter(given.iter().map(|point| point.value));
         levels.dedup();
         levels.sort_unstable();
         levels.dedup();

@@ -5,8 +5,13 @@
 use anyhow::{Context, Result};
 use tiertrack_archive::{Archive, Need};
 
+fn main() -> Result<()> {
+    tiertrack::heap::keep_pages();
+    decode()
+}
+
 #[tokio::main(worker_threads = 2)]
-async fn main() -> Result<()> {
+async fn decode() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [url, from, to] = <[String; 3]>::try_from(arguments).ok().context("give a URL and two Unix milliseconds")?;
     let scanner = Archive::open(&url.parse()?)?.scanner().await?;

@@ -31,3 +31,15 @@ pub fn keep_small(heaps: i32) {
 /// Other C libraries give memory back by themselves.
 #[cfg(not(target_env = "gnu"))]
 pub fn keep_small(_heaps: i32) {}
+
+/// The opposite, for a command that takes and frees gigabytes a second. Pages that were given back would have to be faulted in again.
+#[allow(unsafe_code)]
+pub fn keep_pages() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these take no pointers.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 1 << 30);
+        libc::mallopt(libc::M_ARENA_MAX, 8);
+    }
+}

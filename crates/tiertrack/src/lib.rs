@@ -14,7 +14,7 @@ pub mod config_file;
 pub mod daemon;
 pub mod enrolment;
 pub mod files;
-mod heap;
+pub mod heap;
 pub mod http;
 pub mod link;
 pub mod node;

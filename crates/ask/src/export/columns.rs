@@ -7,12 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriterImpl};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::data_type::{DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{SchemaDescriptor, Type};
 use tiertrack_archive::Stretch;
+
+use super::runs::text_chunk;
 
 const OWN: [&str; 4] = ["sensor", "depot", "time", "value"];
 const TIME: usize = 2;
@@ -67,9 +69,10 @@ impl Columns {
             VALUE => self.chunk::<DoubleType>(place, stretches, |it| {
                 it.points.iter().map(|point| point.value as f64 / 1000.0).collect()
             }),
-            _ => self.chunk::<ByteArrayType>(place, stretches, |it| {
-                vec![ByteArray::from(it.subject.text(name)); it.points.len()]
-            }),
+            _ => {
+                let runs = stretches.iter().map(|it| (it.subject.text(name), it.points.len() as u32));
+                text_chunk(self.schema.column(place), &Vec::from_iter(runs))
+            }
         };
         self.names.iter().enumerate().map(column).collect()
     }

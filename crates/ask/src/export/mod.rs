@@ -3,6 +3,7 @@
 //! Row groups are encoded on every core, and then appended to their day's file. Files get their names only once all are whole.
 
 mod columns;
+mod runs;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -133,6 +133,7 @@ impl Past {
         let bar = ProgressBar::new(1000).with_finish(ProgressFinish::AndClear);
         bar.set_style(ProgressStyle::with_template("Reading the archive {wide_bar} {percent}%, {eta} left")?);
         bar.tick();
+        crate::heap::keep_pages();
         block_on(async {
             let scanner = Archive::open(&self.archive.archive)?.scanner().await?;
             Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
