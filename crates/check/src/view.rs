@@ -186,7 +186,10 @@ impl View {
                 Some(_) if question.over.is_some() => vec![question.slid_to(self.time)],
                 Some(every) => {
                     let since = self.since.get(&query).copied().flatten().unwrap_or(0);
-                    let first = question.window_of(from.unwrap_or(self.time - 2 * every).max(since + every - 1));
+                    // The watcher asks for those that start in that hour or later, and a week does not.
+                    let asked = from.map_or(0, |from| from - from % 3_600_000);
+                    let first =
+                        question.window_of(from.unwrap_or(self.time - 2 * every).max(since.max(asked) + every - 1));
                     (first.unwrap_or(0)..=self.time).step_by(every as usize).map(Some).collect()
                 }
             };

@@ -1,13 +1,13 @@
 //! Paces the filling in of new queries' [past](tiertrack_query::Filled).
 //!
-//! The log is read in slices, as for a look back. What that finds goes up in ordinary reports, so the depot stays current. With each report
-//! it earns as many entries as its hub has last allowed, and it sends a window once it has earned all of it.
+//! The log is read in slices, as for a look back. What that finds goes up in ordinary reports, so the depot stays current. It sends the
+//! windows that its hub has granted.
 
 use std::io;
 
 use tiertrack_protocol::Filling;
 use tiertrack_protocol::time::Mono;
-use tiertrack_query::{FillPass, Layout, Log, MeasureNo, Portion, Spans, gap_in};
+use tiertrack_query::{FillPass, Filled, Layout, Log, MeasureNo, Portion, Spans, gap_in};
 
 use super::Depot;
 use super::look_back::Pace;
@@ -27,17 +27,16 @@ pub(super) struct Owed {
     pub filling: Filling,
     /// For that report.
     entries: Spans<MeasureNo>,
-    pub allowed: usize,
-    earned: usize,
+    pub granted: Filled,
     /// There is nothing to do until it has gone.
     is_ready: bool,
 }
 
 impl Owed {
-    pub fn new(filling: Filling, layout: &Layout, allowed: usize) -> Owed {
+    pub fn new(filling: Filling, layout: &Layout, granted: Filled) -> Owed {
         let filling = Filling { is_owed: layout.first_to_fill(filling.filled).is_some(), ..filling };
         // A session's first report must be quick, and is the first under any new query.
-        Owed { filling, entries: Spans::new(), allowed, earned: 0, is_ready: true }
+        Owed { filling, entries: Spans::new(), granted, is_ready: true }
     }
 
     /// Call for each report. A depot that is catching up does that first.
@@ -70,14 +69,13 @@ impl Filler {
         pass.work(log, evaluator.time(), slice)?;
         if pass.time() >= evaluator.time() {
             owed.is_ready = true;
-            match pass.hand_over(log, evaluator, owed.earned + owed.allowed)? {
-                None => owed.earned += if pass.time() == evaluator.time() { owed.allowed } else { 0 },
-                Some(Portion { evaluator: with_it, entries, filled }) => {
-                    owed.filling = Filling { filled, lacks_before, is_owed: layout.first_to_fill(filled).is_some() };
-                    // Windows in which nothing was read cost nothing, so the next pass need not wait for a report.
-                    owed.is_ready = !(entries.is_empty() && pass.is_done());
-                    (*evaluator, owed.entries, owed.earned) = (with_it, entries, 0);
-                }
+            if let Some(Portion { evaluator: with_it, entries, filled }) =
+                pass.hand_over(log, evaluator, owed.granted)?
+            {
+                owed.filling = Filling { filled, lacks_before, is_owed: layout.first_to_fill(filled).is_some() };
+                // Windows in which nothing was read cost nothing, so the next pass need not wait for a report.
+                owed.is_ready = !(entries.is_empty() && pass.is_done());
+                (*evaluator, owed.entries) = (with_it, entries);
             }
         }
         self.pass = Some(pass).filter(|pass| !pass.is_done());

@@ -112,7 +112,7 @@ impl Session {
             has_looked_back: false,
             preview: None,
             previewed: Vec::new(),
-            owed: Owed::new(cursor.filling, layout, welcome.heartbeat.past_entries.into()),
+            owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
             open_cache: OpenCache::default(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
             silent: silent.clone(),
@@ -152,7 +152,7 @@ impl Session {
 
     pub fn on_heartbeat(&mut self, mono: Mono, heartbeat: HubHeartbeat) {
         self.hub.hear(heartbeat.clock, mono);
-        self.owed.allowed = heartbeat.past_entries.into();
+        self.owed.granted = heartbeat.may_fill;
         // A heartbeat that crossed with the report knows nothing of it.
         self.hold = heartbeat.hold || self.untaken.is_some();
     }

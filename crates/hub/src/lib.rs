@@ -18,6 +18,7 @@ mod history;
 mod indexed;
 mod inquiries;
 mod neighbours;
+mod past;
 mod relay;
 mod revisions;
 mod uplink;
@@ -140,8 +141,7 @@ pub struct Hub {
     parked_at: Mono,
     /// When there was last budget to spare.
     spare_at: Mono,
-    /// As in a heartbeat, for each member that is filling in a query's past.
-    past_entries: u16,
+    past: past::PastPacer,
     allowances: Allowances,
     schedule: Schedule,
     inquiries: Vec<PendingInquiry>,
@@ -193,7 +193,7 @@ impl Hub {
             held: BTreeMap::new(),
             parked_at: Mono::ZERO,
             spare_at: clock,
-            past_entries: 0,
+            past: past::PastPacer::default(),
             allowances: Allowances::default(),
             schedule: Schedule::default(),
             inquiries: Vec::new(),

@@ -272,8 +272,8 @@ pub struct HubHeartbeat {
     pub hold: bool,
     /// The hub has had no root for a while, so look for another.
     pub no_root: bool,
-    /// How many entries of new queries' past each report earns the depot.
-    pub past_entries: u16,
+    /// How much of a new query's past the depot may send. It says nothing of other queries.
+    pub may_fill: tiertrack_query::Filled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -126,7 +126,7 @@ fn cost_of(query: &Query, parts: &HashMap<(u32, HubId), Part>, beat: Millis) -> 
         // A random walk needs the square of a distance to cover it.
         let exits = moves_per_s * movers / (1.0 + width / 2.0 / step).powi(2);
         cost.likely += BYTES_PER_VALUE * (exits.min(values * beats_per_s) + of_windows);
-        cost.per_past_window += MOST_BYTES_PER_VALUE * part.depots;
+        cost.per_past_window += MOST_BYTES_PER_VALUE;
         cost.most += MOST_BYTES_PER_VALUE * (values * beats_per_s + of_windows);
     }
     cost

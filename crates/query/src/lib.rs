@@ -83,7 +83,7 @@ pub use lineage::*;
 pub use memory::*;
 pub use one_off::*;
 pub use outline::*;
-pub use past::{Filled, When};
+pub use past::{Filled, Unfilled, When};
 pub use pending::*;
 pub use predicate::*;
 pub use profile::*;

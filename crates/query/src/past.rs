@@ -5,12 +5,13 @@
 //! function of its log. To the root, the depot has null coverage in the windows before it.
 
 use std::cmp::{Ordering, Reverse};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::query::Flaw;
-use crate::{Layout, Measure, Query, Recipe, Time, Version, Zone};
+use crate::{Cell, Every, Layout, Measure, Query, Recipe, Time, Version, Zone};
 
 /// A depot keeps a sliding query's whole past in memory, and sends it at once. That is at most so many cells times windows.
 const MOST_AT_ONCE: usize = 200_000;
@@ -89,6 +90,35 @@ impl Ord for Filled {
 impl PartialOrd for Filled {
     fn partial_cmp(&self, other: &Filled) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+/// The ended windows that a depot has yet to fill in, of the first query that has any past left.
+pub struct Unfilled {
+    pub born: Version,
+    pub every: Every,
+    /// Their starts.
+    pub windows: Range<Time>,
+    /// They are of a sliding query, and must go at once.
+    pub is_whole: bool,
+    pub cells: Vec<Cell>,
+}
+
+impl Unfilled {
+    /// What the depot will have covered once it has sent at least so many.
+    pub fn after(&self, count: i64) -> Filled {
+        let from = if self.is_whole { Time::MIN } else { self.every.shift(self.windows.end, -count) };
+        Filled { born: self.born, from: from.max(self.windows.start) }
+    }
+
+    /// Whether reaching `filled` takes any of them.
+    pub fn gains_by(&self, filled: Filled) -> bool {
+        filled.born == self.born && filled.from < self.windows.end
+    }
+
+    /// About how many there are from this one on.
+    pub fn count_from(&self, window: Time) -> i64 {
+        (self.windows.end - window + self.every.length() / 2).max(0) / self.every.length()
     }
 }
 
@@ -172,6 +202,14 @@ impl Layout {
     /// A measure of the first query whose past has yet to be filled in.
     pub fn first_to_fill(&self, filled: Filled) -> Option<&Measure> {
         self.measures.iter().filter(|it| it.filled_from(filled).is_some()).min_by_key(|it| it.born())
+    }
+
+    pub fn unfilled(&self, filled: Filled, now: Time) -> Option<Unfilled> {
+        let first = self.first_to_fill(filled)?;
+        let (born, every, is_whole) = (first.born(), first.rule.every?, first.live_from == Some(Time::MAX));
+        let feeds = self.measures.iter().flat_map(|it| it.feeds.iter()).filter(|feed| feed.born == born);
+        let windows = first.since?..first.filled_from(filled)?.min(every.start_of(now));
+        Some(Unfilled { born, every, windows, is_whole, cells: feeds.map(|feed| feed.cell).collect() })
     }
 
     /// Without the windows that have yet to be filled in.

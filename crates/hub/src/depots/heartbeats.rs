@@ -11,7 +11,7 @@ use tiertrack_protocol::Conn;
 use tiertrack_protocol::message::{HubHeartbeat, HubToDepot};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CLOCK_GRAIN, GIVE_UP, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE};
-use tiertrack_query::DepotId;
+use tiertrack_query::{DepotId, Filled};
 
 #[derive(Default)]
 pub(super) struct Heartbeats {
@@ -26,7 +26,7 @@ pub(super) struct Heartbeats {
 struct News {
     hold: bool,
     no_root: bool,
-    past_entries: u16,
+    may_fill: Filled,
 }
 
 impl Heartbeats {
@@ -61,11 +61,7 @@ impl Hub {
         reviewed.extend(&changed);
         // The next review must see them too.
         changed.into_iter().for_each(|conn| self.links.modify(conn, |_| ()));
-        let past_entries = self.share_out_past_entries();
-        if std::mem::replace(&mut self.past_entries, past_entries) != past_entries {
-            reviewed
-                .extend(self.members.find(MemberIndex::Filling, ALL_TIME).into_iter().flat_map(|it| self.conns_of(it)));
-        }
+        reviewed.extend(self.grant_past().into_iter().flat_map(|depot| self.conns_of(depot)));
         let has_news = |link: &DepotLink| link.heartbeats.is_owed || link.heartbeats.told != self.news(link);
         reviewed.retain(|conn| self.links.get(conn).is_some_and(|link| link.stage() != Stage::New && has_news(link)));
         for conn in reviewed {
@@ -91,7 +87,7 @@ impl Hub {
             confirmed,
             hold: news.hold,
             no_root: news.no_root,
-            past_entries: news.past_entries,
+            may_fill: news.may_fill,
         }
     }
 
@@ -104,22 +100,26 @@ impl Hub {
         let waits = |member: &Member| member.must_hold() || (member.is_behind() && !is_its_turn(member));
         let hold = link.depot().and_then(|depot| self.members.get(&depot)).is_some_and(waits);
         let member = link.depot().and_then(|depot| self.members.get(&depot));
+        let owing = link.depot().filter(|_| member.is_some_and(|it| it.cursor().filling.is_owed));
         News {
             hold,
-            past_entries: member.filter(|it| it.cursor().filling.is_owed).map_or(0, |_| self.past_entries),
+            may_fill: owing.map_or(Filled::NONE, |depot| self.past.grant_of(depot)),
             no_root: self.has_no_root()
                 || link.stage() == Stage::Unknown
                 || Some(self.clock) < link.heartbeats.stranded_until,
         }
     }
 
-    /// What each member that is filling in a query's past may send of that in a beat. It is a power of two, so that it is seldom news.
-    fn share_out_past_entries(&self) -> u16 {
-        let filling = self.members.count(MemberIndex::Filling);
-        // While there is spare budget, about a tenth of a minute's share. Otherwise a trickle, so that a sliding row is answered in the end.
-        let part = if self.has_spare_budget() { 24 } else { 600 };
-        let each = (self.share as usize / part / filling.max(1)).clamp(1, tiertrack_protocol::backlog::MOST_OLD);
-        1 << each.ilog2()
+    /// Returns the members whose grants may have changed.
+    fn grant_past(&mut self) -> Vec<DepotId> {
+        let is_due = self.past.begins_round(self.clock, self.tuning.beat, self.members.count(MemberIndex::Filling) > 0);
+        let Some(now) = self.root_time().filter(|_| is_due && !self.has_no_root()) else { return Vec::new() };
+        let depots = self.members.find(MemberIndex::Filling, ALL_TIME);
+        let unfilled = |member: &Member| member.config().layout.unfilled(member.cursor().filling.filled, now);
+        let owing = depots.iter().filter_map(|depot| Some((*depot, unfilled(self.members.get(depot)?)?))).collect();
+        self.past.earn(self.clock, self.share, self.has_spare_budget());
+        self.past.grant(owing, self.share);
+        depots
     }
 
     /// Whether a member has over an hour of its log to report.

@@ -211,13 +211,18 @@ impl Cursors {
         if !coder.one_of(Field::Cursor, &on(13, 0)[..1], &[last.released, *fleet], &mut cursor.released) {
             coder.plain(&mut cursor.released);
         }
-        let mut rare = (cursor.looking_back, cursor.filling, cursor.ending, cursor.clock_error, cursor.is_restored);
-        coder.usually(
-            context!(Field::Cursor),
-            &(last.looking_back, last.filling, last.ending, last.clock_error, false),
-            &mut rare,
-        );
-        (cursor.looking_back, cursor.filling, cursor.ending, cursor.clock_error, cursor.is_restored) = rare;
+        // A hub's depots fill in the past in step.
+        if !coder.one_of(
+            Field::Cursor,
+            &[context!(u8::MAX - 3, peer.last.filling == last.filling)],
+            &[last.filling, peer.last.filling],
+            &mut cursor.filling,
+        ) {
+            coder.plain(&mut cursor.filling);
+        }
+        let mut rare = (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored);
+        coder.usually(context!(Field::Cursor), &(last.looking_back, last.ending, last.clock_error, false), &mut rare);
+        (cursor.looking_back, cursor.ending, cursor.clock_error, cursor.is_restored) = rare;
         coder.int(Field::Cursor, &on(u8::MAX, late.signum()), last.freshness.0.into(), &mut freshness.0);
     }
 }

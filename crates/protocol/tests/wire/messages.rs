@@ -14,8 +14,8 @@ use tiertrack_protocol::{
     Archival, Changes, Cursor, DepotConfig, FreshnessLimit, Intervals, Role, Silence, Silent, Token,
 };
 use tiertrack_query::{
-    Batch, Cell, ExcursionEvent, Extract, Extremes, Feed, Fold, Key, Layout, Mark, Measure, Reading, Recipe, Record,
-    Rule, Scale, Sensor, Span, Spans, Stage, Stretch,
+    Batch, Cell, ExcursionEvent, Extract, Extremes, Feed, Filled, Fold, Key, Layout, Mark, Measure, Reading, Recipe,
+    Record, Rule, Scale, Sensor, Span, Spans, Stage, Stretch,
 };
 
 macro_rules! number {
@@ -74,7 +74,7 @@ fn cursor() -> BoxedStrategy<Cursor> {
     let wild = (number!(i64), number!(u32), number!(u64), number!(i64), mark);
     let wild = wild.prop_map(|(time, version, readings, newest, mark): (_, u32, u64, _, _)| Cursor {
         filling: tiertrack_protocol::Filling {
-            filled: tiertrack_query::Filled { born: version, from: time },
+            filled: Filled { born: version, from: time },
             lacks_before: newest,
             is_owed: time > newest,
         },
@@ -309,7 +309,7 @@ pub fn to_depot() -> impl Strategy<Value = Vec<HubToDepot>> {
                 confirmed,
                 hold,
                 no_root,
-                past_entries: if hold { 0 } else { confirmed as u16 },
+                may_fill: if hold { Filled::NONE } else { Filled { born: 7, from: confirmed } },
             })
             .boxed();
         let welcome = (cursor(), config(measures), heartbeat.clone()).prop_map(|(cursor, config, heartbeat)| {

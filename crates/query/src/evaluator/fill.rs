@@ -135,19 +135,17 @@ impl FillPass {
         self.filled >= Filled { born: self.born, from: if self.is_last { self.since } else { self.due.start } }
     }
 
-    /// The newest windows that are due, as far as they have at most `most` entries. `None` if there are none, or it is not just where `present` is.
-    pub fn hand_over(&mut self, log: &dyn Log, present: &Evaluator, most: usize) -> io::Result<Option<Portion>> {
+    /// The windows that are due, as far as they are `granted` or open, or all if the rest are empty. `None` if there are none, or it is not just
+    /// where `present` is.
+    pub fn hand_over(&mut self, log: &dyn Log, present: &Evaluator, granted: Filled) -> io::Result<Option<Portion>> {
         let first_open = self.every.start_of(present.time);
-        let mut room = Some(most);
-        let too_many =
-            self.windows.sizes(&self.plan, self.due.start..self.due.end.min(first_open)).rev().find(|(_, size)| {
-                room = room.and_then(|room| room.checked_sub(*size));
-                room.is_none()
-            });
-        let start = too_many.map_or(self.due.start, |(window, _)| self.every.end_of(window));
+        let granted = if granted.born == self.born { granted.from.max(self.due.start) } else { Time::MAX };
+        let first = self.every.start_of(granted.min(first_open)).min(self.due.end).max(self.due.start);
+        let must_stop = self.windows.has_entries(&self.plan, self.due.start..first);
+        let start = if must_stop { first } else { self.due.start };
         // Windows that cannot be known are passed over, but not while one is open: the evaluator would have to work that out.
         let from = if self.is_last && start == self.due.start && start <= first_open { self.since } else { start };
-        if self.time != present.time || from >= self.due.end || self.is_whole && too_many.is_some() {
+        if self.time != present.time || from >= self.due.end || self.is_whole && must_stop {
             return Ok(None);
         }
         let filled = Filled { born: self.born, from };

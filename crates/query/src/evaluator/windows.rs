@@ -178,13 +178,10 @@ impl Windows {
         entries
     }
 
-    /// The start of each of those, and how many entries it has. There must be one rhythm.
-    pub fn sizes(&self, plan: &Plan, starts: Range<Time>) -> impl DoubleEndedIterator<Item = (Time, usize)> {
-        among(&self.0[0], &starts).map(|(&start, totals)| {
-            let is_sent =
-                |&(&no, it): &(&MeasureNo, &Total)| it.readings != 0 || it.is_heard && plan.needs_zero[no as usize];
-            (start, plan.rhythms[0].measures.iter().zip(totals).filter(is_sent).count())
-        })
+    /// Whether there are any of those. There must be one rhythm.
+    pub fn has_entries(&self, plan: &Plan, starts: Range<Time>) -> bool {
+        let is_sent = |(&no, it): (&MeasureNo, &Total)| it.readings != 0 || it.is_heard && plan.needs_zero[no as usize];
+        among(&self.0[0], &starts).any(|(_, totals)| plan.rhythms[0].measures.iter().zip(totals).any(is_sent))
     }
 
     pub fn forget(&mut self, starts: Range<Time>) {

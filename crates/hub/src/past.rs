@@ -1,0 +1,124 @@
+//! Paces members as they fill in new queries' [past](Filled).
+//!
+//! Entries for one cell and window are merged if they come in one beat. So members go in step: in each round, the hub grants all that are
+//! waiting the same windows. One that is slow to use its grant is left out of rounds until it has, and holds up nobody.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiertrack_protocol::backlog::MOST_OLD;
+use tiertrack_protocol::time::{Duration, Mono};
+use tiertrack_query::{Cell, DepotId, Filled, Unfilled};
+
+/// A round may have an entry for every so many bytes of a minute's share, which comes to about a tenth of that.
+const SHARE_PER_ENTRY: u64 = 24;
+const LEAST_ROUND: i64 = 32;
+/// More could make a member's report a backlog.
+const MOST_IN_A_REPORT: usize = MOST_OLD * 7 / 8;
+/// How long it takes to earn a whole round, with spare budget and without. The trickle lets a sliding row be answered in the end.
+const WITH_SPARE: Duration = Duration::from_secs(2);
+const WITHOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct PastPacer {
+    grants: BTreeMap<DepotId, Filled>,
+    /// In entries: what has been granted, and not yet earned.
+    spent: f64,
+    earned_at: Option<Mono>,
+    /// `None` while no member owes anything.
+    round_at: Option<Mono>,
+}
+
+impl PastPacer {
+    pub fn grant_of(&self, depot: DepotId) -> Filled {
+        self.grants.get(&depot).copied().unwrap_or(Filled::NONE)
+    }
+
+    /// The first round waits for a beat, in which the other members hear of the same query.
+    pub fn begins_round(&mut self, clock: Mono, beat: Duration, is_owed: bool) -> bool {
+        let is_due = is_owed && self.round_at.is_some_and(|at| at <= clock);
+        self.round_at = is_owed.then(|| self.round_at.filter(|_| !is_due).unwrap_or(clock + beat));
+        is_due
+    }
+
+    pub fn earn(&mut self, clock: Mono, share: u64, has_spare: bool) {
+        let passed = clock - self.earned_at.replace(clock).unwrap_or(clock);
+        let rounds = passed.as_millis() as f64 / if has_spare { WITH_SPARE } else { WITHOUT }.as_millis() as f64;
+        self.spent = (self.spent - rounds * whole_round(share) as f64).max(0.0);
+    }
+
+    /// `owing` has every member that owes anything.
+    pub fn grant(&mut self, mut owing: Vec<(DepotId, Unfilled)>, share: u64) {
+        let unused = owing.extract_if(.., |(depot, unfilled)| unfilled.gains_by(self.grant_of(*depot)));
+        self.grants = unused.map(|(depot, _)| (depot, self.grant_of(depot))).collect();
+        owing.sort_by_key(|(depot, it)| (it.born, Reverse(it.windows.end), *depot));
+        for of_query in owing.chunk_by(|a, b| a.1.born == b.1.born) {
+            self.grant_query(of_query, whole_round(share));
+        }
+    }
+
+    /// The member that has most left comes first.
+    fn grant_query(&mut self, waiting: &[(DepotId, Unfilled)], whole: i64) {
+        let (first, room) = (&waiting[0].1, whole - self.spent as i64);
+        let cells = BTreeSet::from_iter(waiting.iter().flat_map(|it| &it.1.cells)).len().max(1) as i64;
+        // Each round also moves every cursor, so a small one is not worth it.
+        if room < (whole / 4).min(cells * first.count_from(first.windows.start)) {
+            return;
+        }
+        let largest = waiting.iter().map(|it| it.1.cells.len()).fold(1, usize::max);
+        let grant = first.after((room / cells).min((MOST_IN_A_REPORT / largest) as i64).max(1));
+        let mut paid = BTreeSet::<Cell>::new();
+        for (depot, unfilled) in waiting.iter().filter(|it| it.1.gains_by(grant)) {
+            let new = unfilled.cells.iter().filter(|cell| !paid.contains(cell)).count() as i64;
+            let cost = new * unfilled.count_from(grant.from);
+            if paid.is_empty() || cost <= (whole - self.spent as i64).max(0) {
+                paid.extend(&unfilled.cells);
+                self.spent += cost as f64;
+                self.grants.insert(*depot, grant);
+            }
+        }
+    }
+}
+
+fn whole_round(share: u64) -> i64 {
+    LEAST_ROUND.max((share / SHARE_PER_ENTRY) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tiertrack_query::Every;
+
+    use super::*;
+
+    const SHARE: u64 = 100 * SHARE_PER_ENTRY;
+
+    /// Each member has some groups, and so many windows left. Returns how many each will have left, if it has a grant.
+    fn round<const N: usize>(pacer: &mut PastPacer, second: i64, owing: [(Range<u32>, i64); N]) -> [Option<i64>; N] {
+        let unfilled = owing.map(|(groups, left)| {
+            let cells = groups.map(|group| Cell { query: 0, group }).collect();
+            Unfilled { born: 1, every: Every::of(10_000), windows: 0..left * 10_000, is_whole: false, cells }
+        });
+        pacer.earn(Mono::ZERO + Duration::from_secs(second), SHARE, false);
+        pacer.grant((0..).zip(unfilled).collect(), SHARE);
+        std::array::from_fn(|depot| pacer.grants.get(&(depot as DepotId)).map(|it| it.from / 10_000))
+    }
+
+    #[test]
+    fn shared_cells_are_paid_for_once_and_a_member_that_is_stuck_holds_up_nobody() {
+        let mut pacer = PastPacer::default();
+        assert_eq!(round(&mut pacer, 0, [(0..10, 50), (0..10, 50), (0..5, 50)]), [Some(40); 3]);
+        assert_eq!(round(&mut pacer, 2, [(0..10, 40), (0..10, 40), (0..5, 50)]), [None, None, Some(40)]);
+        assert_eq!(round(&mut pacer, 70, [(0..10, 40), (0..10, 40), (0..5, 50)]), [Some(30), Some(30), Some(40)]);
+        assert_eq!(round(&mut pacer, 140, [(0..10, 30), (0..10, 30), (0..5, 40)]), [None, None, Some(30)]);
+    }
+
+    #[test]
+    fn members_take_turns_if_one_window_of_them_all_is_too_much() {
+        let mut pacer = PastPacer::default();
+        assert_eq!(round(&mut pacer, 0, [(0..150, 5), (150..200, 5)]), [Some(4), None]);
+        assert_eq!(round(&mut pacer, 30, [(0..150, 4), (150..200, 5)]), [None, None]);
+        assert_eq!(round(&mut pacer, 60, [(0..150, 4), (150..200, 5)]), [None, Some(4)]);
+    }
+}
