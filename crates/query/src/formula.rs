@@ -152,7 +152,7 @@ impl Formula {
     }
 }
 
-/// As SQLite's `round(number, 3)` rounds: by the number's exact value, and a true half away from zero.
+/// Rounds by the number's exact value, and a true half away from zero.
 #[inline]
 fn nearest_thousandths(number: f64) -> f64 {
     /// Adding this leaves no room for a fraction. It is several times quicker than `round`, which is a call on older processors.

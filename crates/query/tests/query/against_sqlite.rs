@@ -17,11 +17,21 @@ type Rows<T> = BTreeMap<Vec<String>, T>;
 /// By cell and window.
 pub type Cells = BTreeMap<(Cell, Option<Time>), Span>;
 
+/// To 0.001, with a true half away from zero. SQLite's own `round` first cuts a number to 18 or 19 digits, so it takes some that are just short
+/// of a half for one, such as 0.998 / 4.
+fn round(number: f64) -> f64 {
+    let exact = format!("{number:.80}");
+    let Some(end) = exact.find('.').map(|point| point + 4) else { return number };
+    let is_half = exact[end..].trim_end_matches('0') == "5";
+    format!("{:.3}", if is_half { number + 0.0005_f64.copysign(number) } else { number }).parse().unwrap()
+}
+
 pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) -> rusqlite::Result<Connection> {
     let db = Connection::open_in_memory()?;
     for (name, function) in [("exp", f64::exp as fn(f64) -> f64), ("ln", f64::ln)] {
         db.create_scalar_function(name, 1, Default::default(), move |it| Ok(it.get::<Option<f64>>(0)?.map(function)))?;
     }
+    db.create_scalar_function("round", 2, Default::default(), |it| Ok(it.get::<Option<f64>>(0)?.map(round)))?;
     db.execute_batch(
         "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL,
                            previous REAL, elapsed REAL, local_hour REAL, local_weekday REAL)",
