@@ -10,20 +10,20 @@ use tiertrack_protocol::backlog::MOST_OLD;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_query::{Cell, DepotId, Filled, Unfilled};
 
-/// A round may have an entry for every so many bytes of a minute's share, which comes to about a tenth of that.
-const SHARE_PER_ENTRY: u64 = 24;
+/// A whole round has an entry for every so many bytes of a minute's share, and takes so long to earn. This is under half of what is spare.
+const WITH_SPARE: (u64, Duration) = (16, Duration::from_secs(2));
+/// About a tenth of the limit, so that a sliding row is answered in the end.
+const WITHOUT: (u64, Duration) = (24, Duration::from_secs(60));
 const LEAST_ROUND: i64 = 32;
 /// More could make a member's report a backlog.
 const MOST_IN_A_REPORT: usize = MOST_OLD * 7 / 8;
-/// How long it takes to earn a whole round, with spare budget and without. The trickle lets a sliding row be answered in the end.
-const WITH_SPARE: Duration = Duration::from_secs(2);
-const WITHOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct PastPacer {
     grants: BTreeMap<DepotId, Filled>,
     /// In entries: what has been granted, and not yet earned.
     spent: f64,
+    whole_round: i64,
     earned_at: Option<Mono>,
     /// `None` while no member owes anything.
     round_at: Option<Mono>,
@@ -43,17 +43,19 @@ impl PastPacer {
 
     pub fn earn(&mut self, clock: Mono, share: u64, has_spare: bool) {
         let passed = clock - self.earned_at.replace(clock).unwrap_or(clock);
-        let rounds = passed.as_millis() as f64 / if has_spare { WITH_SPARE } else { WITHOUT }.as_millis() as f64;
-        self.spent = (self.spent - rounds * whole_round(share) as f64).max(0.0);
+        let (share_per_entry, takes) = if has_spare { WITH_SPARE } else { WITHOUT };
+        self.whole_round = LEAST_ROUND.max((share / share_per_entry) as i64);
+        let rounds = passed.as_millis() as f64 / takes.as_millis() as f64;
+        self.spent = (self.spent - rounds * self.whole_round as f64).max(0.0);
     }
 
     /// `owing` has every member that owes anything.
-    pub fn grant(&mut self, mut owing: Vec<(DepotId, Unfilled)>, share: u64) {
+    pub fn grant(&mut self, mut owing: Vec<(DepotId, Unfilled)>) {
         let unused = owing.extract_if(.., |(depot, unfilled)| unfilled.gains_by(self.grant_of(*depot)));
         self.grants = unused.map(|(depot, _)| (depot, self.grant_of(depot))).collect();
         owing.sort_by_key(|(depot, it)| (it.born, Reverse(it.windows.end), *depot));
         for of_query in owing.chunk_by(|a, b| a.1.born == b.1.born) {
-            self.grant_query(of_query, whole_round(share));
+            self.grant_query(of_query, self.whole_round);
         }
     }
 
@@ -80,10 +82,6 @@ impl PastPacer {
     }
 }
 
-fn whole_round(share: u64) -> i64 {
-    LEAST_ROUND.max((share / SHARE_PER_ENTRY) as i64)
-}
-
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
@@ -92,7 +90,7 @@ mod tests {
 
     use super::*;
 
-    const SHARE: u64 = 100 * SHARE_PER_ENTRY;
+    const SHARE: u64 = 100 * WITHOUT.0;
 
     /// Each member has some groups, and so many windows left. Returns how many each will have left, if it has a grant.
     fn round<const N: usize>(pacer: &mut PastPacer, second: i64, owing: [(Range<u32>, i64); N]) -> [Option<i64>; N] {
@@ -101,7 +99,7 @@ mod tests {
             Unfilled { born: 1, every: Every::of(10_000), windows: 0..left * 10_000, is_whole: false, cells }
         });
         pacer.earn(Mono::ZERO + Duration::from_secs(second), SHARE, false);
-        pacer.grant((0..).zip(unfilled).collect(), SHARE);
+        pacer.grant((0..).zip(unfilled).collect());
         std::array::from_fn(|depot| pacer.grants.get(&(depot as DepotId)).map(|it| it.from / 10_000))
     }
 

@@ -118,7 +118,7 @@ impl Hub {
         let unfilled = |member: &Member| member.config().layout.unfilled(member.cursor().filling.filled, now);
         let owing = depots.iter().filter_map(|depot| Some((*depot, unfilled(self.members.get(depot)?)?))).collect();
         self.past.earn(self.clock, self.share, self.has_spare_budget());
-        self.past.grant(owing, self.share);
+        self.past.grant(owing);
         depots
     }
 
