@@ -39,6 +39,7 @@ pub(super) struct DepotView {
 pub(super) struct SilentSensors {
     depot: DepotId,
     reported: Silent,
+    restarted_at: Option<Time>,
     fleet: Version,
     all: OnceLock<Box<[SilentSensor]>>,
     cells: OnceLock<Box<[(Cell, Time)]>>,
@@ -119,10 +120,20 @@ impl DepotView {
     fn of(state: &State, id: DepotId, known: Option<&Arc<SilentSensors>>) -> DepotView {
         let depot = &state.depots[id as usize];
         let (cursor, silent) = (depot.reported.cursor, &depot.reported.silent);
-        let silent =
-            known.filter(|it| it.fleet == cursor.fleet && it.reported == *silent).cloned().unwrap_or_else(|| {
+        let restarted_at = depot.losses.restarted_at;
+        let silent = known
+            .filter(|it| (it.fleet, it.restarted_at) == (cursor.fleet, restarted_at) && it.reported == *silent)
+            .cloned()
+            .unwrap_or_else(|| {
                 let (all, cells) = Default::default();
-                Arc::new(SilentSensors { depot: id, reported: silent.clone(), fleet: cursor.fleet, all, cells })
+                Arc::new(SilentSensors {
+                    depot: id,
+                    reported: silent.clone(),
+                    fleet: cursor.fleet,
+                    restarted_at,
+                    all,
+                    cells,
+                })
             });
         DepotView {
             cursor,
@@ -179,9 +190,12 @@ impl SilentSensors {
         let unknown = unknown.filter(|(_, sensor)| sensor.retired.is_none() && !outgoing.contains(&sensor.name));
         let all = self.reported.0.iter().map(|(&no, quiet)| (no, quiet.since)).chain(unknown.map(|(no, _)| (no, None)));
         let mut all = Box::from_iter(all.map(|(no, since)| {
-            // A quiet depot lists them as soon as any other, and they have its leeway from then.
+            // A quiet depot lists them as soon as any other, and they have its leeway from then. But the true age of a reading from before
+            // a restart is not known.
             let patience = || entry.sensors[usize::from(no)].profile().grace() + entry.stale_after.leeway();
-            let shown_from = since.filter(|_| entry.stale_after.is_quiet()).map_or(Time::MIN, |it| it + patience() + 1);
+            let shown_from = since
+                .filter(|_| entry.stale_after.is_quiet() && since > self.restarted_at)
+                .map_or(Time::MIN, |it| it + patience() + 1);
             SilentSensor { no, since, shown_from }
         }));
         all.sort_by_key(|it| it.shown_from);

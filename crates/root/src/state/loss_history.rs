@@ -18,6 +18,9 @@ pub(crate) struct LossHistory {
     pub resumed_at: Option<Time>,
     /// It last broke only because it was brought back, and so may have lost nothing.
     pub was_brought_back: bool,
+    /// How far the first report after its last restart covered it. A log that was ahead may have left out the downtime.
+    #[serde(default)]
+    pub restarted_at: Option<Time>,
 }
 
 impl LossHistory {
@@ -59,6 +62,9 @@ impl LossHistory {
     }
 
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {
+        if new.log != old.log && old.time >= 0 {
+            self.restarted_at = Some(new.time);
+        }
         if new.reset_at != old.reset_at {
             (self.resumed_at, self.was_brought_back) = (None, false);
         }

@@ -1,6 +1,6 @@
 //! A depot with a `stale_after` of five minutes, beside others that have none.
 
-use tiertrack_query::{Log, Millis, Profile};
+use tiertrack_query::{Log, Millis, Profile, Reading};
 
 use super::fixtures::{
     COLD, DEPOT, ROOT, WARM, count, excursion_starts, hushed, now, play, put_query, put_rule, read, source,
@@ -187,6 +187,17 @@ fn a_clone_waits_for_its_turn_and_a_restart_does_not_wait_for_stale_after() {
     assert_eq!(world.net.usage[&DEPOT].writes, 0, "it is still awake");
     after(&mut world, Action::Reboot { depot: 1, error: 0 }, 0);
     time_until(&mut world, 15_000, |world| source(world).readings == 1);
+}
+
+#[test]
+fn a_dead_sensor_is_silent_in_time_though_a_log_that_was_ahead_leaves_out_a_downtime() {
+    let mut world = resting(Plan { true_clocks: false, ..plan() });
+    after(&mut world, Action::Reboot { depot: 1, error: 45_000 }, 10_000);
+    let reading = Reading { sensor: 1, time: now(&world), value: COLD };
+    world.send(1, &[reading]).unwrap();
+    play(&mut world, &[(Action::Kill { node: DEPOT }, 60_000), (Action::Reboot { depot: 1, error: 0 }, 0)]);
+    world.run_for(STALE_AFTER - 60_000).unwrap();
+    assert!(source(&mut world).silent.contains_key("s1-1"), "{:?}", source(&mut world));
 }
 
 #[test]

@@ -46,6 +46,11 @@ impl Watch {
         if self.has_no_sensors(group, row, scene) {
             (least, stale) = (None, 0);
         }
+        if least.is_none() {
+            // Only a depot that has had some of its sensors can show that the window is over.
+            let each = members.iter().map(|(depot, _)| scene.roster.depots[*depot].stale_after.as_millis());
+            trails = each.max().unwrap_or(trails);
+        }
         ensure!(row.covered_to == least.filter(|&least| least >= 0), "a row's covered_to is wrong: not {least:?}");
         ensure!(row.stale_sources == stale, "stale_sources is wrong: not {stale}");
 
