@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiertrack_query::{ExcursionEvent, Key, Layout, MeasureNo, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Key, Layout, Log, MeasureNo, Stage, Time};
 use xxhash_rust::xxh3::Xxh3;
 
 use tiertrack_protocol::backlog::{Items, MOST_OLD, late_entries, late_excursions};
@@ -13,6 +13,7 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{CHUNK_EVERY, LONG_BACKLOG, OLD_ENTRY_EVERY};
 use tiertrack_protocol::validate::MOST_STAGED;
 
+use super::Depot;
 use super::pace::Pace;
 
 /// A hub can read this many in a few milliseconds.
@@ -67,6 +68,14 @@ impl Upload {
 
     pub fn piece_taken(&mut self, mono: Mono) {
         self.sent_at.take().into_iter().for_each(|at| self.pace.took(mono - at));
+    }
+}
+
+impl<L: Log> Depot<L> {
+    /// Whether it has a hub, and its reports have yet to get past the last late reading and be current again.
+    pub fn is_reporting_history(&self) -> bool {
+        let last_late = self.log.tip().facts.late.values().max();
+        self.session.as_ref().is_some_and(|session| session.is_held_up || last_late > Some(&session.cursor.time))
     }
 }
 

@@ -38,6 +38,11 @@ impl Lookup {
         })
     }
 
+    /// How many readings it has yet to look up.
+    pub fn left(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn is_done(&self) -> bool {
         self.pending.is_empty()
     }

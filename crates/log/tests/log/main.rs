@@ -12,4 +12,5 @@ mod lines;
 mod real_disk;
 mod rebases;
 mod recovery;
+mod shuffled;
 mod workload;

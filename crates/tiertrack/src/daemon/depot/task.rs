@@ -36,6 +36,9 @@ use crate::clock;
 use crate::enrolment::vouching::Vouchers;
 use crate::link::Links;
 
+/// A batch of history of this many readings waits for the last to be reported, but only so long. Otherwise intake outruns reporting,
+/// and the depot is stale until the upload is over.
+const LARGE_HISTORY: (usize, Duration) = (10_000, Duration::from_secs(5));
 /// Callers beyond this wait in turn. Each connection has one call at most.
 const QUEUE: usize = 16;
 /// How long an export waits for log that is being fetched. It outlasts a fetch that finds nothing.
@@ -329,11 +332,16 @@ impl Handle {
             (Ok(outcome), held) => return Ok((outcome?, held)),
             (Err(unfinished), held) => (unfinished, held),
         };
+        let (is_large, began) = (lookup.left() >= LARGE_HISTORY.0, Instant::now());
         while !lookup.is_done() {
             lookup = match self.background.run(move || lookup.step().map(|()| lookup)).await {
                 Ok(lookup) => lookup,
                 Err(error) => return Err(self.report_failure(error).await.into()),
             };
+        }
+        while is_large && began.elapsed() < LARGE_HISTORY.1 && self.call(|task| task.depot.is_reporting_history()).await
+        {
+            tokio::time::sleep(LARGE_HISTORY.1 / 100).await;
         }
         self.call(move |task| {
             task.depot.log_mut().prime(lookup);
