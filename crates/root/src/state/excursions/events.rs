@@ -62,6 +62,12 @@ impl State {
         };
         let open = numbers.iter().find_map(open_as);
         if let Some(run) = run {
+            // Late readings may find a part of a repeat that has just ended. The id is to be that of the whole, as it is at the depot.
+            let has_part = |(id, _, end, is_cut): &mut EndedRepeat| {
+                let is_within = (id.start + 1..*end).contains(&run.id.start) && run.end.ending().is_some();
+                id.rule == rule_id && numbers.contains(&id.sensor) && is_within && !*is_cut
+            };
+            ended_repeats.extract_if(.., has_part).for_each(|repeat| self.list_unless_repeat(repeat));
             // Its id is taken if its first reading once began an excursion, and then came to end that one. The two are joined.
             let start = run.id.start - Time::from(self.excursions.get(run.id).is_some());
             let reach = Run { id: ExcursionId { start, ..run.id }, ..run };
