@@ -81,11 +81,12 @@ impl Record {
         self.0.values()
     }
 
-    /// Forgets what was learned from the log after `time`.
+    /// Forgets what was learned from the log after `time`, except for ids that the log would not give again.
     pub fn go_back_to(&mut self, time: Time) {
-        self.0.retain(|_, it| it.listed_at <= time);
+        self.0.retain(|_, it| it.listed_at <= time || it.naming == Naming::Confirmed);
         for it in self.0.values_mut().filter(|it| it.extent.end.is_none() || it.changed_at > time) {
-            (it.extent.end, it.extent.is_cut, it.is_interrupted) = (Some(time.max(it.extent.start)), true, true);
+            let end = if it.listed_at <= time { time } else { it.extent.end.unwrap_or(it.changed_at) };
+            (it.extent.end, it.extent.is_cut, it.is_interrupted) = (Some(end.max(it.extent.start)), true, true);
         }
     }
 
