@@ -66,4 +66,5 @@ These judges asked for more than the contract does, or had their facts wrong:
 | 330192 | A restore does not undo a clone's takeover |
 | 330274 | A depot with a `stale_after` takes that much longer to settle |
 | 330825 | Its damage left a seal just before the first batch that it took, where a rebase writes none |
+| 350418 | A hub can merge the report that ends a rule with those of the depot's next disk |
 | 340500 | A depot that was added since a backup has a trail too |

@@ -170,11 +170,13 @@ impl DepotTruth {
     /// The first time after `from` that it has reported with a rule at its end. A hub may have merged that report with later ones.
     /// It had reported `earlier` cursors when the rule ended.
     pub fn end_of(&self, rule: RuleTerms, from: Time, earlier: usize) -> Time {
+        // The later ones may be those of a new disk, which went on from the hub's cursor.
+        let reset_at = self.reports().iter().rfind(|it| it.disk == self.speaker).and_then(|it| it.cursor.reset_at);
         let own = self
             .reports()
             .iter()
             .skip(earlier.max(self.events.reports_restored))
-            .filter(|it| it.disk == self.speaker)
+            .filter(|it| it.disk == self.speaker || Some(it.cursor.time) <= reset_at)
             .map(|it| it.cursor);
         // Restored roots may give it the rule again, after a report that was meant for the old ones.
         let under_it =
