@@ -34,13 +34,16 @@ fn a_batch_torn_by_a_power_cut_is_gone_whole_and_counts_once_when_sent_again() {
         relays.iter().for_each(|relay| relay.set(Flow::Cut));
         network.restart("d1");
         network.await_ready("d1");
-        let (synced, length) = (fs::read(&segment).unwrap(), fs::read(segment.with_file_name("length")).unwrap());
+        let synced = fs::read(&segment).unwrap();
+        let mut keys = fs::read_dir(&network.node("d1").tls).unwrap().map(|entry| entry.unwrap().path());
+        let witness = keys.find(|path| path.file_stem().is_some_and(|stem| stem == "witness")).unwrap();
+        let notes = [segment.with_file_name("length"), witness].map(|path| (fs::read(&path).unwrap(), path));
         log(&network, "d1", &batch);
         network.kill("d1");
         let mut write = fs::read(&segment).unwrap().split_off(synced.len());
         tear(&mut write);
-        // A write that is never synced never reaches the mirror, or the note of the segment's length.
-        fs::write(segment.with_file_name("length"), length).unwrap();
+        // A write that is never synced never reaches the mirror, the note of the segment's length, or the witness.
+        notes.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         fs::write(segment.with_extension("mirror"), &synced).unwrap();
         fs::write(&segment, [synced, write].concat()).unwrap();
 

@@ -34,7 +34,9 @@ fn queue_while_the_fridge_leaves(to: Option<&str>) -> (Network, Mosquitto) {
     broker.publish("zigbee2mqtt/fridge", json!({"temperature": 2}));
     after_messages(&network, "d2", 2);
     place_the_fridge(&network, to);
+    let moved_by = now() + 1500;
     await_new_fleet(&network);
+    network.await_source("d1", "is past the move", |it| it["covered_to"].as_i64() > Some(moved_by));
     network.node_mut("d1").command.push(option);
     network.restart("d1");
     (network, broker)
