@@ -23,3 +23,8 @@ The flag could have been the welcome's restore id, against the one in the depot'
 
 **Left open.** [Readings whose holders are all down](../../docs/known-issues/wrong/readings-take-the-present-labels-after-a-restore-if-they-come-back-as-strays.md) when the depot comes back. Log time only goes forward, so the one cure is to wait for them.
 An image cannot tell that it is one, so every depot of a dead hub would be stale until an operator gave up on that hub. That breaks promise 6 after one fault, to mend a label after four.
+
+## A restore that was heard of twice
+
+Seed 350136 archived a reading under too early a fleet. A branch that had logged the restore was offered to a line that had logged it too. The second record undid what the line had heard since the first.
+It is now left out: `an_image_that_hears_of_a_restore_does_not_make_its_log_forget_the_relabels_since`.

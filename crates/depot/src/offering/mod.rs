@@ -252,7 +252,11 @@ impl<L: Log> Depot<L> {
         };
         let hears_news = self.standing.is_offering() && batch.others.iter().any(is_news);
         let renewed = |record: &Record| match record {
-            Record::Heard(_) | Record::NewRoots { .. } => hears_news.then(|| record.clone()),
+            Record::Heard(_) => hears_news.then(|| record.clone()),
+            // A second would undo what the line has heard from these roots.
+            &Record::NewRoots { id, .. } => {
+                (hears_news && (id != facts.roots || last.is_none())).then(|| record.clone())
+            }
             Record::Inherited(_) => (hears_news && last.is_none() && facts.broke.is_none()).then(|| record.clone()),
             // Each is a change from what its own line had.
             Record::Periods(runs) if hears_news => {

@@ -1,6 +1,6 @@
 //! Plans in which a disk that has not heard of a relabel has excursions under the old labels.
 
-use tiertrack_query::{Log, Millis, Profile, Reading, Time};
+use tiertrack_query::{Batch, Heard, Log, Millis, Profile, Reading, Record, Time};
 use tiertrack_root::{Change, Command};
 
 use super::calm;
@@ -496,4 +496,24 @@ fn known_issue_readings_take_the_present_labels_after_a_restore_if_their_hubs_ar
     let up = [(Action::RestoreRoots, 0), (Action::Start { node: first }, 0), (START, 60_000)];
     let last = [(Action::Start { node: second }, 60_000)];
     demand_the_same_labels(&mut world, &[&down.map(|action| (action, 0))[..], &up, &last].concat());
+}
+
+/// A new disk logs this if it is rebuilt to the restored cursor, and the old disk's last report then turns up.
+#[test]
+fn an_image_that_hears_of_a_restore_does_not_make_its_log_forget_the_relabels_since() {
+    let mut world = with_an_image(None, true);
+    play(&mut world, &[(Action::BackupRoots, 0), (Action::RestoreRoots, 30_000), (RELABEL, 10_000)]);
+    read(&mut world, 0, COLD, 10_000);
+    let (relabelled, facts) = (EPOCH + world.now, world.sites[1].log().tip().facts.clone());
+    play(&mut world, &[(RESTORE, 15_000), (Action::PutQuery { number: 3, seed: 1 }, 1000)]);
+    let heard = facts.last_heard().unwrap();
+    let others = vec![
+        Record::NewRoots { id: facts.roots, shared: heard.fleet - 1 },
+        Record::Heard(Heard { version: heard.version + 1, ..heard }),
+    ];
+    let batch = Batch { logged_at: relabelled + 10_000, boot: 7, readings: Vec::new(), others };
+    world.sites[1].disk().append_batch(batch).unwrap();
+    play(&mut world, &[(START, 40_000)]);
+    assert_eq!(world.sites[1].log().tip().facts.fleet_at(relabelled), Some(heard.fleet));
+    come_to_rest(&mut world).unwrap();
 }
