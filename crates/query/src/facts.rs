@@ -82,7 +82,8 @@ impl Facts {
                 *self =
                     Facts { roots, heard, earlier_fleets, periods, period_changes, numbers, ..std::mem::take(self) };
             }
-            &Record::NewRoots { id, shared } => {
+            // A branch may bring the same news again, after versions that these roots gave.
+            &Record::NewRoots { id, shared } if id != self.roots => {
                 self.roots = id;
                 for (_, heard) in &mut self.heard {
                     (heard.version, heard.fleet) = (heard.version.min(shared), heard.fleet.min(shared));
@@ -203,5 +204,13 @@ mod tests {
         assert!(facts.period_changes.iter().map(|it| it.0).eq(11..=last));
         let oldest = last + 1 - MOST_HEARD as Time;
         assert_eq!([0, oldest, last].map(|time| Time::from(facts.fleet_at(time).unwrap())), [oldest, oldest, last]);
+    }
+
+    #[test]
+    fn the_same_roots_twice_take_back_no_version_of_their_own() {
+        let (mut facts, roots) = (Facts::default(), Record::NewRoots { id: 7, shared: 1 });
+        let heard = Record::Heard(Heard { version: 2, fleet: 2, ..Heard::default() });
+        [&roots, &heard, &roots].into_iter().for_each(|record| facts.apply(10, record));
+        assert_eq!(facts.fleet_at(10), Some(2));
     }
 }

@@ -8,7 +8,7 @@
 //! - `copied_to` is `covered_to` when all is well, or close behind if hubs are far apart.
 //! - At rest, a depot's home and a hub that watches that have all of its log.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +50,8 @@ struct Reported {
     /// Its last `covered_to` and `readings`, and when it last had a backlog.
     covered: (Option<Time>, u64),
     backlog_at: Instant,
+    /// Each `covered_to` that `copied_to` need not have reached yet, with when it was shown.
+    not_due: VecDeque<(Instant, Option<Time>)>,
 }
 
 /// One write that a hub's disk took: the depot, the boot, the counts, and whether the plan has spared it.
@@ -146,7 +148,7 @@ impl HubCopies {
 
     /// `copied_to` may now be less than it was.
     pub fn roots_restored(&mut self) {
-        self.depots.values_mut().for_each(|depot| depot.copied_to = None);
+        self.depots.values_mut().for_each(|depot| (depot.copied_to, depot.not_due) = Default::default());
     }
 
     pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
@@ -247,11 +249,10 @@ impl World {
             // What a quiet depot's report went without is a whole rest, and it reports again as soon as that is copied.
             let is_recent = source.covered_to > Some(answers.time - leeway) && leeway > 0;
             let leeway = if is_recent { leeway + self.plan.tuning.rest(source.stale_after) } else { leeway };
+            reported.not_due.push_back((self.now, source.covered_to));
+            let due = std::iter::from_fn(|| reported.not_due.pop_front_if(|it| it.0 <= self.now - leeway)).last();
             ensure!(copied_to <= source.covered_to, "copied_to has passed covered_to: {source:?}");
-            ensure!(
-                !is_current || copied_to >= source.covered_to.map(|to| to - leeway),
-                "copied_to is behind: {source:?}"
-            );
+            ensure!(!is_current || copied_to >= due.and_then(|it| it.1), "copied_to is behind: {source:?}");
             let checked_to =
                 std::mem::replace(&mut self.hub_copies.depots.entry(depot).or_default().copied_to, copied_to);
             ensure!(copied_to >= checked_to, "copied_to moved backward: from {checked_to:?}, {source:?}");
