@@ -4,7 +4,7 @@
 died, all 40 hubs dialled at once, and some dialled twice. Depots pay for a handshake each time that a cellular link
 drops.
 
-**Choice.** We use TLS with Ed25519 certificates and nothing optional, not even session tickets. Links end with a TCP
+**Choice.** We use TLS with Ed25519 certificates and nothing optional. Only depots [resume](#depots-resume-after-all). Links end with a TCP
 reset.
 
 **What decided it.** The dialling side sends 938 bytes, against 1,310 with the libraries' defaults. A reset costs it 52
@@ -43,3 +43,11 @@ more than all that the dialler now sends.
 **A wrong guess.** We thought that asking rustls for `ring` alone gave us one provider. The HTTP client's `rustls`
 feature quietly turned on a second one, and the first code to rely on the default provider, this very measurement,
 panicked.
+
+## Depots resume after all
+
+A [quiet depot](quiet-depots.md) may lose its link every hour, to a hub that is still running, and pays for both directions. So a hub gives each link one ticket, which
+makes a first handshake 155 bytes larger. A resumed one has about 650 bytes of payload, against 1,060 with no tickets. That saves 0.3 MB a month, and more where an issuer's certificate is sent too.
+
+Both ends check the first handshake's certificates again, so a ticket outlasts no expiry, and a change to any file in `--tls` voids them all. Tickets are kept in the hub's memory.
+Sealed ones would hold the depot's certificate, and so be as large as what they replace.

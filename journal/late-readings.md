@@ -54,3 +54,12 @@ A test that demanded otherwise failed, and is now two: no depot is stale under C
 
 Random histories are dealt out among their batches anew, wholly or in part, and cut into random steps, at some of which the evaluator starts again from the log. Every row equals SQLite's over `LAG` by time,
 unless it is superseded, and then the truth is no further out. With the real root, and relabels at random, each true run lies within exactly one uncut excursion after every batch.
+
+## A shuffled month at one a second
+
+It made its own depot stale for over 20 s. We blamed the searches, each of which went through every segment, and so a sensor's readings are now [merged](../crates/log/src/search/merged.rs) once four segments span a search.
+Its coverage was still 27 s old. Intake took 2.5 s for a batch and a report 2 s, on one thread, and intake came first. So a large batch of history now waits, for up to 5 s, until the last has been reported.
+Under Coldway's limit the month then counted in 77 s, and coverage was never over 4.1 s old. That is one run of a test build on a busy machine, and too long for CI. We did not time the merge by itself.
+
+**The test under the least limit is not restored.** There a backlog of the month's rows takes about 11 s to stage, and three of them use a minute's spare budget. With a reading a minute the depot was stale for about a minute. A cursor cannot pass a batch without its rows,
+and a receipt has promised that batch's log time. So only a refusal at intake, or letting history use the budget that is kept for recovery, would keep it current.

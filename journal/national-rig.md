@@ -87,7 +87,7 @@ No run had a wrong receipt, count or row. When we made gateways send one sensor 
 ## Next steps
 
 1. Measure a release build on an idle machine, from 4 hubs up to 17.
-2. Let a depot's copies of its evaluator share what has not changed, and let a report visit only sensors that have read. Those are half of a depot's memory and of its time. If the full size still does not fit, build templates for the clinics.
+2. [A depot's own cost](a-depots-own-cost.md) has been cut. If the full size still does not fit, build templates for the clinics.
 3. Have the hub's daemon share its loop, its store's thread and its archiver with the rig. Until then there is no archive here, so "settled and archived" cannot be timed, and a change to the daemon's threads must be made twice.
 4. An outage of 12 hours. That is 3.6 billion readings at peak, and a log in memory takes about 100 bytes for each. It needs a log that draws old batches from the trace again.
 5. Depots that are put back or cloned, and views of one depot, for which the API has no request yet.

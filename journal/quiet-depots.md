@@ -43,3 +43,30 @@ It is a beat plus three eighths of the leeway, and at most 104 s.
 - **A depot that is retired is asked for a last report.** Up to 104 s of its readings would have been listed as lost.
 - **`silent` is filtered at the root.** The depot lists a sensor as soon as any other would. A higher threshold there would have had to make the depot
   stale sooner, by as much. The first filter went by log time alone, and the simulator showed it hiding a dead sensor in a log that was ahead.
+  Seed 350435 showed the same after a restart had let the clock catch up, so a reading from before a restart gets no leeway.
+
+## What it costs
+
+A report is three packets: itself, the hub's answer, and TCP's acknowledgement of that. Their headers and two TLS records take 200 bytes, so 24,900 reports
+are **5.0 MB a month** before anything is said. That is the floor at this pace.
+
+`tiertrack-lab clinics` counted IP bytes both ways on real sockets, over six reports each, with the national workload's 1,000 queries, 50 rules and peak traces.
+It is one run, extrapolated, on loopback with no loss. The daily totals did not fall in it.
+
+| Ten sensors that read every | Clinics | Bytes a report | MB a month | Bytes a dropped link | MB with a drop each hour |
+|---|---|---|---|---|---|
+| Ten minutes | 20 | 280 | **7.0** | 2,580 | **8.8** |
+| Minute | 10 | 505 | 12.6 | 3,850 | 15.4 |
+
+The second row misses 10 MB. Of a drop, about 600 bytes are TCP's repeats of the report that finds it, 1,100 the [resumed handshake](handshake-bytes.md), and the rest
+the welcome and a first report with a cold coder.
+
+**Our first two runs gave 11.4 and 13.8 MB.** Their gateway drew each door open or shut at random, so half the doors stood open for ten minutes, against a rule's two. A packet trace
+showed reports of the same size, with others in between, most of them two minutes after the start. An excursion costs two reports, so about 180 a day would use up the margin.
+
+## What went wrong
+
+- A rival's request woke the holder, whose hub said that it had gone, which had the request judged again. That loop took all of the hub's credit (seeds 1556 and 1869).
+- "Confirms nothing" was sent as the hub's clock at zero. That is always over 10 s ago, or nearly, but not over 5 minutes (seed 955).
+- With `12s` a depot skips no beat. Its hub still did not wait for it, so it was a beat later than if it had had no leeway (seed 1770).
+- The root took a confirmation that was over 10 s old for none (seeds 218 and 267).

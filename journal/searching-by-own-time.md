@@ -27,4 +27,4 @@ The cache cannot hold a month, so intake's searches are also done ahead on anoth
 [The format](../docs/formats/log.md#searching-by-own-time) has the figures. The worst gap between a small and a large log was half an hour that is sent again: 108 ms in a log of two hours, and 679 ms in one of a month, because each search went through the summaries of all later segments
 before it looked in any. It now looks at once in a segment that spans the time, and a duplicate ends the search: 76 ms.
 
-**A limit.** If history for all sensors is shuffled over more segments than the cache holds, about a million readings, every one of them spans every time, and each is decoded again for each sensor whose own readings have left the cache. Only a sorted copy would cure that.
+**A limit.** If history for all sensors is shuffled over more segments than the cache holds, about a million readings, every one of them spans every time, and each is decoded again for each sensor whose own readings have left the cache. Only a sorted copy would cure that. One is now kept [for a few sensors](late-readings.md#a-shuffled-month-at-one-a-second).
