@@ -29,6 +29,7 @@ One simulated network in three has staff, who write notes at the depots througho
 Longer searches then failed one seed in 120:
 
 - Restored roots lacked a rule for two seconds, until a hub gave it back. The depot cut its excursions, and the siren stayed silent for good. They now go on when the rule returns.
+- A changed rule found a run just before the list reached the old rule's end. It was dropped as a repeat, and the old one was then cut.
 - A rebuilt disk had less of a run than the rule's `for`, and only listed runs had their beginnings fetched.
 - The report with a run's first preview was lost, or seemed so during a move and then arrived. The id now follows whichever the roots have.
 - A list that was made afresh forgot its previewed ids, and the roots named a run after a part of it that late readings found.
@@ -39,3 +40,4 @@ Rules' names and units in every amendment took the test of 1,000 rules to 29,068
 ## Still open
 
 Roots that are restored from before a new rule look back for it again, and may then list a run under another id than they first gave it. The depot keeps the first. Seeds 350530 and 350995 fail their judge so.
+If two hubs each had a first preview under the same cursor, the depot can only guess which arrived. Sending the same start again in the second would end that.

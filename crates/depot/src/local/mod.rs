@@ -192,7 +192,10 @@ impl LocalExcursions {
         if !has_more {
             Record::review(&mut progress.record, (&self.name, depot), time);
             for sent in depot.previewed.take_firsts(depot.confirmed) {
-                Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), sent);
+                // The log would not give that id again, so it is saved at once.
+                if Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), sent) {
+                    self.saved.2 = SAVE_AFTER.1;
+                }
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));

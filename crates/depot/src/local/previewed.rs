@@ -37,7 +37,8 @@ impl Previewed {
         let is_passed = |it: &Sent| it.time <= cursor.time && it.version <= cursor.version;
         let last_arrived = self.0.iter().rposition(|it| !it.is_lost && is_passed(it));
         for (place, it) in self.0.iter_mut().enumerate() {
-            it.is_lost = !is_passed(it) || it.is_lost && Some(place) < last_arrived;
+            it.is_lost = !is_passed(it)
+                || it.is_lost && (it.time, it.version) != (cursor.time, cursor.version) && Some(place) < last_arrived;
         }
     }
 

@@ -36,7 +36,7 @@ pub struct LocalExcursion {
     ordinal: u32,
     /// The log's last break when it was listed. No run goes on across one.
     broke_at: Option<Time>,
-    /// It was found by looking back for a new rule, and may prove to be listed under the old one.
+    /// It was found by looking back for a new rule, and may prove to be listed under the old one. It is not shown meanwhile.
     may_repeat: bool,
     /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
@@ -78,7 +78,7 @@ impl<L: Log> Depot<L> {
 
 impl Record {
     pub fn all(&self) -> impl Iterator<Item = &LocalExcursion> {
-        self.0.values()
+        self.0.values().filter(|it| !it.may_repeat)
     }
 
     /// Forgets what was learned from the log after `time`, except for ids that the log would not give again.
@@ -201,17 +201,19 @@ impl Record {
         })
     }
 
-    /// Gives a run the id that it has at the roots, if this is the first that they have heard of it.
-    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), sent: Sent) {
+    /// Gives a run the id that it has at the roots, if this is the first that they have heard of it. Returns whether that is news.
+    pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), sent: Sent) -> bool {
         let keys = self.overlapping(depot, (sent.sensor, sent.rule, sent.start), sent.start + 1);
         let found = keys.into_iter().find(|key| self.0[key].naming != Naming::Confirmed);
-        let Some((old_key, old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return };
+        let Some((old_key, old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return false };
         let key = (sent.sensor, sent.rule, if sent.is_lost { old.extent.start } else { sent.start });
         let is_renamed = key.2 > old_key.2 || key != old_key && old.naming == Naming::Previewed;
         let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| is_renamed);
         let (key, id, ordinal) = new.map_or((old_key, old.id.clone(), old.ordinal), |it| (key, it.id, it.ordinal));
         let naming = if sent.time < depot.confirmed && !sent.is_lost { Naming::Confirmed } else { Naming::Previewed };
+        let is_news = (key, naming) != (old_key, old.naming);
         self.0.insert(key, LocalExcursion { id, ordinal, naming, ..old });
+        is_news
     }
 
     fn of_stay<'a>(
@@ -264,6 +266,8 @@ impl Record {
             other.1 < key.1 && it.extent.start == new.extent.start && it.rule.name == new.rule.name
         };
         match self.of_stay(&depot.numbering, &key.0).filter(is_twin).max_by_key(|it| it.0.1) {
+            // The old rule's end may be logged at a time that the list has yet to reach.
+            Some((_, old)) if old.extent.end.or(new.extent.end).is_none() => return drop(self.0.insert(key, new)),
             Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
             Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
                 (new.ordinal, new.id) = (old.ordinal, old.id.clone()).min((new.ordinal, new.id));
@@ -277,7 +281,7 @@ impl Record {
     /// Drops the oldest that have ended, once there are more than `most`.
     fn keep_newest(&mut self, most: usize) {
         if self.0.len() > most {
-            let mut starts = Vec::from_iter(self.all().map(|it| it.extent.start));
+            let mut starts = Vec::from_iter(self.0.values().map(|it| it.extent.start));
             let oldest = *starts.select_nth_unstable(self.0.len() - MOST_KEPT).1;
             self.0.retain(|_, it| it.extent.start >= oldest || it.extent.end.is_none());
         }
