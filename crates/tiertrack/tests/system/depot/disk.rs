@@ -160,7 +160,11 @@ fn a_dump_tells_of_damage_to_the_start_of_the_log_and_verify_of_an_end_that_was_
             fs::write(file, bytes).unwrap();
         }
     };
-    spoil(&mut network, 0..20, |bytes| bytes[..100].fill(0));
+    // A slow start logs more before the first reading, so no fixed number of bytes is sure to reach that.
+    spoil(&mut network, 0..20, |bytes| {
+        let half = bytes.len() / 2;
+        bytes[..half].fill(0);
+    });
     let dump = offline(&network, "dump");
     assert!(String::from_utf8_lossy(&dump.stderr).contains("Damage has taken what was logged from 0 to"));
     assert!(succeeded(dump).ends_with(&format!(",t1,{},19\n", start + 19)));
