@@ -333,7 +333,7 @@ fn tamper_with_stream(network: &mut Network, page: &mut Browser, change: &str) {
         "const [plain, change] = [fetch, {change}];
          window.fetch = async (url, options) => {{
            const response = await plain(url, options);
-           if (!url.endsWith('stream') || !response.ok) return response;
+           if (!url.includes('answers/stream') || !response.ok) return response;
            let queue = Promise.resolve();
            const transform = (chunk, out) => {{
              const changed = change(chunk);
