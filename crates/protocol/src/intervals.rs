@@ -158,6 +158,17 @@ impl<I: Ord + Copy> Intervals<I> {
         olds
     }
 
+    /// Brings into the cache what it takes to find these keys.
+    pub fn read_ahead(&self, changes: &Changes<I>) {
+        // One search of a short list has nothing to overlap with, so the whole is read.
+        if self.len() <= 64 {
+            return self.0.iter().for_each(|(key, _)| _ = std::hint::black_box(key.id));
+        }
+        for at in search_together(&self.0, changes, |own, change| own.0.id <= change.0.id) {
+            std::hint::black_box(self.0[at].1.age);
+        }
+    }
+
     fn find(&self, key: Key<I>) -> Result<usize, usize> {
         self.0.binary_search_by(|(other, _)| other.cmp(&key))
     }
@@ -285,6 +296,20 @@ impl Intervals<MeasureNo> {
     pub fn renumber(&mut self, renumbering: &Renumbering) {
         self.0 = renumbering.apply(&self.0).into();
     }
+}
+
+/// For each of `wanted`, the place of the last item that `is_at_most` it, or else zero. The searches take their steps in turn, so that they
+/// wait for memory together.
+pub fn search_together<T, W>(sorted: &[T], wanted: &[W], is_at_most: impl Fn(&T, &W) -> bool) -> Vec<usize> {
+    let (mut places, mut size) = (vec![0; wanted.len()], sorted.len());
+    while size > 1 {
+        let half = size / 2;
+        for (at, wanted) in places.iter_mut().zip(wanted) {
+            *at = std::hint::select_unpredictable(is_at_most(&sorted[*at + half], wanted), *at + half, *at);
+        }
+        size -= half;
+    }
+    places
 }
 
 /// Removes the items at these places, which are in order. No other is shifted twice.

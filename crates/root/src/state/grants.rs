@@ -84,6 +84,13 @@ impl Grants {
         self.accounts.cells.binary_search(&cell)
     }
 
+    /// See [`super::read_ahead`].
+    pub(super) fn read_ahead(&self, cells: &[Cell]) {
+        for at in tiertrack_protocol::intervals::search_together(&self.accounts.cells, cells, |own, cell| own <= cell) {
+            std::hint::black_box(self.accounts.accounts.get(at).map(|it| (it.grant, it.motion)));
+        }
+    }
+
     pub(super) fn get(&self, cell: Cell) -> Option<Account> {
         self.find(cell).ok().map(|at| self.accounts.accounts[at])
     }

@@ -61,6 +61,7 @@ pub(super) mod paging;
 mod past;
 mod pending;
 mod placement;
+mod read_ahead;
 pub(super) mod registry;
 mod relay;
 mod releases;

@@ -33,6 +33,7 @@ impl State {
             return; // The sync that voided it is on its way.
         }
         self.bring_up_to_date(id, &mut report);
+        self.read_ahead(id, &report);
         if report.seq != self.cohorts[&id].next_seq() || !self.is_well_formed(id, &report) {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
             return self.unlink(hub, link, false);
@@ -59,6 +60,7 @@ impl State {
         cohort.count_report(report.generation, report.seq);
         let predicts = |cell| index.terms(cell).is_some_and(|terms| tuning.predicts(terms.rule));
         cohort.intervals.advance(report.beats, &report.changes, predicts, |key, old, new| moves.push((key, old, new)));
+        self.read_rows_ahead(&Vec::from_iter(moves.iter().map(|it| it.0)));
         for (key, old, new) in moves {
             self.part_moved(key, old, new);
         }
@@ -110,10 +112,12 @@ impl State {
         let old = self.cursor(depot);
         assert!(cursor.time >= old.time, "coverage is never taken back");
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
-        let outline = self.index.outline(depot).clone();
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).covered();
-        let mut moves = Vec::new();
+        if per_depot.is_empty() && (cursor.version, cursor.looking_back) == (was.version, was.looking_back) {
+            return;
+        }
+        let (outline, mut moves) = (self.index.outline(depot).clone(), Vec::new());
         reported.per_depot.advance(0, per_depot, |_| false, |key, old, new| moves.push((key, old, new)));
         // Under a newer version, values may feed more cells. Those that they fed already must not be given them twice.
         let mut joining = Vec::new();

@@ -41,6 +41,13 @@ impl Totals {
         }
     }
 
+    /// See [`crate::state::read_ahead`].
+    pub fn read_ahead(&self, cells: impl Iterator<Item = Cell>) {
+        let places = Vec::from_iter(cells.filter_map(|cell| self.0.get(&cell.query)?.get(cell.group as usize)));
+        std::hint::black_box(places.iter().map(|windows| windows.capacity()).sum::<usize>());
+        places.iter().for_each(|windows| _ = std::hint::black_box(windows.last().map(|it| (it.0, it.1.count))));
+    }
+
     pub fn of_cell(&self, id: Cell) -> impl Iterator<Item = (Key<Cell>, Span)> {
         self.windows(id).iter().map(move |&(window, span)| (Key { id, window }, span))
     }
