@@ -9,14 +9,15 @@ use tiertrack_query::{Cell, DepotId, Key, Span};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::State;
+use super::derived::totals::Totals;
 
 /// One outline in this many is read at each comparison.
 const OUTLINE_STRIDE: usize = 16;
 
 impl State {
-    /// Works out the digest of this moment, later. Commands wait as they do for a snapshot, and for a pass over the totals.
+    /// Works out the digest of this moment, later. Commands wait as they do for a snapshot.
     pub fn digest(&self) -> impl FnOnce() -> u64 + Send + use<> {
-        let (saved, totals) = (self.saved(), self.digest_of_totals());
+        let (saved, totals) = (self.saved(), self.totals.clone());
         let index = self.index.clone();
         move || {
             let digests = Vec::from_iter((0..index.outlines.len() as DepotId).map(|depot| index.digest(depot)));
@@ -28,27 +29,27 @@ impl State {
             let sample = Vec::from_iter(read);
             // The state may be gigabytes, so it is hashed as it is encoded.
             let mut hasher = Xxh3Default::new();
-            let encoded = postcard::to_io(&(saved, totals, digests, sample), BufWriter::new(&mut hasher));
+            let encoded = postcard::to_io(&(saved, digest_of(&totals), digests, sample), BufWriter::new(&mut hasher));
             encoded.expect("the state can be serialised").flush().expect("hashing cannot fail");
             hasher.digest()
         }
     }
+}
 
-    /// A sum, because the totals are kept in no particular order.
-    fn digest_of_totals(&self) -> u64 {
-        let of_row = |(key, span): (Key<Cell>, Span)| {
-            let words = [
-                span.low,
-                span.high,
-                span.count.into(),
-                key.window.unwrap_or(-1).into(),
-                key.id.query.into(),
-                key.id.group.into(),
-            ];
-            xxh3_64(words.map(i128::to_le_bytes).as_flattened())
-        };
-        self.totals.iter().map(of_row).fold(0, u64::wrapping_add)
-    }
+/// A sum, because the totals are kept in no particular order.
+fn digest_of(totals: &Totals) -> u64 {
+    let of_row = |(key, span): (Key<Cell>, Span)| {
+        let words = [
+            span.low,
+            span.high,
+            span.count.into(),
+            key.window.unwrap_or(-1).into(),
+            key.id.query.into(),
+            key.id.group.into(),
+        ];
+        xxh3_64(words.map(i128::to_le_bytes).as_flattened())
+    };
+    totals.iter().map(of_row).fold(0, u64::wrapping_add)
 }
 
 #[cfg(test)]

@@ -177,6 +177,9 @@ pub struct State {
     pub(super) totals: Totals,
     #[serde(skip)]
     extremes: Extremes,
+    /// The cells that were too wide when each ranking was last read whole. While one still is, there is no need to read it again.
+    #[serde(skip)]
+    wide_in_rankings: foldhash::HashMap<tiertrack_query::QueryId, Vec<Cell>>,
     /// Empty between commands.
     #[serde(skip)]
     edit: Edit,
@@ -275,6 +278,7 @@ impl State {
             index: Shared::default(),
             totals: Totals::default(),
             extremes: Extremes::default(),
+            wide_in_rankings: Default::default(),
             edit: Edit::default(),
             applied: Applied::default(),
             ..*self

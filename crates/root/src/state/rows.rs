@@ -345,6 +345,14 @@ impl State {
     /// Holds all of a ranking if any of it is too wide, and otherwise frees it. Returns whether it is held. `before` has the
     /// cells that this command touched, as they were.
     fn hold_ranking(&mut self, query: QueryId, before: &foldhash::HashMap<Key<Cell>, Option<Span>>) -> bool {
+        let is_still_wide = |&id: &Cell| {
+            self.index.terms(id).is_some_and(|it| !is_provable(it, self.totals.get(Key { id, window: None })))
+        };
+        let known = self.wide_in_rankings.entry(query).or_default();
+        known.truncate(known.iter().rposition(is_still_wide).map_or(0, |last| last + 1));
+        if !known.is_empty() && self.holds.has_ranking(query) {
+            return true;
+        }
         let cells = self.index.cells_from(query).take_while(|cell| cell.query == query);
         let now: Vec<_> = cells.map(|id| Key { id, window: None }).map(|key| (key, self.totals.get(key))).collect();
         let is_wide = |&(key, span): &(Key<Cell>, _)| self.index.terms(key.id).is_some_and(|it| !is_provable(it, span));
@@ -357,7 +365,7 @@ impl State {
             self.holds.rows.extend(then);
             self.unsettled.extend(&wide);
         }
-        !wide.is_empty()
+        !self.wide_in_rankings.entry(query).insert_entry(wide).get().is_empty()
     }
 
     /// A held row covers a depot that has no sensor in it as far as `sources` does, and that must not move back if it gains one.

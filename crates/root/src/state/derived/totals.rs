@@ -5,14 +5,14 @@
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tiertrack_query::{Cell, Key, QueryId, Span, Time};
+use tiertrack_query::{Cell, Key, QueryId, Shared, Span, Time};
 
 /// One cell's windows, in order. There is seldom more than one.
 type Windows = SmallVec<[(Option<Time>, Span); 1]>;
 
-/// By query, and then by group. An additive key that adds up to exactly zero is left out.
+/// By query, and then by group. An additive key that adds up to exactly zero is left out. A copy shares each query's totals.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Totals(HashMap<QueryId, Vec<Windows>>);
+pub(crate) struct Totals(HashMap<QueryId, Shared<Vec<Windows>>>);
 
 impl Totals {
     pub fn get(&self, key: Key<Cell>) -> Option<Span> {
@@ -53,7 +53,7 @@ impl Totals {
     }
 
     pub fn of_query(&self, query: QueryId) -> impl Iterator<Item = (Key<Cell>, Span)> {
-        let groups = self.0.get(&query).map_or(0, Vec::len) as u32;
+        let groups = self.0.get(&query).map_or(0, |groups| groups.len()) as u32;
         (0..groups).flat_map(move |group| self.of_cell(Cell { query, group }))
     }
 
