@@ -30,6 +30,8 @@ pub(super) enum List {
     Contested,
     /// Part of a backlog of its own is set aside.
     Staged,
+    /// It is overdue at its hub, or has yet to get one.
+    Late,
 }
 
 /// Only the records are saved.
@@ -47,7 +49,7 @@ struct Files {
     filings: Vec<Filing>,
     coverage: Coverage,
     touched: Vec<DepotId>,
-    lists: [BTreeSet<DepotId>; 4],
+    lists: [BTreeSet<DepotId>; 5],
     /// By home, how many are in no cohort.
     unplaced: BTreeMap<HubId, u32>,
     /// Every member, by when it could first be overdue, and how many of each cohort's are quiet.
@@ -63,7 +65,7 @@ struct Files {
 struct Filing {
     is_touched: bool,
     /// By [`List`].
-    is_in: [bool; 4],
+    is_in: [bool; 5],
     unplaced_at: Option<HubId>,
     member: Option<(CohortId, Mono)>,
     quiet_in: Option<CohortId>,
@@ -77,6 +79,7 @@ impl Filing {
             None => depot.breaks_at == Some(depot.reported.cursor.time),
         };
         let is_placed = depot.ownership.placed_at().next().is_some();
+        let is_late = !depot.released && (depot.liveness.is_overdue() || depot.cohort.is_none());
         let is_quiet = entry.stale_after.is_quiet();
         // Any other is judged at every beat, which spares filing it again at each.
         let is_resting = is_quiet && !depot.liveness.is_overdue();
@@ -86,7 +89,7 @@ impl Filing {
             member: depot.cohort.map(|cohort| (cohort, due_at)),
             quiet_in: depot.cohort.filter(|_| is_quiet),
             is_touched: false,
-            is_in: [is_leaving, is_placed, depot.ownership.is_contested(), depot.staged.is_some()],
+            is_in: [is_leaving, is_placed, depot.ownership.is_contested(), depot.staged.is_some(), is_late],
             unplaced_at: (depot.cohort.is_none() && !depot.released).then_some(entry.home),
         }
     }
@@ -143,6 +146,11 @@ impl Depots {
     /// In order. It may name others too, that have been touched since they were last filed.
     pub(super) fn list(&self, list: List) -> Vec<DepotId> {
         self.files.lists[list as usize].iter().chain(&self.files.touched).copied().sorted_unstable().dedup().collect()
+    }
+
+    /// As they were last filed.
+    pub(super) fn count(&self, list: List) -> usize {
+        self.files.lists[list as usize].len()
     }
 
     fn file(&mut self, catalog: &Catalog, tuning: Tuning, version: u64) {

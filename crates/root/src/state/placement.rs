@@ -33,6 +33,9 @@ use tiertrack_protocol::timing::{
 
 /// A hub is given so many depots whose configs it lacks before their next choice is given as many.
 const MOVES_IN_A_ROUND: usize = 128;
+/// A depot's first place waits while so many moves are under way. A new fleet's configs take many seconds in all, and a depot that gave
+/// up meanwhile would need its own again. No other move waits.
+const MOST_NEWCOMERS: usize = 3000;
 /// Going home can wait, so about this many depots are called home in a tick, or one hub's guests while the leader is behind.
 const CALLS_HOME: usize = 120;
 
@@ -392,6 +395,7 @@ impl State {
     /// Places every depot that should move and can. After a storm there are many, so it is not done for each hub's news.
     pub(super) fn place_depots(&mut self) {
         self.placement.called.retain(|_, at| self.now - *at < STEADY);
+        self.note_congestion();
         let in_doubt = self.placement.in_doubt.take();
         let (mut in_doubt, mut displaced) =
             (in_doubt.unwrap_or_else(|| (0..self.depots.len() as DepotId).collect()), Vec::new());
@@ -464,6 +468,10 @@ impl State {
         while let Some((depot, choice)) = choices.pop_front() {
             let Some(&(hub, standby)) = self.destinations(depot, &arriving).get(choice) else { continue };
             let is_member = self.hub_of(depot) == Some(hub);
+            let is_newcomer = self.depots[depot as usize].cohort.is_none();
+            if is_newcomer && self.placement.moves.len() >= MOST_NEWCOMERS && !placed.contains_key(&hub) {
+                continue;
+            }
             let digest = self.index.digest(depot);
             let has_config = standby.config == Some(tag(digest));
             // A measure takes about 8 bytes, and 2,800 bytes take one acknowledgement.

@@ -107,9 +107,19 @@ fn depots_that_come_back_in_a_crowd_are_left_longer_to_reach_their_own_hub_than_
     let seconds_until_placed = |count| {
         let mut rig = Rig::running(&[40, 20, 20], Tuning::default());
         (0..60).for_each(|_| rig.tick());
-        rig.report(0, 0..0);
+        rig.report(0, count..40);
         rig.announce(1, 0..count, 1, true);
         (1..).find(|_| (rig.tick(), rig.placed_at(1, 0..count) > 0).1).unwrap() / 2
     };
     assert_eq!([1, 40].map(seconds_until_placed), [4, 12]);
+}
+
+#[test]
+fn a_hub_that_stalls_while_its_depots_are_coming_back_keeps_them_for_a_while() {
+    let mut rig = Rig::running(&[40, 20, 20], Tuning::default());
+    (0..60).for_each(|_| rig.tick());
+    rig.report(0, 0..0);
+    rig.tick();
+    rig.happen(0, LinkEvent::Silent);
+    assert_eq!((1..100).find(|_| (rig.tick(), rig.placed_at(1, 0..40) > 0).1), Some(24));
 }
