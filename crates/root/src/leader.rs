@@ -29,13 +29,15 @@ pub struct Forward {
     pub root: RootId,
     /// Each with a lower bound on the leader's clock when it happened. Those meant for another leader are dropped.
     pub(super) events: Vec<(LeaderClock, Forwarded)>,
+    /// It has hubs' active links, and is over a second behind the leader in applying.
+    pub(super) is_lagging: bool,
     /// In a heartbeat, its clocks.
     pub(super) clocks: Option<ClockReading>,
 }
 
 impl Forward {
     pub fn heartbeat(root: RootId) -> Forward {
-        Forward { root, events: Vec::new(), clocks: None }
+        Forward { root, events: Vec::new(), is_lagging: false, clocks: None }
     }
 
     pub fn with_clocks(self, reading: ClockReading) -> Forward {
@@ -62,6 +64,8 @@ pub struct Sequencer {
     /// When each root will be taken for silent.
     deadlines: BTreeMap<RootId, Mono>,
     tick_at: Mono,
+    /// When another root last said that it was lagging. Work that can wait then does, until it catches up or its hubs leave it.
+    lagged_at: Option<Mono>,
     applied: Mono,
     /// What the timekeeper has yet to be told: roots' and hubs' clocks, each with when it arrived, and a time that has been set.
     root_clocks: BTreeMap<RootId, (ClockReading, Mono)>,
@@ -83,6 +87,7 @@ impl Sequencer {
             own,
             deadlines,
             tick_at: now.mono,
+            lagged_at: None,
             applied: now.mono,
             root_clocks: BTreeMap::new(),
             hub_clocks: Vec::new(),
@@ -102,7 +107,10 @@ impl Sequencer {
         LeaderClock { epoch: self.epoch, mono: now.mono }
     }
 
-    pub fn take(&mut self, now: Now, Forward { root, events, clocks }: Forward) -> (Vec<Command>, Receipt) {
+    pub fn take(&mut self, now: Now, Forward { root, events, is_lagging, clocks }: Forward) -> (Vec<Command>, Receipt) {
+        if is_lagging && root != self.own {
+            self.lagged_at = Some(now.mono);
+        }
         self.root_clocks.extend(clocks.map(|reading| (root, (reading, now.mono))));
         self.deadlines.insert(root, now.mono + ROOT_SILENCE);
         let ours = events.into_iter().filter(|(clock, _)| clock.epoch == self.epoch);
@@ -142,7 +150,8 @@ impl Sequencer {
         let mut commands = Vec::new();
         if now.mono >= self.tick_at {
             self.tick_at = now.mono + TICK;
-            let is_behind = now.mono - self.applied > TICK + ANSWER;
+            let is_behind =
+                now.mono - self.applied > TICK + ANSWER || self.lagged_at.is_some_and(|at| now.mono - at <= ANSWER);
             commands.push(Command::Tick {
                 clock: self.clock(now),
                 root: self.own,
@@ -162,5 +171,23 @@ impl Sequencer {
         }
         self.hub_clocks.extend(applied.wall_clock);
         self.times_set.extend(applied.time_set.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_leader_counts_itself_behind_while_a_root_that_has_hubs_is() {
+        let mut sequencer = Sequencer::new(1, 1, Now::from_millis(0, 0), &State::default());
+        let mut tick = |no: i64| {
+            let now = Now::from_millis(500 * no, 500 * no);
+            sequencer.take(now, Forward { is_lagging: no == 1, ..Forward::heartbeat(2) });
+            let [Command::Tick { clock, is_behind, .. }] = sequencer.tick(now)[..] else { panic!("no tick") };
+            sequencer.applied(&Applied { ticked: Some(clock), ..Applied::default() });
+            is_behind
+        };
+        assert_eq!([0, 1, 2, 3, 4].map(&mut tick), [false, true, true, true, false]);
     }
 }

@@ -100,6 +100,8 @@ pub struct Sessions {
     /// The leader's epoch and clock, and when this root was last in touch with it and keeping up.
     leader: Option<(u64, PeerClock)>,
     led_at: Mono,
+    /// As of the last receipt, it was applying ticks over a second after the leader.
+    is_lagging: bool,
     /// The leader has failed to answer, and no tick has come since.
     has_lost_leader: bool,
     /// The leader's wall time less this root's monotonic clock. Every hub hears the one time, whichever root it is at.
@@ -131,6 +133,7 @@ impl Sessions {
             numbered: 0,
             leader: None,
             led_at: now.mono,
+            is_lagging: false,
             has_lost_leader: false,
             wall_offset: None,
             version: None,
@@ -255,7 +258,8 @@ impl Sessions {
         };
         let events = self.unapplied.range(self.forwarded..).map(stamp).collect();
         self.forwarded = self.unapplied.len();
-        Some(Forward { root: self.id, events, clocks: None })
+        let is_lagging = self.is_lagging && self.has_leader(now) && self.links.values().any(|link| link.is_active);
+        Some(Forward { root: self.id, events, is_lagging, clocks: None })
     }
 
     /// Takes the leader's answer to events or to a heartbeat, or `None` if there was none.
@@ -280,6 +284,7 @@ impl Sessions {
         } else {
             offset
         };
+        self.is_lagging = self.ticked.epoch == epoch && applied - self.ticked.mono > ANSWER;
         // A root that is far behind the leader could not answer its hubs, so they had better use another.
         if self.ticked.epoch == epoch && applied - self.ticked.mono < LEADERLESS {
             self.led_at = now.mono;
