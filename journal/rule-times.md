@@ -43,3 +43,8 @@ with `> 8` replaced by `> 5`, a unit that jumps to 9 for a minute and stays at 7
 ## What is left
 
 A copy or an old disk that turns up after another disk has heard of the end is not judged by the old rule.
+
+## Retired sensors
+
+A new rule used to leave out a sensor whose retirement was covered. But a clone, an old image or a broker can still bring its earlier readings, and their runs went unlisted (seed 101309).
+A rule now leaves out only the sensors of depots that were retired before it. That costs each new rule a place in its layout for every retired sensor.
