@@ -58,6 +58,6 @@ The lab itself took 15 cores when calm.
 ## What still grows
 
 - A report walks its own cohort's intervals, to age the predicted ones, and a sync still carries all of its intervals and grants.
-- Once a minute, the ledger takes the median of all cursors. Each tick looks at every hub, and routine reviews grow until they reach their bound.
+- Once a minute, the ledger takes the median of all cursors. Each tick looks at every hub, and routine reviews and the round of standbys' configs grow until they reach their bounds.
 - A snapshot and a digest encode the whole state, on another thread. Each rests in proportion to its cost.
 - A change of fleet files every depot again.

@@ -75,7 +75,8 @@ fn leaving_a_cohort_costs_the_same_whatever_its_size() {
 #[test]
 fn depots_that_stay_with_a_dead_hub_cost_a_tick_nothing() {
     assert_same_work(without_allowances(), |rig| {
-        (0..2).for_each(|hub| rig.state.placement.forget_hub(hub));
+        // With no standby links at all, the bounded round of sending them configs is left out too.
+        (0..5).for_each(|hub| rig.state.placement.forget_hub(hub));
         rig.happen(4, LinkEvent::Closed);
         (0..4).for_each(|_| rig.tick());
         assert!(rig.state.hubs[4].is_down());
