@@ -105,6 +105,12 @@ impl Archive {
         writes.buffer_unordered(REQUESTS / 4).try_collect::<()>().await?;
         Ok(stored.iter().any(|path| parse_arrival(path).is_some()))
     }
+
+    /// Returns a test of whether it has a move of the sensor of some name. Only the homes of those are of use to it.
+    pub async fn moved_sensors(&self) -> Result<impl Fn(&str) -> bool + use<>> {
+        let moved = BTreeSet::from_iter(self.list(MOVES).await?.iter().map(|meta| owner(&meta.location).to_owned()));
+        Ok(move |name: &str| moved.contains(&segment(name)))
+    }
 }
 
 /// Checks the whole piece before it adds any, so that nothing is stored that could not be read back.

@@ -4,7 +4,7 @@
 //! the record would look whole. The roots therefore have a hub store each move, and ask one after another until that is done.
 //!
 //! A restore, or founding the roots anew, can take a sensor back to an earlier depot, and the roots cannot know that it has. So if
-//! the archive has any moves, they send the **homes** of all sensors, and the hub stores an arrival for each that it has elsewhere.
+//! the archive has any moves, a hub looks up the **homes** of those sensors in the history, and stores an arrival for each that is elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,7 +34,7 @@ struct Start {
     time: Option<Time>,
     /// The first version that a hub was told of. No depot has heard of an earlier one from these roots.
     fleet: Option<Version>,
-    /// The archive has moves. Most have none at a founding, and are spared a list of every sensor.
+    /// The archive has moves. Most have none at a founding.
     needs_homes: bool,
 }
 
@@ -80,6 +80,8 @@ impl State {
             return;
         }
         let moves = self.unstored_moves();
+        // The hub takes the homes from this version.
+        let fleet = start.filter(|it| it.needs_homes).and_then(|it| it.fleet).unwrap_or(fleet);
         self.registry.moves.asked = Some((hub, self.now));
         self.tell(hub, RootToHub::Moves(fleet, moves.into()));
     }
@@ -100,24 +102,21 @@ impl State {
 
     fn unstored_moves(&self) -> message::Moves {
         let (Moves { stored, restored_at, start, .. }, depots) = (self.registry.moves.clone(), &self.catalog.depots);
-        let start = start.filter(|it| it.needs_homes).and_then(|it| it.time.zip(it.fleet));
+        let start = start.filter(|it| it.needs_homes).and_then(|it| it.time);
         let changed = depots.iter().zip(&self.index.outlines).filter(|(_, it)| it.head.sensors_version > stored);
         let sensors = changed.flat_map(|(depot, _)| &depot.sensors);
         let added = BTreeSet::from_iter(sensors.filter(|it| it.added > stored).map(|it| it.name.as_str()));
         let name = |depot: DepotId| depots[depot as usize].name.clone();
         let (mut arrivals, mut homes) = (Vec::new(), BTreeMap::<(Time, DepotId), Vec<String>>::new());
-        let all =
-            (0..).zip(depots).flat_map(|(id, depot)| (0..depot.sensors.len() as SensorNo).map(move |no| (id, no)));
-        for (sensor, stays) in self.stays(if start.is_some() { all.collect() } else { self.catalog.places_of(added) }) {
+        for (sensor, stays) in self.stays(self.catalog.places_of(added)) {
             let news = stays[1..].iter().filter(|stay| stay.0 > stored);
             // Its first depot is news only once it has had another.
             let first = stays.first().filter(|_| stays.get(1).is_some_and(|second| second.0 > stored));
             let arrival = |&(_, time, depot): &Stay| Arrival { sensor: sensor.to_owned(), depot: name(depot), time };
             arrivals.extend(first.into_iter().chain(news).map(arrival));
-            let home = start.and_then(|(time, fleet)| Some((time, stays.iter().rfind(|stay| stay.0 <= fleet)?.2)));
             // One that is new to these roots may have been elsewhere under earlier ones.
             let new = stays.first().filter(|stay| stay.0 > stored && restored_at.is_some()).map(|it| (it.1, it.2));
-            home.into_iter().chain(new).for_each(|place| homes.entry(place).or_default().push(sensor.to_owned()));
+            new.into_iter().for_each(|place| homes.entry(place).or_default().push(sensor.to_owned()));
         }
         // One that these roots have as retired may have been brought back under earlier ones.
         let in_fleet = depots.iter().filter(|it| it.retired_at.is_none());
@@ -133,7 +132,7 @@ impl State {
             homes: homes.into_iter().map(|((time, depot), sensors)| (time, name(depot), sensors)).collect(),
             departures: BTreeSet::from_iter(departures).into_iter().collect(),
             retirements: BTreeSet::from_iter(retired.chain(closed)).into_iter().collect(),
-            start: start.map(|(time, _)| (time, in_fleet.map(|it| it.name.clone()).collect())),
+            start: start.map(|time| (time, in_fleet.map(|it| it.name.clone()).collect())),
         }
     }
 

@@ -115,8 +115,9 @@ impl Worker {
                 ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::NOTHING) }
             }
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
-            ArchiveRequest::Moves(moves, history, fleet) => {
+            ArchiveRequest::Moves(mut moves, history, fleet) => {
                 let stored = async {
+                    self.fleet.add_homes(self.checked().await?, &history, fleet, &mut moves).await?;
                     let had_moves = self.checked().await?.store_moves(&moves).await?;
                     self.fleet.store(self.checked().await?, history, fleet).await?;
                     self.checked().await.map(|_| had_moves && moves.start.is_none())

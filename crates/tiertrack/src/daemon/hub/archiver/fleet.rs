@@ -3,10 +3,11 @@
 //! An entry of the history names rows, and only the catalog that it was made on says which sensors' numbers those are. That takes seconds to
 //! replay for a national fleet, and half a gigabyte to keep. Edits tend to come together, so it is kept for a while after each.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tiertrack_archive::{Archive, Error, FleetChange, Result};
+use tiertrack_archive::{Archive, Error, FleetChange, Moves, Result};
 use tiertrack_protocol::history::{Act, Head, History, entries_in, head_of};
 use tiertrack_query::{Catalog, Version};
 use tokio::sync::Mutex;
@@ -23,6 +24,8 @@ struct Replayed {
     head: Head,
     catalog: Catalog,
     names: Vec<String>,
+    /// The versions that were applied as fleets. Others may have taken sensors back, in an earlier release.
+    fleets: BTreeSet<Version>,
 }
 
 impl FleetArchiver {
@@ -35,10 +38,32 @@ impl FleetArchiver {
         };
         let replayed = tokio::task::spawn_blocking(move || known.follow(&history)).await.ok().flatten();
         let replayed = replayed.filter(|(it, _)| it.head.blocks > 0 && it.catalog.fleet_version >= fleet);
-        let (mut known, changes) =
-            replayed.ok_or_else(|| Error::Location("this hub lacks the fleet's history".into()))?;
+        let (mut known, changes) = replayed.ok_or_else(lacks_history)?;
         archive.store_fleet_after(&mut known.names, changes).await?;
         *kept = Some((known, Instant::now()));
+        Ok(())
+    }
+
+    /// If the moves have a start, adds where each sensor that has ever moved was in this version of the fleet.
+    pub async fn add_homes(
+        &self,
+        archive: &Archive,
+        history: &History,
+        fleet: Version,
+        moves: &mut Moves,
+    ) -> Result<()> {
+        let Some((time, _)) = moves.start else { return Ok(()) };
+        self.store(archive, history.clone(), fleet).await?;
+        let known = self.0.lock().await.as_ref().map(|(it, _)| (it.catalog.clone(), it.fleets.clone()));
+        let (catalog, mut fleets) = known.ok_or_else(lacks_history)?;
+        fleets.retain(|&version| version <= fleet);
+        let is_in_archive = archive.moved_sensors().await?;
+        let arriving = BTreeSet::from_iter(moves.arrivals.iter().map(|it| it.sensor.clone()));
+        let has_moved = move |name: &str| arriving.contains(name) || is_in_archive(name);
+        let homes = tokio::task::spawn_blocking(move || homes(&catalog, &fleets, has_moved)).await;
+        moves
+            .homes
+            .extend(homes.map_err(|_| lacks_history())?.into_iter().map(|(depot, sensors)| (time, depot, sensors)));
         Ok(())
     }
 
@@ -46,6 +71,29 @@ impl FleetArchiver {
         sleep(KEPT_FOR).await;
         self.0.lock().await.take_if(|(_, used_at)| used_at.elapsed() >= KEPT_FOR);
     }
+}
+
+fn lacks_history() -> Error {
+    Error::Location("this hub lacks the fleet's history".into())
+}
+
+/// By depot, the wanted sensors that these versions of the fleet put there last.
+fn homes(
+    catalog: &Catalog,
+    fleets: &BTreeSet<Version>,
+    is_wanted: impl Fn(&str) -> bool,
+) -> BTreeMap<String, Vec<String>> {
+    let mut stays = Vec::new();
+    for depot in &catalog.depots {
+        let sensors =
+            depot.sensors.iter().filter(|it| (it.added == 0 || fleets.contains(&it.added)) && is_wanted(&it.name));
+        stays.extend(sensors.map(|it| (&it.name, Reverse(it.added), &depot.name)));
+    }
+    stays.sort_unstable();
+    stays.dedup_by_key(|stay| stay.0);
+    let mut homes = BTreeMap::<String, Vec<String>>::new();
+    stays.into_iter().for_each(|(sensor, _, depot)| homes.entry(depot.clone()).or_default().push(sensor.clone()));
+    homes
 }
 
 impl Replayed {
@@ -60,6 +108,7 @@ impl Replayed {
                 Act::Fleet(_) => &BTreeMap::new(),
                 _ => continue,
             };
+            self.fleets.extend(added_at.keys().chain([&self.catalog.fleet_version]));
             changes.push(FleetChange::between(&before, &self.catalog, entry.time, added_at));
         }
         Some((Replayed { head: head_of(history.whole()), ..self }, changes))
@@ -68,6 +117,7 @@ impl Replayed {
 
 #[cfg(test)]
 mod tests {
+    use tiertrack_archive::Arrival;
     use tiertrack_root::{Change, Command, State};
 
     use super::*;
@@ -91,5 +141,25 @@ mod tests {
         archiver.store(&archives[1], state.history().clone(), 3).await.unwrap();
         assert!(names.len() == 4 && archives[1].has_fleet(&names).await.unwrap());
         assert!(archiver.store(&archives[1], state.history().clone(), 4).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_start_gets_the_homes_of_only_the_sensors_that_have_moved_as_of_its_version() {
+        let (mut fleet, mut state, time) = (Shape::new(1, 1).fleet(), State::default(), 1_800_000_000_000);
+        let catalog = Catalog::found(&fleet, &Default::default()).unwrap().into();
+        state.apply(Command::Found { catalog, tuning: Default::default(), admin: [0; 32], time });
+        let (sensor, first) = (fleet.sensors[0].name.clone(), fleet.sensors[0].depot.clone());
+        let second = fleet.depots.iter().find(|it| it.name != first).unwrap().name.clone();
+        fleet.sensors[0].depot = second.clone();
+        state.apply(Command::Admin { who: "admin".into(), time, change: Change::ApplyFleet(fleet.into()) });
+        let folder = tempfile::tempdir().unwrap();
+        let archive = Archive::open(&format!("file://{}", folder.path().display()).parse().unwrap()).unwrap();
+        let arrivals = vec![Arrival { sensor: sensor.clone(), depot: "elsewhere".into(), time }];
+        archive.store_moves(&Moves { arrivals, ..Moves::default() }).await.unwrap();
+        for (version, home) in [(0, first), (1, second)] {
+            let mut moves = Moves { start: Some((time + 1, Vec::new())), ..Moves::default() };
+            FleetArchiver::default().add_homes(&archive, state.history(), version, &mut moves).await.unwrap();
+            assert_eq!(moves.homes, [(time + 1, home, vec![sensor.clone()])]);
+        }
     }
 }
