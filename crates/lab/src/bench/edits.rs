@@ -14,7 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use reqwest::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tiertrack_query::{Fleet, FleetSensor};
+use tiertrack_query::{Catalog, Fleet, FleetSensor};
 use tokio::task::block_in_place;
 
 use super::clock::now;
@@ -172,15 +172,22 @@ pub fn random_edits(plan: &Plan, mut originals: Vec<String>) -> Vec<PlannedEdit>
     edits
 }
 
+/// Every other correction is sent as a difference, as `fleet apply` sends it.
 async fn correct(admin: &Admin, checked: &check::fleet::Fleet, mut fleet: Fleet) {
     for (serial, correction) in checked.corrections.iter().enumerate() {
         admin.watcher.clock.reach(correction.at).await;
-        corrections::make(&mut fleet, correction);
-        let body = block_in_place(|| json!(fleet));
+        let (method, body) = block_in_place(|| {
+            let before = (serial % 2 == 0).then(|| Catalog::found(&fleet, &Default::default()));
+            corrections::make(&mut fleet, correction);
+            match before.map(|before| before?.patch_to(&fleet)) {
+                Some(patch) => (Method::PATCH, json!(patch.expect("a correction leaves the fleet sound"))),
+                None => (Method::PUT, json!(fleet)),
+            }
+        });
         // If the reply is cut short, asking again changes nothing and gives the version.
         let (version, moved_at) = loop {
             let Some((_, reply)) =
-                admin.request(Change::ApplyFleet, Method::PUT, "/api/v1/fleet", Some(&body), serial).await
+                admin.request(Change::ApplyFleet, method.clone(), "/api/v1/fleet", Some(&body), serial).await
             else {
                 return;
             };
