@@ -84,7 +84,7 @@ fn changes_are_kept_apart_and_further_while_the_budget_is_short() {
 
 #[test]
 fn absurd_requests_are_refused_and_the_root_carries_on() {
-    let network = with_one_large_depot(7000);
+    let network = with_one_large_depot(40_000);
     let (api, length) = (network.api("r1"), "18446744073709551615s 1000ms");
     let query = json!({ "sql": "SELECT count(*) FROM readings", "within": 0, "every": length });
     assert_eq!(refusal(api.put("/api/v1/queries/long", &query)), 400);
