@@ -126,7 +126,11 @@ impl<L: Log> Depot<L> {
         };
         let gap = self.log.gaps().into_iter().find(|gap| gap.after <= sealed && sealed <= gap.to);
         records.extend(gap.zip(kept.as_ref()).into_iter().flat_map(|(gap, kept)| self.heard_within(gap, kept)));
-        records.extend(self.unreported_losses(cursor, &kept.unwrap_or_default()));
+        // An old copy may have said that all after its own end is lost. The new line has that, as far as its own reset.
+        let reset_at = |record: &Record| if let Record::Reset { at, .. } = *record { Some(at) } else { None };
+        let whole_to = records.iter().find_map(reset_at);
+        let unreported = self.unreported_losses(cursor, &kept.unwrap_or_default()).into_iter();
+        records.extend(unreported.filter(|record| reset_at(record).is_none_or(|at| Some(at) > whole_to)));
         let promised = self.sealed.max(self.log.last_time().unwrap_or(-1));
         // Its records may be of sensors that only the note in memory has.
         self.save_unsaved_note()?;
