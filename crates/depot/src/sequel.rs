@@ -27,7 +27,10 @@ pub(super) struct Search {
     fetch: Option<FetchId>,
     /// Those that are still to be tried, the next last. `None` until hubs have named them.
     ends: Option<Vec<Candidate>>,
+    tried: usize,
     parts: usize,
+    /// The count of the last end that this log has been found to have, or has taken. Only a log that goes on from it is still wanted.
+    reached: Option<u64>,
     /// This log is the same as a hub's copy up to here.
     pub copied_to: Time,
 }
@@ -43,7 +46,11 @@ struct Candidate {
 impl Search {
     fn reach(&mut self, time: Time, candidate: Candidate) {
         self.copied_to = self.copied_to.max(time);
-        self.ends.iter_mut().filter(|_| !candidate.is_part).for_each(Vec::clear);
+        if !candidate.is_part {
+            // An end's time is only a bound, so one that seems older may still go on from this one.
+            let count = *self.reached.insert(candidate.end.mark.count);
+            self.ends.iter_mut().for_each(|ends| ends.retain(|it| it.end.mark.count > count));
+        }
     }
 }
 
@@ -58,7 +65,9 @@ impl<L: Log> Depot<L> {
             of: (self.restore_id(), cursor.time),
             fetch: Some(self.fetcher.seek_ends(cursor.time)),
             ends: None,
+            tried: 0,
             parts: 0,
+            reached: None,
             copied_to: -1,
         });
         let awaits = self.search(now, cursor, &mut search)?;
@@ -80,11 +89,11 @@ impl<L: Log> Depot<L> {
                 return Ok(true);
             };
             ends.retain(|end| end.time > cursor.time);
-            let newest = ends[ends.len().saturating_sub(MOST_ENDS_TRIED)..].iter();
-            let candidates = newest.map(|&end| Candidate { end, is_part: false, has_tried_earlier_part: false });
+            let candidates = ends.iter().map(|&end| Candidate { end, is_part: false, has_tried_earlier_part: false });
             (search.fetch, search.ends) = (None, Some(candidates.collect()));
         }
         while let Some(ends) = &mut search.ends
+            && search.tried < MOST_ENDS_TRIED
             && let Some(candidate @ Candidate { end, .. }) = ends.last().copied()
         {
             if search.fetch.is_none() && self.log_holds(end) {
@@ -97,6 +106,11 @@ impl<L: Log> Depot<L> {
             let Some(fetched) = self.fetcher.take(fetch) else { return Ok(true) };
             search.fetch = None;
             ends.pop();
+            let leaves_at = fetched.shared.and(fetched.stretches.first()).map(|first| first.parent.count);
+            if leaves_at < search.reached {
+                search.tried += 1;
+                continue;
+            }
             let before_hole = |earlier: Option<End>| earlier.or(fetched.stretches.first().map(End::before));
             if let Some(earlier) = fetched.holes.last().and_then(|hole| before_hole(hole.earlier))
                 && earlier.time > cursor.time
@@ -108,6 +122,7 @@ impl<L: Log> Depot<L> {
                 ends.push(Candidate { end: earlier, is_part: true, has_tried_earlier_part: false });
                 continue;
             }
+            search.tried += usize::from(!candidate.is_part);
             if let Some(time) = self.take_sequel(now, cursor, fetched)? {
                 search.reach(time, candidate);
             }
@@ -151,7 +166,9 @@ impl<L: Log> Depot<L> {
             None => Switch::at(parts_at.max(cursor.time + Time::from(cursor.is_at_break()))),
         };
         switch.records = self.losses_after(now, switch.sealed)?;
-        let at = if switch.shared < 0 { switch.sealed } else { switch.shared };
+        // A disk that has nothing of its own in the line may take it in several steps, each of which moves its reset on.
+        let is_all_fetched = switch.shared < 0 || self.log.tip().facts.reset_at == Some(switch.shared);
+        let at = if is_all_fetched { switch.sealed } else { switch.shared };
         switch.records.extend((!is_same_disk).then_some(Record::Reset { at, noticed_at: times.end }));
         self.rebase(switch, Cursor { time: joined_to.unwrap_or(cursor.time), ..cursor })?;
         self.queue().add(rest);

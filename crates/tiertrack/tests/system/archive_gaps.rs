@@ -118,11 +118,14 @@ fn roots_that_never_covered_a_depot_do_not_erase_its_loss_from_the_archive() {
     assert!(listed.contains("was lost"));
 
     network.node_mut("r1").command.push("--trust-disk".into());
-    for lost_disks in [&["r1"][..], &["r1", "d1"]] {
+    // The second lost disk may have had late uploads too, of any time up to the period's end.
+    let ends = Vec::from_iter(listed.split(" to ").skip(1).filter_map(|rest| rest.split(' ').next()));
+    let with_second_loss = listed.replacen(&format!("{} may", ends[0]), &format!("{} may", ends[1]), 1);
+    for (lost_disks, listed) in [(&["r1"][..], &listed), (&["r1", "d1"], &with_second_loss)] {
         lost_disks.iter().for_each(|node| network.wipe(node));
         lost_disks.iter().for_each(|node| network.restart(node));
         await_past(&network, "d1", "archived_to", now());
-        assert_eq!(remarks(&network, "t1", first, warm), listed, "after {lost_disks:?}");
+        assert_eq!(remarks(&network, "t1", first, warm), *listed, "after {lost_disks:?}");
     }
 }
 
