@@ -28,3 +28,4 @@ An image cannot tell that it is one, so every depot of a dead hub would be stale
 
 Seed 350136 archived a reading under too early a fleet. A branch that had logged the restore was offered to a line that had logged it too. The second record undid what the line had heard since the first.
 It is now left out: `an_image_that_hears_of_a_restore_does_not_make_its_log_forget_the_relabels_since`.
+Seed 1022 came to the same by another way. Roots that covered nothing undid a break, whose record alone named the roots that the log had heard from. That name is now carried over.

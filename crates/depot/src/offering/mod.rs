@@ -247,8 +247,14 @@ impl<L: Log> Depot<L> {
         let (facts, layout, free) = (&self.log.tip().facts, &self.numbering.layout, self.first_free_time());
         let last = facts.last_heard().map(|heard| (heard.fleet, heard.version));
         let is_news = |record: &Record| {
-            matches!(record, Record::Heard(heard)
-                if Some((heard.fleet, heard.version)) > last && heard.version <= layout.version.max(layout.fleet))
+            let heard = match record {
+                Record::Heard(heard) => Some(*heard),
+                // After a break, only this says from which roots the rest was heard.
+                Record::Inherited(inherited) if last.is_none() => inherited.last_heard(),
+                _ => None,
+            };
+            heard
+                .is_some_and(|it| Some((it.fleet, it.version)) > last && it.version <= layout.version.max(layout.fleet))
         };
         let hears_news = self.standing.is_offering() && batch.others.iter().any(is_news);
         let renewed = |record: &Record| match record {

@@ -517,3 +517,20 @@ fn an_image_that_hears_of_a_restore_does_not_make_its_log_forget_the_relabels_si
     assert_eq!(world.sites[1].log().tip().facts.fleet_at(relabelled), Some(heard.fleet));
     come_to_rest(&mut world).unwrap();
 }
+
+#[test]
+fn a_log_keeps_its_relabels_when_roots_that_cover_nothing_undo_its_break() {
+    let mut world = with_an_image(None, true);
+    let lose = |hub| {
+        let (node, fault) = (Node::Hub(hub), crate::hub_disks::DiskFault::Lost);
+        [Action::Kill { node }, Action::HubDisk { hub, fault }, Action::Start { node }].map(|action| (action, 0))
+    };
+    play(&mut world, &[&[(WIPE, 0), (RELABEL, 1000)][..], &lose(0), &[(START, 60_000)]].concat());
+    read(&mut world, 0, COLD, 10_000);
+    let (relabelled, cursor) = (EPOCH + world.now - 5000, world.control.state.cursor(1));
+    assert!(cursor.broke_at.is_some());
+    play(&mut world, &[(Action::RestoreRoots, 60_000)]);
+    read(&mut world, 0, COLD, 10_000);
+    assert_eq!(world.sites[1].log().tip().facts.fleet_at(relabelled), Some(cursor.fleet));
+    come_to_rest(&mut world).unwrap();
+}

@@ -95,6 +95,7 @@ impl Oracle {
             Effect::Query(name, None) => drop(self.watches.remove(&name)),
             Effect::Rule => self.excursions.roll_forward(version),
             Effect::Fleet(roster) => {
+                self.excursions.roll_forward(version);
                 self.fleet = if roster.fleet() == self.at_roots.fleet() { self.fleet } else { version };
                 for (depot, entry) in roster.depots.iter().enumerate() {
                     for (sensor, _) in entry.sensors.iter().enumerate().filter(|(_, s)| s.retired || entry.retired) {
