@@ -81,6 +81,16 @@ impl<L: Log> Depot<L> {
         Ok(has_any && !self.was_slow_at_cut)
     }
 
+    /// Whether the line is known to have none at these log times.
+    pub(super) fn has_no_readings(&self, from: Time, to: Time) -> bool {
+        let mut has_any = false;
+        let read = self.log.batches(from - 1, to, &mut |_, batch| {
+            has_any = has_readings(batch);
+            if has_any { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        read.is_ok() && !has_any
+    }
+
     /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.
     pub(super) fn heard_within(&self, gap: Gap, kept: &Facts) -> Vec<Record> {
         let Ok(Tip { facts, .. }) = self.log.tip_at(gap.to) else { return Vec::new() };

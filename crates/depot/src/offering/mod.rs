@@ -271,6 +271,10 @@ impl<L: Log> Depot<L> {
             }
             Record::Rejected { .. } => (batch.logged_at >= free).then(|| record.clone()),
             &Record::Reset { at, .. } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
+            // A cut may leave it on a branch whose turn comes after that of the readings which followed it.
+            &Record::Lost { from, to } if self.standing.is_offering() && to < free && !self.known_cuts.is_empty() => {
+                (facts.lost.iter().all(|it| it.1 != to) && self.has_no_readings(from, to)).then(|| record.clone())
+            }
             &Record::Lost { from, to } if self.standing.is_offering() => (to >= free
                 && facts.lost.iter().all(|it| it.1 != to))
             .then_some(Record::Lost { from: from.max(free), to }),

@@ -17,6 +17,7 @@ mod copies;
 mod corrections;
 mod cuts;
 mod damage;
+mod damaged_twice;
 mod defrosts;
 mod depot_clocks;
 mod displacements;
