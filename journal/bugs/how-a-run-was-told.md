@@ -24,3 +24,4 @@ Seed 102237 has the same shape as 71154, but was drawn anew before the fix could
 
 **Waits that added up.** A report waits up to 2 s for a look back to decide, and each change of the rules began that wait again. Changes that came faster kept a depot stale (seed 340219).
 The wait now runs from the first session that has yet to report.
+The preview that searches by itself brought a fault of its own (seed 1188). An earlier look back gets no slice meanwhile, and only a slice ended its wait.

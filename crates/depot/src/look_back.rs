@@ -146,6 +146,9 @@ impl<L: Log> Depot<L> {
         let lacks_the_present = state.awaits_fetch && starts.any(|since| since < gap.map(|gap| gap.to));
         state.is_preview_awaited =
             lacks_the_present || preview.is_some() && mono + state.pace.rest < state.preview_began_at + DECISION_WAIT;
+        // A job gets no slice while a preview searches, and its wait must end all the same.
+        let next_at = mono + state.pace.rest;
+        state.job.iter_mut().for_each(|job| job.is_awaited &= next_at < job.began_at + DECISION_WAIT);
         if state.awaits_fetch && preview.is_none() {
             state.due_at = Some(mono + 10 * state.pace.rest);
             return Ok(());

@@ -170,3 +170,16 @@ fn a_depot_stays_fresh_while_rules_come_faster_than_it_can_look_back_for_them() 
     assert!(world.shown.0.sources.iter().all(|it| !it.stale));
     assert!(!starts(finish_looking_back(world)).is_empty());
 }
+
+#[test]
+fn a_depot_stays_fresh_while_a_second_rule_is_previewed_before_the_first_has_been_decided() {
+    let look_back = Pace { slice: 8, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
+    let mut world = World::new(Plan { look_back, ..plan() }, false).unwrap();
+    world.run_for(400_000).unwrap();
+    let kind = world.plan.roster.depots[1].sensors[0].labels.kind;
+    for (held_for, millis) in [(300_000, 1000), (350_000, 40_000)] {
+        put(&mut world, Condition::Is(Column::Kind, kind), held_for);
+        world.run_for(millis).unwrap();
+    }
+    assert!(world.shown.0.sources.iter().all(|it| !it.stale));
+}
