@@ -1,5 +1,7 @@
 # One budget, kept at the root
 
+[Rations](rations.md) have since replaced the spacing of grants.
+
 **Problem.** At 523ac1b each hub kept its own part of the traffic limit, and fourteen more mechanisms moved budget between the
 parts. A hub that took in a dead neighbour's depots ran out while the network used a third of the limit. With 4 hubs and overlapping
 failures, recovery took 18 to 46 s, and with the limit lifted it took 3 to 6.

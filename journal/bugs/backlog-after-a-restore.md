@@ -15,6 +15,6 @@ that had brought back others' backlogs. We took that for a mistake of the checke
 
 **Cost.** Such a backlog starts later. There is one more field in the roots' snapshot.
 
-**What was left,** until [rations](../rations.md) made `a_restore_just_after_a_backlog_has_used_the_limit_leaves_other_depots_fresh` pass, was the second cause. Bytes that have been sent cannot be taken back. The contract wants a backlog to be
+**What is left.** The second cause: `known_issue_a_failure_just_after_a_backlog_has_used_the_limit_makes_others_stale`. Bytes that have been sent cannot be taken back. The contract wants a backlog to be
 sent at half of the limit or more, and the limit to hold, so a failure that needs over half must then wait. Sending backlogs nearer to that half would make it rarer, and would break the first promise whenever the
 root's count errs high.

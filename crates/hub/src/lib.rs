@@ -329,6 +329,7 @@ impl Hub {
         self.take_back_past_moves();
         self.stage_backlog();
         let (close_at, report_at) = (self.close_inquiries(), self.report_if_due());
+        self.tell_of_unlisted();
         self.revise_if_due();
         self.fetch_configs();
         let reviewed = self.review_changed_links();

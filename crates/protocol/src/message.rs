@@ -300,6 +300,8 @@ pub enum HubToRoot {
     Want(u64),
     /// These depots are asking for places, behind a message that is waiting for credit.
     Unheard(NameFilter),
+    /// These members confirmed excursions at these log times, and the report of that is waiting for credit.
+    Unlisted(Vec<(DepotId, Time)>),
     /// Changes to the depots that have links to this hub, and are not its members.
     Presence(Vec<Presence>),
     /// Asks for these members' configs. Answered with places.

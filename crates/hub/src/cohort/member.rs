@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Stage, Time};
 
 use super::backlog::{Backlog, rows_of};
 use crate::allowance::Loan;
@@ -491,6 +491,12 @@ impl Member {
 
     fn untold_excursions(&self) -> impl Iterator<Item = &ExcursionEvent> {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| &batch.2)
+    }
+
+    /// When the first excursion that the root may not have listed was confirmed.
+    pub fn first_unlisted(&self) -> Option<Time> {
+        let is_new = |event: &&ExcursionEvent| matches!(event.stage, Stage::Confirmed(_) | Stage::Found { .. });
+        self.batches.iter().flat_map(|batch| &batch.2).find(is_new).map(|event| event.at)
     }
 
     fn untold_losses(&self) -> impl Iterator<Item = LostRange> {

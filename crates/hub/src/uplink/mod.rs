@@ -7,6 +7,8 @@
 //! Every byte that goes up passes through here. Messages spend [`Credit`], and dials spend a token bucket.
 
 pub mod schedule;
+mod spreading;
+mod unlisted;
 
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +69,7 @@ struct RootLink {
     /// The depots that the root knows to be waiting behind it, and when it may be told of more.
     unheard: NameFilter,
     unheard_at: Mono,
+    unlisted: unlisted::Unlisted,
     /// How much of what its root has repaid is back in the dial bucket.
     repaid: u64,
     encoder: Encoder<HubToRoot>,
@@ -109,6 +112,9 @@ pub(super) struct Uplink {
     /// The next root to dial, and when the last was.
     turn: usize,
     dialled_at: Mono,
+    /// When it may next try to go back to its own root, and until when it awaits that root's sync.
+    return_at: Mono,
+    returning_until: Mono,
     /// Dials that have ended without a link since the last that made one.
     failed_dials: usize,
     /// The dial bucket, in thousandths of a byte, and when it was last filled.
@@ -119,7 +125,7 @@ impl Uplink {
     pub fn new(roots: Vec<Route>, run: u64, clock: Mono) -> Uplink {
         assert!(!roots.is_empty(), "a hub needs a root");
         // Hubs start at different roots, so that the failure of one touches only some of them.
-        let (turn, tokens) = ((run >> 32) as usize % roots.len(), (1000 * DIAL_BURST_BYTES, clock));
+        let (turn, tokens) = (spreading::own_root(run, roots.len()), (1000 * DIAL_BURST_BYTES, clock));
         let links = Vec::new();
         Uplink {
             run,
@@ -139,6 +145,8 @@ impl Uplink {
             blocked_at: None,
             turn,
             dialled_at: Mono::LONG_AGO,
+            return_at: Mono::NEVER,
+            returning_until: Mono::LONG_AGO,
             failed_dials: 0,
             tokens,
         }
@@ -374,6 +382,7 @@ impl Uplink {
         let last = self.active;
         self.close_where(clock, out, |link| Some(link.conn) == last);
         (self.active, self.overdraft) = (Some(conn), sync.share / 60);
+        self.put_off_return(clock);
         let link = self.links.iter_mut().find(|link| link.conn == conn).expect("the caller found it");
         // Roots that have been restored do not know what was sent in the last minute.
         let (restore_id, generation) = self.synced_earlier.take().unwrap_or(self.synced);
@@ -438,7 +447,8 @@ impl Uplink {
 
         let wanted = self.roots.len().min(2);
         let is_proven = |link: &&RootLink| link.works(clock) && link.asked_at.is_none();
-        if let Some(active) = active.filter(|_| seeking.is_none())
+        let is_returning = self.return_to_own_root(clock, out);
+        if let Some(active) = active.filter(|_| seeking.is_none() && !is_returning)
             && let Some(standby) = self.links.iter().filter(is_proven).map(|link| link.conn).find(|&it| it != active)
         {
             self.close_where(clock, out, |link| link.conn != active && link.conn != standby);
@@ -454,16 +464,21 @@ impl Uplink {
         if let Some(root) = next.filter(|_| hoped_for < wanted)
             && self.may_dial(clock, is_urgent)
         {
-            let is_patient = self.failed_dials % PATIENT_DIALS == PATIENT_DIALS - 1;
-            let mut link = RootLink { is_patient, ..RootLink::new(root, out.dial(&self.roots[root]), clock) };
-            link.pay(&mut self.tokens.0, 2 * SYN_BYTES);
-            self.links.push(link);
-            (self.turn, self.dialled_at) = ((root + 1) % self.roots.len(), clock);
+            self.dial(root, clock, out);
         }
         let is_settled =
             seeking.is_none() && self.links.len() == wanted && self.links.iter().filter(is_proven).count() == wanted;
+        self.failed_dials = if is_settled { 0 } else { self.failed_dials };
         let silent_at = self.link().and_then(|link| link.expires_at(true));
         silent_at.filter(|_| is_settled).unwrap_or(clock + WIRED_LOSS / 2)
+    }
+
+    fn dial(&mut self, root: usize, clock: Mono, out: &mut Outbox) {
+        let is_patient = self.failed_dials % PATIENT_DIALS == PATIENT_DIALS - 1;
+        let mut link = RootLink { is_patient, ..RootLink::new(root, out.dial(&self.roots[root]), clock) };
+        link.pay(&mut self.tokens.0, 2 * SYN_BYTES);
+        self.links.push(link);
+        (self.turn, self.dialled_at) = ((root + 1) % self.roots.len(), clock);
     }
 
     fn refill_bucket(&mut self, clock: Mono) {
@@ -542,6 +557,7 @@ impl RootLink {
             is_half_sent: false,
             unheard: NameFilter::default(),
             unheard_at: Mono::NEVER,
+            unlisted: Default::default(),
             repaid: 0,
             encoder: Encoder::default(),
             decoder: Decoder::default(),

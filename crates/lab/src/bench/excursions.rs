@@ -46,6 +46,13 @@ when = "kind = 'temperature' AND product_line = 'dairy' AND value > 6.5 AND NOT 
 for = "5s"
 "#;
 
+/// Ten rules, all of which every failing unit breaks within a minute.
+pub fn thaw_rules() -> String {
+    let rule =
+        |no| format!("[warm{no}]\nwhen = \"kind = 'temperature' AND value > 24.{no}\"\nfor = \"{}s\"\n", 5 + 5 * no);
+    (0..10).map(rule).collect()
+}
+
 /// The least that a failing unit reads, in tenths of a degree.
 pub const FAILED_FROM: i64 = 250;
 

@@ -180,6 +180,8 @@ pub(crate) fn write_fleet(args: &Args, dir: &Path) -> Result<()> {
     let rules = dir.join("rules.toml");
     if args.no_rules || args.program.is_some() {
         std::fs::remove_file(rules)?;
+    } else if args.plan.variant == Some(plan::Variant::FullThaw) {
+        std::fs::write(&rules, excursions::thaw_rules())?;
     } else if matches!(args.plan.scenario, Scenario::Chaos | Scenario::Thrash) {
         let unless = if is_own_chaos(args) { on_site::RULE_WITH_UNLESS } else { "" };
         std::fs::write(&rules, std::fs::read_to_string(&rules)? + RESTLESS_RULES + unless)?;

@@ -31,7 +31,7 @@ pub struct Tally<'a> {
     sightings: Vec<Sighting>,
     /// By kind of message, their number and what the roots charged for them.
     costs: BTreeMap<String, (u64, i64)>,
-    /// When each depot's first failed unit was confirmed, and when it was listed.
+    /// When each depot's first failed unit was confirmed, and when the root heard of it.
     first_alerts: BTreeMap<DepotId, (Millis, Millis)>,
 }
 
@@ -71,6 +71,12 @@ impl<'a> Tally<'a> {
             LinkEvent::Heard { message: HubToRoot::Report(report), .. } => {
                 report.members.iter().for_each(|member| self.time_alerts(at, member));
                 describe(report)
+            }
+            LinkEvent::Heard { message: message @ HubToRoot::Unlisted(depots), .. } => {
+                depots
+                    .iter()
+                    .for_each(|&(depot, time)| _ = self.first_alerts.entry(depot).or_insert((time - START, at)));
+                format!("{message:?}")
             }
             LinkEvent::Heard { message: HubToRoot::Presence(it), .. } => format!("Presence {} {it:?}", it.len()),
             LinkEvent::Heard { message, .. } => format!("{message:?}"),

@@ -28,6 +28,7 @@ pub fn from_hub_to_root(message: &HubToRoot) -> Result<(), Fault> {
         HubToRoot::Fetch(depots) | HubToRoot::Gone(depots) | HubToRoot::Hears(depots) => {
             require(depots.len() <= MOST_DEPOTS && most_repeats(depots.iter()) <= 1, "it names too many depots")
         }
+        HubToRoot::Unlisted(depots) => require(depots.len() <= MOST_DEPOTS, "it names too many depots"),
         HubToRoot::Suspect(name) => require(name.len() <= LONGEST_NAME, "it suspects a name that is too long"),
         HubToRoot::Want(bytes) => require(*bytes <= MOST_WANTED, "it wants more than any message costs"),
         HubToRoot::Elapsed(read, ago) | HubToRoot::Resumed { elapsed: Some((read, ago)), .. } => {

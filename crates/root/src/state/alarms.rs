@@ -79,6 +79,8 @@ pub enum Trouble {
     Pending(String),
     /// The named depot has a sensor that sends only late readings.
     OnlyLate(String),
+    /// The named depot has a new excursion, whose report is waiting for the traffic limit.
+    Unlisted(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,6 +154,9 @@ impl Trouble {
             Self::Copied(depot) => ("copied", "TiertrackDepotCopied", "critical", "has a copy running", Depot(depot)),
             Self::Waiting(depot) => {
                 ("waiting", "TiertrackDepotWaiting", "critical", "is waiting for other depots", Depot(depot))
+            }
+            Self::Unlisted(depot) => {
+                ("unlisted", "TiertrackExcursionUnlisted", "critical", "has an excursion on the way", Depot(depot))
             }
             Self::Held(depot) => ("held", "TiertrackDepotHeld", "critical", "is held", Depot(depot)),
             Self::HistoryAwaited(hub) => {

@@ -1,9 +1,10 @@
 //! The traffic limit: one sliding minute for the whole network, from which each hub is granted credit ahead.
 //!
 //! **What was sent in the last minute, all unspent credit and all hubs' dial buckets fit within the limit,** so it holds whenever hubs
-//! choose to spend. Each hub has a **ration**: one routine report, as often as keeps its depots fresh, up to its share of the limit.
-//! What is left of every minute after the rations that are still to come is the **surplus**. That pays for everything else, in order of
-//! asking. The contract lets depots wait only while the limit is in use, so when it is not, the rations give way. Work that can
+//! choose to spend. Each hub has a **ration**: its part of what routine reports need to keep depots fresh, which is never under
+//! a third of the limit. Word of a depot's first new excursion goes ahead even of that. What is left of every minute after the rations that
+//! are still to come is the **surplus**. That pays for held messages, from the smallest, and then for more frequent reports.
+//! The contract lets depots wait only while the limit is in use, so when it is not, the rations give way. Work that can
 //! wait, such as a long backlog or a move home, is begun only while there is [spare](Budget::has_spare).
 //!
 //! The budget is replicated, and outlasts any leader. `minute` keeps the books, and `grants` serves the hubs.
@@ -13,11 +14,12 @@ mod minute;
 mod standstills;
 #[cfg(test)]
 mod tests;
+mod unlisted;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::HubId;
+use tiertrack_query::{DepotId, HubId, Time};
 
 pub use self::grants::Grant;
 use self::minute::Evidence::{Assumed, Counted, Inherited};
@@ -94,6 +96,8 @@ struct Account {
     /// Its ration in bytes a second, and what it has yet to draw of that.
     ration: u64,
     saved: u64,
+    /// What it has spent on word of new excursions, and has yet to be granted.
+    owed: u64,
     /// What its dial bucket is known to lack, for handshakes that are in the minute; and what has been repaid on this link.
     dial_debt: u64,
     repaid: u64,
@@ -117,6 +121,8 @@ pub(super) struct Budget {
     /// When the limit was last in use, and what may be granted beyond the surplus in this tick if that is long ago.
     in_use_at: Option<Mono>,
     beyond_surplus: u64,
+    /// When the first excursion that is waiting for credit was confirmed.
+    unlisted: BTreeMap<DepotId, Time>,
 }
 
 impl Budget {
@@ -211,7 +217,8 @@ impl Budget {
         // A burst is welcome while the minute is nearly empty.
         let fits = is_under(MINUTE, SPARE_PERCENT / 2)
             || (is_under(MINUTE, SPARE_PERCENT) && is_under(SHORT_WINDOW, SPARE_PERCENT));
-        fits && !self.was_any_refused(now)
+        // A hub that waits while it hears of spare takes its root to be deaf.
+        fits && self.accounts.values().all(|account| account.waiting_since.is_none())
     }
 
     /// What a change costs is known only a second or two later, so changes slow down well before the limit is in use.

@@ -258,6 +258,7 @@ impl State {
             }
             HubToRoot::Elapsed(read, ago) => return self.budget.hear_elapsed(read, ago),
             HubToRoot::Unheard(depots) => return self.hubs[hub as usize].witness.unheard = Some((depots, self.ticks)),
+            HubToRoot::Unlisted(depots) => return self.hear_unlisted(hub, depots, cost),
             HubToRoot::Afresh => self.orphan(hub),
             HubToRoot::Presence(changes) => self.hear_presence(hub, changes),
             HubToRoot::Gone(depots) => self.hear_gone(hub, depots),
@@ -438,6 +439,7 @@ impl State {
                 self.declare_down(hub, "it has no link");
             }
         }
+        self.forget_listed();
         self.placement.renew_calls_home(self.is_behind);
         self.place_depots();
         self.send_standby_configs();

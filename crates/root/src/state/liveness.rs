@@ -58,9 +58,9 @@ impl Liveness {
     }
 
     /// It confirmed in no more than `age` before the leader's clock read `clock`.
-    pub(super) fn confirm(&mut self, now: Mono, clock: LeaderClock, age: Duration) {
+    pub(super) fn confirm(&mut self, now: Mono, clock: LeaderClock, age: Duration, leeway: Duration) {
         // A report that confirms nothing must not replace what an earlier leader heard.
-        if age >= STALE_AFTER && now - age < self.confirmed_at && self.confirmed.is_some() {
+        if age >= STALE_AFTER + leeway && now - age < self.confirmed_at && self.confirmed.is_some() {
             return;
         }
         self.confirmed_at = self.confirmed_at.max(now - age);

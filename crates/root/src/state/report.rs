@@ -74,7 +74,7 @@ impl State {
             if member.cursor.released > before.released {
                 self.record_release(member.depot);
             }
-            let overdue_after = self.overdue_after(member.depot);
+            let (overdue_after, leeway) = (self.overdue_after(member.depot), self.leeway(member.depot));
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);
@@ -85,7 +85,7 @@ impl State {
             depot.liveness.hear(self.now, age, overdue_after);
             if member.age < u16::MAX {
                 depot.ownership.confirm(self.ticks.saturating_sub((age / TICK) as u64));
-                depot.liveness.confirm(self.now, clock, age);
+                depot.liveness.confirm(self.now, clock, age, leeway);
             }
             if has_moved {
                 depot.ownership.cursor_moved(before, member.cursor, age <= STALE_AFTER, self.ticks);

@@ -325,3 +325,22 @@ fn a_hub_that_wakes_after_a_restore_does_not_pass_off_an_old_minute_as_the_last(
     assert_all_fresh_through(&world, HOME);
     assert!(world.shown.0.throttled.is_empty());
 }
+
+#[test]
+fn hubs_spread_over_the_roots_again_after_those_have_restarted() {
+    let mut world = World::new(Plan { roots: 3, ..Plan::quiet(&[1; 6], 2, calm(1, 1).questions) }, false).unwrap();
+    let roots =
+        |world: &World| Vec::from_iter(world.relays.iter().map(|it| it.process.as_ref().unwrap().status().root));
+    world.run_for(150_000).unwrap();
+    let before = roots(&world);
+    for node in (0..3).map(Node::Root) {
+        after(&mut world, Action::Kill { node }, 15_000);
+        after(&mut world, Action::Start { node }, 15_000);
+    }
+    assert_ne!(roots(&world), before);
+    for _ in 0..200 {
+        world.run_for(1000).unwrap();
+        assert!(world.shown.0.throttled.is_empty() && world.shown.0.sources.iter().all(|source| !source.stale));
+    }
+    assert_eq!(roots(&world), before);
+}

@@ -328,7 +328,7 @@ fn under_a_tight_limit_every_hub_that_holds_a_depot_up_is_named() {
     for seed in [20211, 21461, 21977, 23039, 24467] {
         let plan = Plan::random(seed);
         let plan = Plan { tuning: Tuning { limit_ppm: 6000, ..plan.tuning }, ..plan };
-        assert!(super::trial::run(&plan, false).is_ok(), "seed {seed}");
+        super::trial::run(&plan, false).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.details));
     }
 }
 

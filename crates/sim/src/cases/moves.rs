@@ -215,6 +215,7 @@ fn a_hub_whose_credit_runs_out_unanswered_sends_its_depots_looking() {
         }
         while !world.relays[0].process.as_ref().unwrap().status().throttled {
             world.run_for(100).unwrap();
+            assert!(world.now < 80_000, "its credit outlasted its link");
         }
         world.run_for(4500).unwrap();
         assert_eq!(world.relays[0].process.as_ref().unwrap().status().root, None, "{phase}");

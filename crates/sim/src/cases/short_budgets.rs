@@ -1,8 +1,10 @@
 //! Failures that meet a budget which is nearly spent. The oracle holds each minute to the limit, and `throttled` to its terms.
 
 use super::budget::{costly, network_of};
+use super::fixtures::put_rule;
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::action::Action;
+use crate::clock::EPOCH;
 use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::roster::Node;
@@ -99,4 +101,33 @@ fn a_hub_that_is_down_is_tried_on_its_next_link_at_once() {
         world.run_for(12_000).unwrap();
         assert_all_fresh_through(&world, HOME);
     }
+}
+
+/// Every sensor has an excursion at once, while one report needs most of a minute.
+fn thaw_during_an_overload(at: i64) {
+    let plan = Plan::quiet(&[4], 200, calm(1, 1).questions).overloaded(16, 0);
+    let mut world = World::new(plan, false).unwrap();
+    (0..4).for_each(|depot| after(&mut world, Action::SetTemper { depot, temper: Temper::Walk }, 0));
+    put_rule(&mut world, at);
+    world.run_for(at).unwrap();
+    let unlisted = |world: &World| world.control.state.depots_with_unlisted_excursions().count();
+    assert_eq!(unlisted(&world), 0);
+    world.run_for(16_000).unwrap();
+    assert_eq!(unlisted(&world), 4, "the root has not heard");
+    while unlisted(&world) > 0 {
+        world.run_for(1000).unwrap();
+        assert!(world.now < 500_000);
+    }
+    assert!(world.shown.0.sources.iter().all(|source| source.covered_to > Some(EPOCH + at)));
+}
+
+#[test]
+fn every_depots_first_excursion_is_heard_of_while_its_report_waits() {
+    thaw_during_an_overload(24_000);
+}
+
+#[test]
+#[should_panic(expected = "the root has not heard")]
+fn known_issue_a_depot_that_has_been_told_to_hold_tells_of_no_new_excursion() {
+    thaw_during_an_overload(120_000);
 }

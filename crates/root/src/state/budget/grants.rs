@@ -15,7 +15,7 @@ use tiertrack_protocol::timing::MINUTE;
 
 /// A hub is given credit for this many reports, so that grants can stand in for heartbeats. More would save a few requests, but
 /// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
-const FLOAT_REPORTS: u64 = 7;
+const FLOAT_REPORTS: u64 = 6;
 /// Reports grow after a failure, so this part of the limit is rationed however small they are.
 const LEAST_RATIONED_PART: u64 = 3;
 /// A message that needs more than this part of a minute is granted in parts, each once the last has come.
@@ -168,8 +168,8 @@ impl Budget {
             let needed = need(credit).min(limit.usable() / LARGEST_PART);
             if needed > 0 {
                 let is_held = credit.shortfall() > 0;
-                let is_overdue =
-                    self.beyond_surplus > 0 && (is_held || *waiting_since < Some(now - limit.fresh_spacing()));
+                let has_waited = *waiting_since < Some(now - limit.fresh_spacing());
+                let is_overdue = self.beyond_surplus > 0 && (is_held || has_waited);
                 let slack = if is_held { 0 } else { with_slack(credit.usual()) - credit.usual() };
                 let least = needed
                     .saturating_sub(slack)
@@ -182,7 +182,9 @@ impl Budget {
                     0
                 });
                 let available = surplus.max(if is_overdue { self.beyond_surplus.max(least) } else { 0 });
-                let Some(bytes) = round.grant(*hub, credit, least, needed.min(available)) else {
+                // The report that is behind a held message must not then wait its turn as well.
+                let most = needed + if is_held && is_overdue && has_waited { credit.usual() } else { 0 };
+                let Some(bytes) = round.grant(*hub, credit, least, most.min(available)) else {
                     // Nobody else has any until this one has had its turn.
                     round.surplus = 0;
                     continue;
@@ -231,6 +233,7 @@ impl Account {
             self.repay(hub, self.dial_debt - HANDSHAKE_BYTES, limit, round);
         }
         let Some(credit) = &mut self.credit else { return };
+        self.owed -= round.grant(hub, credit, 1, self.owed).unwrap_or(0);
         let needed = need(credit).min(limit.share() / LARGEST_PART);
         if needed > 0 && needed + ACK_BYTES <= self.saved && round.grant(hub, credit, needed, needed).is_some() {
             self.saved -= needed + ACK_BYTES;

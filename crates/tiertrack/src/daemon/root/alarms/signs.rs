@@ -10,7 +10,7 @@ use std::time::Duration;
 use tiertrack_protocol::answers::{Answers, HubStatus, Source};
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::{Millis, Time};
-use tiertrack_root::{Cause, Trouble};
+use tiertrack_root::{Cause, State, Trouble};
 
 use super::losses::{damage, hole, loss, stranding};
 use crate::daemon::root::api::nodes::ListedNode;
@@ -169,6 +169,14 @@ pub fn certificates(nodes: Vec<ListedNode>, warning: Duration, now: Time) -> imp
         };
         Some((trouble, sign))
     })
+}
+
+pub fn unlisted(state: &State) -> Vec<(Trouble, Sign)> {
+    let sign = |at| {
+        let reason = format!("it was confirmed at {}, and is waiting for the traffic limit", rfc3339(at));
+        Sign::Present { reason, patience: STALE_FOR }
+    };
+    state.depots_with_unlisted_excursions().map(|(depot, at)| (Trouble::Unlisted(depot.into()), sign(at))).collect()
 }
 
 fn staleness(source: &Source, now: Time) -> Sign {

@@ -1,0 +1,46 @@
+//! Word of depots that have new excursions, ahead of a report that is waiting for credit.
+//!
+//! A report has every event up to its cursors, which in a wide thaw may be minutes of the traffic limit. This takes 20 bytes for each depot.
+
+use std::collections::BTreeMap;
+
+use tiertrack_query::{DepotId, Time};
+
+use crate::Hub;
+use tiertrack_protocol::credit::OVERDRAFT;
+use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::STALE_AFTER;
+
+/// As many as an aside is sure to have room for.
+const DEPOTS_IN_AN_ASIDE: usize = 5;
+
+/// For one link.
+#[derive(Default)]
+pub(super) struct Unlisted {
+    looked_at: Mono,
+    /// A depot is named again only once the root has covered it to the time that it was last named with.
+    named: BTreeMap<DepotId, Time>,
+    unsent: Vec<(DepotId, Time)>,
+}
+
+impl Hub {
+    pub(crate) fn tell_of_unlisted(&mut self) {
+        let (clock, uplink) = (self.clock, &mut self.uplink);
+        let Some(link) = uplink.links.iter_mut().find(|link| Some(link.conn) == uplink.active) else { return };
+        let Unlisted { looked_at, named, unsent } = &mut link.unlisted;
+        if uplink.blocked_at.is_some_and(|at| clock - at >= STALE_AFTER) && clock - *looked_at >= self.tuning.beat {
+            *looked_at = clock;
+            named.retain(|depot, at| self.members.get(depot).is_some_and(|member| member.acknowledged() < *at));
+            let others = self.members.iter().filter(|(depot, _)| !named.contains_key(depot));
+            unsent.extend(others.filter_map(|(&depot, member)| Some((depot, member.first_unlisted()?))));
+            named.extend(unsent.iter().copied());
+        }
+        // The root makes good each one at once.
+        while !link.unlisted.unsent.is_empty() && link.credit.covers(0, OVERDRAFT) {
+            let unsent = &mut link.unlisted.unsent;
+            let depots = unsent.drain(..unsent.len().min(DEPOTS_IN_AN_ASIDE)).collect();
+            link.say(&HubToRoot::Unlisted(depots), &mut self.out);
+        }
+    }
+}
