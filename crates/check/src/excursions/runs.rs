@@ -175,6 +175,22 @@ impl Finder<'_> {
         Ok(runs)
     }
 
+    /// The first log time by which all of a run's readings had come, and satisfied the rule. The first of them may do that only once a
+    /// late reading, which is not in the run, has become its `previous`.
+    fn true_at(&mut self, run: &Run, points: &[Point]) -> Result<Option<Ms>> {
+        let (first, mut moment) = (run.points[0], run.points.iter().map(|it| it.logged_at).max());
+        let earlier = &points[..points.partition_point(|it| it.time < first.time)];
+        while let Some(at) = moment {
+            let pair =
+                Vec::from_iter(earlier.iter().copied().rfind(|it| it.logged_at <= at).into_iter().chain([first]));
+            if self.holds(&pair)?.last() == Some(&true) {
+                break;
+            }
+            moment = earlier.iter().map(|it| it.logged_at).filter(|&next| next > at).min();
+        }
+        Ok(moment)
+    }
+
     /// Late readings split and remove nothing. So a run of the readings that came in order may be listed, and so may any run that
     /// was true just before or just after a late reading. One that is long enough by its readings alone must be.
     fn of_stay(&mut self, points: &[Point]) -> Result<Runs> {
@@ -193,8 +209,9 @@ impl Finder<'_> {
         let mut loose = Vec::from_iter(touched.map(|(_, run)| (run.span(), run.confirmed_at, None)));
         for moment in moments {
             for run in self.runs(&those(&|it| it.logged_at <= moment))? {
-                let (span, whole_at) = (run.span(), run.points.iter().map(|it| it.logged_at).max());
-                let due = whole_at.filter(|_| span.end() - span.start() >= self.rule.held_for);
+                let span = run.span();
+                let due =
+                    if span.end() - span.start() >= self.rule.held_for { self.true_at(&run, points)? } else { None };
                 let entry = (span, run.confirmed_at, due);
                 loose.extend((!exact.contains_key(entry.0.start()) && !loose.contains(&entry)).then_some(entry));
             }

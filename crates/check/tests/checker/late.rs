@@ -16,22 +16,28 @@ static WARM: LazyLock<Run> = LazyLock::new(|| {
     Run::of(sent)
 });
 
+fn listed_from(second: Ms) -> Listed {
+    let run = serde_json::json!({"id": "a", "rule": "warm", "sensor": "t2", "depot": "d2", "start": at(second), "end": at(78),
+                                 "cut": false, "min": 20, "max": 20});
+    serde_json::from_value(run).unwrap()
+}
+
+fn under(when: &str) -> Excursions {
+    Excursions::of(vec![Rule { name: "warm".into(), when: when.into(), held_for: 5000, has_unless: false }])
+}
+
+fn observe(excursions: &mut Excursions, second: Ms, list: Vec<Listed>) {
+    let covered = (0..4).map(|depot| (Some(covered_to(depot, second)), Some(covered_to(depot, second))));
+    excursions.observe(Listing::new(at(second) + 10, 0, covered.collect()), list);
+}
+
 /// `doctor` is given the list of each tenth second from 70 s.
 fn found_with(doctor: impl Fn(Ms, &mut Vec<Listed>, Listed)) -> Vec<Kind> {
-    let run = serde_json::json!({"id": "a", "rule": "warm", "sensor": "t2", "depot": "d2", "start": at(67), "end": at(78),
-                                 "cut": false, "min": 20, "max": 20});
-    let run: Listed = serde_json::from_value(run).unwrap();
-    let mut excursions = Excursions::of(vec![Rule {
-        name: "warm".into(),
-        when: "value > 15".into(),
-        held_for: 5000,
-        has_unless: false,
-    }]);
+    let (run, mut excursions) = (listed_from(67), under("value > 15"));
     for second in (70..=150).step_by(10) {
         let mut list = Vec::from_iter((second > 80).then(|| run.clone()));
         doctor(second, &mut list, run.clone());
-        let covered = (0..4).map(|depot| (Some(covered_to(depot, second)), Some(covered_to(depot, second))));
-        excursions.observe(Listing::new(at(second) + 10, 0, covered.collect()), list);
+        observe(&mut excursions, second, list);
     }
     found(|run| *run = Run { excursions, ..WARM.clone() })
 }
@@ -48,6 +54,27 @@ fn a_run_that_late_readings_complete_is_listed_once_and_not_before_they_come() {
         }
     };
     assert_eq!(found_with(in_two), [Excursion]);
+}
+
+/// The run is from 72 s to 77 s. Its first reading comes at 85 s, and the one before that at 86 s.
+#[test]
+fn a_run_is_due_just_when_a_late_previous_makes_its_first_reading_hold() {
+    let mut sent = HONEST.sent.clone();
+    for it in sent[1].batches.iter_mut().flat_map(|batch| &mut batch.taken) {
+        if it.sensor == T2 && (at(71)..at(78)).contains(&it.time) {
+            it.value = if it.time == at(71) { 14.5 } else { 20.0 };
+        }
+    }
+    let honest = Run::of(sent);
+    let found_if_listed_from = |first: Ms| {
+        let mut excursions = under("value > 15 AND NOT previous < 14");
+        for second in (84..90).chain([150]) {
+            observe(&mut excursions, second, Vec::from_iter((second >= first).then(|| listed_from(72))));
+        }
+        found(|run| *run = Run { excursions, ..honest.clone() })
+    };
+    assert_eq!(found_if_listed_from(88), []);
+    assert_eq!(found_if_listed_from(89), [Excursion]);
 }
 
 #[test]
