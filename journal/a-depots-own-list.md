@@ -34,10 +34,12 @@ Longer searches then failed one seed in 120:
 - The report with a run's first preview was lost, or seemed so during a move and then arrived. The id now follows whichever the roots have.
 - A list that was made afresh forgot its previewed ids, and the roots named a run after a part of it that late readings found.
 - A note's retries backed off while the traffic limit kept its hub from passing it on, so it came minutes after the throttle had ended.
+- A depot heard of a rule's end, and was then welcomed by a hub that had not. It followed the rule on, and saw a run end that the roots cut (seed 1108). It now cuts what the roots had not covered when it hears again.
+- A run ended in an outage, and went on under a quicker rule of the same name. The roots heard of that one first, so the two ids were swapped (seed 350530, which we had wrongly put down to a restore). The depot now takes the roots' order.
 
 Rules' names and units in every amendment took the test of 1,000 rules to 29,068 bytes, against its limit of 28,800. Only those that have changed are sent.
 
 ## Still open
 
-Roots that are restored from before a new rule look back for it again, and may then list a run under another id than they first gave it. The depot keeps the first. Seeds 350530 and 350995 fail their judge so.
+Roots that are restored from before a new rule look back for it again, and may then list a run under another id than they first gave it. The depot keeps the first. Seed 350995 fails its judge so, and it is [a known issue](../docs/known-issues/wrong/restored-roots-can-give-a-run-another-id-than-its-depot.md).
 If two hubs each had a first preview under the same cursor, the depot can only guess which arrived. Sending the same start again in the second would end that.

@@ -185,6 +185,8 @@ pub struct Depot<L> {
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
     /// How far the roots covered it when it last heard of a change of rules, since this start.
     rules_came_at: Time,
+    /// The same for a welcome that told it of a rule's end, unless a hub with an older config has welcomed it since.
+    ends_came_at: Option<Time>,
     previewed: local::Previewed,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
@@ -251,6 +253,7 @@ impl<L: Log> Depot<L> {
             releasing: Releasing::default(),
             note_replies: BTreeMap::new(),
             rules_came_at: Time::MAX,
+            ends_came_at: None,
             previewed: local::Previewed::default(),
             dead_end: None,
             fault: None,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, RuleCaption, RuleId, RunEnd, SensorNo, Stage, Time, sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Monitor, RuleCaption, RuleId, RunEnd, SensorNo, Stage, Time,
+    sensor_in_ids,
 };
 
 use super::previewed::Sent;
@@ -228,12 +229,21 @@ impl Record {
     /// Call once every rule has been followed to `time`. It copies the record only if there is something to change.
     pub fn review<L: Log>(record: &mut Arc<Record>, (name, depot): (&str, &Depot<L>), time: Time) {
         let site = &depot.numbering.layout.site;
+        let heard_at = |it: &Monitor| Some((it.rule, depot.log.tip().facts.heard_at(it.terms.ended?)?));
+        let rule_ends = BTreeMap::from_iter(depot.numbering.layout.monitors.iter().filter_map(heard_at));
         let reviewed = |(&key, old): (&Key, &LocalExcursion)| {
             let (mut extent, caption) = (old.extent, site.rule(key.1));
             let cut_at =
                 || depot.ends_of(key.1, key.0).into_iter().flatten().min().or(caption.is_none().then_some(time));
             if let Some(end) = extent.end.is_none().then(cut_at).flatten().filter(|&end| end <= time) {
                 (extent.end, extent.is_cut) = (Some(end.max(extent.start)), true);
+            }
+            // A hub with an older config has the depot follow a rule past its end. The roots get no more of that than they have.
+            if let Some((&end, covered_to)) = rule_ends.get(&key.1).zip(depot.ends_came_at)
+                && old.changed_at > end.max(covered_to)
+                && (extent.end > Some(end) || old.listed_at > end.max(covered_to))
+            {
+                (extent.end, extent.is_cut) = (extent.end.min(Some(end.max(extent.start))), true);
             }
             let (is_explained, rule) = (extent.is_explained(time), caption.unwrap_or(&old.rule));
             // Restored roots may lack a rule until a hub gives it back.
@@ -272,6 +282,14 @@ impl Record {
             Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
                 (new.ordinal, new.id) = (old.ordinal, old.id.clone()).min((new.ordinal, new.id));
                 self.0.remove(&other);
+            }
+            // They end apart, so both are listed, and the roots number them in the order in which they hear of them.
+            Some((&other, old))
+                if old.ordinal < new.ordinal && old.listed_at > depot.rules_came_at.max(new.listed_at) =>
+            {
+                let renamed = LocalExcursion { ordinal: new.ordinal, id: new.id, ..old.clone() };
+                (new.ordinal, new.id) = (old.ordinal, old.id.clone());
+                self.0.insert(other, renamed);
             }
             _ => {}
         }

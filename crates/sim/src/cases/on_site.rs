@@ -1,12 +1,24 @@
 //! A depot's own list of excursions, and the notes that are made on it.
 
-use tiertrack_depot::LocalExcursion;
+use tiertrack_depot::{Config, Depot, Incoming, LocalExcursion, LocalExcursions, Pace};
+use tiertrack_protocol::message::{HubHeartbeat, HubToDepot, Welcome};
+use tiertrack_protocol::time::Duration;
+use tiertrack_protocol::wire::Encoder;
+use tiertrack_protocol::{Event, Now};
 use tiertrack_query::Reading;
-use tiertrack_root::Acknowledgement;
+use tiertrack_root::{Acknowledgement, Change};
 
-use super::fixtures::{BACKUP, COLD, CUT, MEND, RESTORE, START, WARM, WIPE, hushed, now, plan, play, put_rule, read};
+use super::HOME;
+use super::fixtures::{
+    BACKUP, COLD, CUT, MEND, RESTORE, START, WARM, WIPE, change, delete_rule, hushed, now, plan, play, put_rule, read,
+};
 use crate::action::Action;
+use crate::clock::HOUR;
+use crate::excursions::Rule;
+use crate::oracle::Edit;
 use crate::plan::Plan;
+use crate::question::Condition;
+use crate::staff::Files;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
@@ -143,4 +155,84 @@ fn a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink() 
         let at_root = at_root(world);
         assert_eq!((at_root.len(), at_root.last()), (listed, Some(&(id, "a".into()))));
     }
+}
+
+#[test]
+fn a_run_that_ends_in_an_outage_and_goes_on_under_a_quicker_rule_has_the_roots_ids() {
+    let mut world = hushed(Plan { has_staff: true, ..plan() });
+    put_rule(&mut world, 10_000);
+    play(&mut world, &[(MEND, 10_000), (CUT, 1000)]);
+    [WARM, WARM, WARM, COLD].into_iter().for_each(|value| read(&mut world, 0, value, 6000));
+    let (time, rule) =
+        (world.control.time(world.now), Rule { condition: Condition::Between(-1000, 100), held_for: 5000 });
+    change(
+        &mut world,
+        time,
+        Change::PutRule { name: "x".into(), text: rule.text() },
+        Edit::Rule("x".into(), Some(rule)),
+    );
+    play(&mut world, &[(MEND, 30_000)]);
+    assert_eq!(at_root(world).len(), 2);
+}
+
+/// None of its reports arrives, so each welcome has the same cursor, and the roots will cut the run where the depot first heard.
+#[test]
+fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_of_that() {
+    let mut world = staffed();
+    warm_up(&mut world);
+    play(&mut world, &[(CUT, 1000)]);
+    let config = |world: &World| world.sites[1].process.as_ref().unwrap().config().unwrap().clone();
+    let (old, cursor, disk) = (config(&world), world.control.state.cursor(1), world.sites[1].log().copy());
+    delete_rule(&mut world);
+    while config(&world).digest == old.digest {
+        play(&mut world, &[(MEND, 1)]);
+    }
+    let (new, restore_id) = (config(&world), world.sites[1].process.as_ref().unwrap().restore_id());
+
+    let (hubs, look_back, start) = (vec![HOME.route()], Pace::default(), Now::from_millis(0, now(&world)));
+    let mut depot =
+        Depot::new(Config { hubs, boot: 1, retention: HOUR, longest_for: 0, look_back }, disk, start).unwrap();
+    let (mut files, mut encoder) = (Files::default(), Encoder::default());
+    let mut list = LocalExcursions::open("d1", &mut files).unwrap();
+    [Event::Tick, Event::Connected(1)].into_iter().for_each(|event| drop(depot.step(start, event)));
+    let mut are_cut = Vec::new();
+    for (session, (config, value)) in (1..).zip([(&new, WARM), (&old, COLD), (&new, COLD)]) {
+        let at = |millis| Now::from_millis(millis, now(&world) + millis);
+        let (early, late) = (at(200 * are_cut.len() as i64 + 100), at(200 * are_cut.len() as i64 + 200));
+        let heartbeat = HubHeartbeat {
+            clock: early.mono,
+            wall_offset: Some(early.wall_offset()),
+            confirmed: -1,
+            ..Default::default()
+        };
+        let (digest, config) = (config.digest, Some(config.clone()));
+        let welcome = Welcome { session, cursor, digest, restore_id, config, heartbeat, ..Welcome::default() };
+        drop(depot.step(early, Event::Received(1, &encoder.encode(&HubToDepot::Welcome(welcome.into())))));
+        let reading = Incoming { sensor: "s1-0", time: depot.status(early).log_time, value };
+        assert!(depot.ingest(early, [Ok(reading)]).unwrap().rejected.is_empty());
+        // The second welcome comes before the list is next tended.
+        while session > 1 && list.tend(&mut depot, late, &mut files).unwrap() {}
+        are_cut.push(
+            list.listing()
+                .and_then(|it| it.excursions().next())
+                .and_then(|it| it.extent.end.and(Some(it.extent.is_cut))),
+        );
+    }
+    assert_eq!(are_cut, [None, Some(false), Some(true)]);
+}
+
+#[test]
+#[should_panic(expected = "a depot's list is not the roots'")]
+fn known_issue_roots_that_are_restored_from_before_a_rule_can_give_a_run_another_id() {
+    let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
+    let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+    let stay_warm = |world: &mut World| (0..200).for_each(|_| read(world, 0, WARM, 1000));
+    stay_warm(&mut world);
+    play(&mut world, &[(Action::BackupRoots, 0)]);
+    stay_warm(&mut world);
+    put_rule(&mut world, 5000);
+    stay_warm(&mut world);
+    play(&mut world, &[(Action::RestoreRoots, 0)]);
+    stay_warm(&mut world);
+    at_root(world);
 }
