@@ -37,6 +37,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [What a new link knows already](cold-links.md)
 - [What a connection costs](handshake-bytes.md)
 - [What a start costs](first-minute.md)
+- [Depots that report every few minutes](quiet-depots.md)
+- [Rations, and a surplus](rations.md)
 
 **Queries**
 - [The root compiles queries](who-compiles.md)
@@ -51,6 +53,12 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Looking back without stopping](looking-back.md)
 - [A rule starts at the root's cursor, and ends where the depot hears](rule-times.md)
 - [Loggers that upload in batches](uploads-every.md)
+- [Arithmetic and several aggregates need nothing new between nodes](arithmetic.md)
+- [Asking the archive costs little more than decoding it](asking-the-archive.md)
+- [Defrosts](defrosts.md)
+- [A new query's past rides on ordinary reports, with a hub's depots in step](filling-in-the-past.md)
+- [Two excursions over the same hours](runs-across-stays.md)
+- [A zone's rules travel with the query](time-zones.md)
 
 **Depots**
 - [The log](depot-log.md)
@@ -68,6 +76,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Moving a sensor between depots](moved-sensors.md)
 - [Readings that cannot be judged yet](pending-readings.md)
 - [Finding a reading by its own time](searching-by-own-time.md)
+- [A depot's own cost](a-depots-own-cost.md)
+- [A depot's own list, notes and siren](a-depots-own-list.md)
 
 **Copies of the logs**
 - [One form for a depot's records](records.md)
@@ -108,6 +118,9 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Edits of queries and rules that cannot undo a colleague's](conditional-edits.md)
 - [Knowing that an alert has paged](knowing-that-an-alert-paged.md)
 - [Every note on an excursion is kept](notes-on-excursions.md)
+- [A token for one customer](scoped-tokens.md)
+- [What a screen costs in a large fleet](screens.md)
+- [Acknowledging, escalating and maintenance](the-shift.md)
 
 **Security**
 - [Connection caps that strangers cannot turn against us](strangers-and-caps.md)
@@ -124,6 +137,12 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Why faults made hubs and roots grow](hub-and-root-memory.md)
 - [A rig for the national fleet](national-rig.md)
 - [A workload for a national fleet](national-workload.md)
+- [A hub of thousands of depots](a-large-hub.md)
+- [No move for being late when everyone is](congestion.md)
+- [The root's cost follows what changed](cost-follows-change.md)
+- [Making a change cost what it touches](cost-follows-the-change.md)
+- [Editing a fleet by its difference](editing-by-difference.md)
+- [Founding a national fleet](founding-a-national-fleet.md)
 
 **Checking and tools**
 - [A checker that shares nothing with the system](checker.md)
