@@ -139,7 +139,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A workload for a national fleet](national-workload.md)
 - [A hub of thousands of depots](a-large-hub.md)
 - [No move for being late when everyone is](congestion.md)
-- [The root's cost follows what changed](cost-follows-change.md)
+- [The root's cost follows what changed](a-roots-running-cost.md)
 - [Making a change cost what it touches](cost-follows-the-change.md)
 - [Editing a fleet by its difference](editing-by-difference.md)
 - [Founding a national fleet](founding-a-national-fleet.md)

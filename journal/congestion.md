@@ -27,7 +27,7 @@ A stale depot that reaches a fallback is left 4 s to reach its own hub. In a cro
 
 ## What the first attempt missed
 
-At [twenty times Coldway](cost-follows-change.md#twenty-times-coldway-a-miss) there were still 3,005 moves, and the start took 82 s and 229 core-seconds of a root. That run was not traced. Reading the code gave three likely causes:
+At [twenty times Coldway](a-roots-running-cost.md#twenty-times-coldway-a-miss) there were still 3,005 moves, and the start took 82 s and 229 core-seconds of a root. That run was not traced. Reading the code gave three likely causes:
 
 - A crowd was counted by requests, but a member that comes back to its own hub makes none. Late depots now count.
 - A hub that stalled for over 3 s lost its depots, though they were stale already. It now keeps those for 12 s.

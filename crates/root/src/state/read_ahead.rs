@@ -1,7 +1,7 @@
 //! Brings what a report will touch into the cache, and changes nothing.
 //!
 //! Each hub's part of the state is cold by its next beat, so applying its report is nearly all waiting for memory. A processor overlaps
-//! loads only if they are close together and independent, as they are in these short loops. journal/cost-follows-change.md has the gain.
+//! loads only if they are close together and independent, as they are in these short loops. journal/a-roots-running-cost.md has the gain.
 
 use std::hint::black_box;
 
