@@ -137,9 +137,9 @@ fn after_same_start<'a, T: Clone + PartialEq>(
 ) -> (Vec<T>, &'a [T]) {
     let alike = old.iter().zip(&*new).take_while(|(old, new)| old == new).count();
     let (rest, alike) = (new.split_off(alike), count_among(coder, part, old.len(), alike));
-    new.extend(
-        old[..alike].iter().skip(new.len()).take_while(|it| coder.afford(1 + parts(it) / PARTS_PER_ITEM)).cloned(),
-    );
+    if old[..alike].iter().all(|it| coder.afford(1 + parts(it) / PARTS_PER_ITEM)) && coder.is_reading() {
+        new.extend_from_slice(&old[..alike]);
+    }
     (rest, &old[alike..])
 }
 

@@ -33,9 +33,10 @@ pub(super) fn code(coder: &mut Coder, old: &Shared<Vec<Sensor>>, sensors: &mut S
             Some(old) => sensor = old,
             None => seen_or_plain(coder, &on(3), &mut seen, &mut sensor),
         }
+        let is_paid = old[..kept].get(no).is_none_or(|old| coder.afford(1 + old.name.len() / PARTS_PER_ITEM));
         let name = match no.checked_sub(kept).map(|place| flags[place]) {
             _ if !coder.is_reading() => continue,
-            None => Some(old[no].name.clone()).filter(|name| coder.afford(1 + name.len() / PARTS_PER_ITEM)),
+            None => is_paid.then(|| old[no].name.clone()),
             Some(true) => read.last().and_then(|last| name::stepped(&last.name, 1)),
             Some(false) => others.next(),
         };

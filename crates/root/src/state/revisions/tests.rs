@@ -118,21 +118,37 @@ proptest! {
     fn compiled_configs_cross_a_link_whole_whichever_came_before(
         fleets in vec(btree_map(0..60_usize, (0..2_usize, 0..4_usize), 1..60), 1..4),
     ) {
-        let mut state = founded(&fleet(fleets[0].clone()), QUERIES.len());
-        let (mut encoder, mut decoder) = (Encoder::<RootToHub>::default(), Decoder::<RootToHub>::default());
-        for (no, sensors) in fleets.into_iter().enumerate() {
-            let rule = serde_json::from_value(json!({"when": format!("kind <> '{no}' AND value > kind"), "for": "5s"}));
-            let rule = Change::PutRule { name: "r".into(), text: rule.unwrap() };
-            let query = Change::PutQuery { name: "q4".into(), text: text(no) };
-            for (depots, next) in [(&[0, 1, 0][..], Change::ApplyFleet(fleet(sensors).into())), (&[0], rule), (&[0], query)] {
-                change(&mut state, next);
-                let layouts = state.catalog.layouts();
-                for layout in depots.iter().filter_map(|&depot: &usize| layouts.get(depot)) {
-                    let config = DepotConfig::new(layout.clone(), Vec::new(), Arc::default());
-                    let member = MemberRevision { layout: LayoutChange::Replaced(Some(config.into())), ..Default::default() };
-                    let sent = RootToHub::Revise(Revision { members: vec![member], ..Revision::default() });
-prop_assert_eq!(&decoder.decode(&encoder.encode(&sent)).unwrap()[0].0, &sent);
-                }
+        send_configs(fleets);
+    }
+}
+
+/// Such a frame is nearly all padding, so it is refused if the reader counts any more work than the writer did.
+#[test]
+fn so_do_those_of_large_depots_whose_sensors_are_all_alike() {
+    for size in [2500, 20_000, 65_000] {
+        let with_last_of =
+            |kind| (0..2 * size).map(|no| (no, (no / size, if no == size - 1 { kind } else { 3 }))).collect();
+        send_configs(vec![with_last_of(3), with_last_of(2)]);
+    }
+}
+
+fn send_configs(fleets: Vec<std::collections::BTreeMap<usize, (usize, usize)>>) {
+    let mut state = founded(&fleet(fleets[0].clone()), QUERIES.len());
+    let (mut encoder, mut decoder) = (Encoder::<RootToHub>::default(), Decoder::<RootToHub>::default());
+    for (no, sensors) in fleets.into_iter().enumerate() {
+        let rule = serde_json::from_value(json!({"when": format!("kind <> '{no}' AND value > kind"), "for": "5s"}));
+        let rule = Change::PutRule { name: "r".into(), text: rule.unwrap() };
+        let query = Change::PutQuery { name: "q4".into(), text: text(no) };
+        for (depots, next) in [(&[0, 1, 0][..], Change::ApplyFleet(fleet(sensors).into())), (&[0], rule), (&[0], query)]
+        {
+            change(&mut state, next);
+            let layouts = state.catalog.layouts();
+            for layout in depots.iter().filter_map(|&depot: &usize| layouts.get(depot)) {
+                let config = DepotConfig::new(layout.clone(), Vec::new(), Arc::default());
+                let member =
+                    MemberRevision { layout: LayoutChange::Replaced(Some(config.into())), ..Default::default() };
+                let sent = RootToHub::Revise(Revision { members: vec![member], ..Revision::default() });
+                assert!(decoder.decode(&encoder.encode(&sent)).unwrap()[0].0 == sent);
             }
         }
     }
