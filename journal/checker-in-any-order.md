@@ -25,3 +25,9 @@ Each must be overlapped by one excursion from then on, and each excursion must o
 ## What went
 
 Four excuses: windows that were open at a reset need not settle, a depot that was lost with its hub may wait for its neighbours, a lost disk's last minute need not be archived, and restored roots may lack what a depot has trimmed.
+
+## A run that was asked for before it was true
+
+`bench chaos --hubs 3 --seconds 240 --seed 1` sometimes found a `flicker` run missing from one list. The depot's log showed that the checker was wrong. When the run's first reading came, its `previous` was 3.6,
+and the rule needs 6. A second later a late 8.8 came between them, which made the run true without being in it. The checker had dated the run by its own readings alone.
+It now asks for it from the first log time at which they all hold. A test shows that a list which is any later still fails.
