@@ -18,8 +18,12 @@ use crate::trial::come_to_rest;
 use crate::world::World;
 
 fn put(world: &mut World, condition: Condition, held_for: Millis) {
+    put_as(world, "x", condition, held_for);
+}
+
+fn put_as(world: &mut World, name: &str, condition: Condition, held_for: Millis) {
     let (time, rule) = (world.control.time(world.now), Rule { condition, held_for });
-    change(world, time, Change::PutRule { name: "x".into(), text: rule.text() }, Edit::Rule("x".into(), Some(rule)));
+    change(world, time, Change::PutRule { name: name.into(), text: rule.text() }, Edit::Rule(name.into(), Some(rule)));
 }
 
 fn read_late(world: &mut World, time: Time) {
@@ -174,11 +178,10 @@ fn a_depot_stays_fresh_while_rules_come_faster_than_it_can_look_back_for_them() 
 #[test]
 fn a_depot_stays_fresh_while_a_second_rule_is_previewed_before_the_first_has_been_decided() {
     let look_back = Pace { slice: 8, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
-    let mut world = World::new(Plan { look_back, ..plan() }, false).unwrap();
-    world.run_for(400_000).unwrap();
-    let kind = world.plan.roster.depots[1].sensors[0].labels.kind;
-    for (held_for, millis) in [(300_000, 1000), (350_000, 40_000)] {
-        put(&mut world, Condition::Is(Column::Kind, kind), held_for);
+    let mut world = hushed(Plan { look_back, ..plan() });
+    (0..1200).for_each(|_| read(&mut world, 0, WARM, 300));
+    for (name, held_for, millis) in [("x", 300_000, 1200), ("y", 350_000, 40_000)] {
+        put_as(&mut world, name, Condition::Between(5, 100), held_for);
         world.run_for(millis).unwrap();
     }
     assert!(world.shown.0.sources.iter().all(|it| !it.stale));
