@@ -30,3 +30,13 @@ three times, since the judge decodes it too. After that the profile is flat: B-t
 | `opt-level = 3` for seeds | 34.7 s to 26.7 for 60 seeds, one run each on a busy machine. It costs a second build, of 15 CPU-minutes | No |
 
 We had hoped for one bad function, and there is none. What is left to try is a cheaper mixer, which the root needs anyway, and giving the judge each report before it is encoded.
+
+## A second look, at 1.2 s
+
+The profile was still flat: the judges 22%, the mixer 20%, the allocator 8%, and the judge's decoding 4%. So most of the cost cannot be had back without checking less, and this was a miss.
+
+| Change | Gain | Kept |
+|---|---|---|
+| mimalloc in `tiertrack-sim` | At most those 8%. It was not measured by itself | Yes |
+| One job for each seed, and failures printed as they come | No core idles at the end of a run | Yes |
+| A release build | 28.0 s to 19.6 for 24 seeds. It pays for its build only in a long run | No |

@@ -40,5 +40,3 @@ Of 8,000 seeds from 77100000, one fails at 60dfddf. In **77100068** a depot boot
 Of 16,000 seeds from 102000000, twelve fail at 60dfddf, and none is traced. Six have a stale depot: 102003478, 102005253, 102006625, 102008336, 102011561 and 102013718. Two welcome a copy: 102007777 and 102012522.
 Two have a reset without a lost disk: 102013261 and 102015026. In 102011758 a fault had no effect. In **102007809** the archive lacks a reading, after two damages, a backup that is put back and a restore of the roots.
 At 6935af4 that seed was excused as `DamageOutlastsBackup`, which has since been narrowed.
-
-One seed of each kind of broken promise is a test in `sim/mod.rs`, whose name begins with `known_issue_a_seed`.

@@ -9,11 +9,72 @@ pub struct ExpectedFailure {
     pub seed: u64,
     /// As in [`Violation::kind`].
     pub kind: &'static str,
-    /// The known issue, by which the last line counts it.
+    /// The known issue's file, by which the last line counts it.
     pub issue: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
+    ExpectedFailure {
+        seed: 71,
+        kind: "a depot with a path is stale",
+        issue: "a-depot-on-a-slow-lossy-link-is-stale-for-a-moment-when-its-hub-fails",
+    },
+    ExpectedFailure {
+        seed: 248,
+        kind: "the archive lacks a reading",
+        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
+    },
+    ExpectedFailure {
+        seed: 398,
+        kind: "the archive lacks a reading",
+        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
+    },
+    ExpectedFailure {
+        seed: 675,
+        kind: "a depot has not gone home",
+        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+    },
+    ExpectedFailure {
+        seed: 769,
+        kind: "a row is not current",
+        issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
+    },
+    ExpectedFailure {
+        seed: 1160,
+        kind: "a depot with a path is stale",
+        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+    },
+    ExpectedFailure {
+        seed: 1300,
+        kind: "a depot with a path is stale",
+        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+    },
+    ExpectedFailure {
+        seed: 1412,
+        kind: "the archive lacks a reading",
+        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
+    },
+    ExpectedFailure {
+        seed: 1498,
+        kind: "a depot with a path is stale",
+        issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
+    },
+    ExpectedFailure {
+        seed: 1843,
+        kind: "a depot has not gone home",
+        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+    },
+    ExpectedFailure {
+        seed: 1924,
+        kind: "a depot with a path is stale",
+        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
+    },
+    ExpectedFailure {
+        seed: 1924,
+        kind: "a depot with a path is stale",
+        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
+    },
+];
 
 /// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
 pub fn set_aside(table: &[ExpectedFailure], seed: u64, violations: &mut Vec<(u64, Violation)>) -> Vec<&'static str> {
