@@ -41,14 +41,14 @@ and 160% in their worst minute, and 12 hubs for 90%. Only 87% can be granted. Of
 
 ## Options
 
-All are of 4 hubs and seed 2, unless they say otherwise. None was committed.
+All are of 4 hubs and seed 2, unless they say otherwise.
 
 | Option | Result |
 |---|---|
 | Rations that follow the size of reports, and pay for parts of large messages | 52 to 60% stale. Every hub's large message finishes late, and a lost link voids its parts |
 | Rations that pay for a report at every beat | 31% waived at 12 hubs, against 22% |
 | Fixed rations of 40 or 55% | Much the same in chaos, but reports were 24 s apart in a long overload |
-| Moves home wait 300 s for spare budget, and not 60 | 44% stale became 34%. **Kept** |
+| Moves home wait 300 s for spare budget, and not 60 | 44% stale became 34%, which is within the noise. It was in 79e393be, and kept depots from home too long under a low limit |
 | Resume TLS | Would save 220 of a handshake's 1,080 bytes, or 2% of demand, and skips the check of expiry. Not built |
 | Keep a link's models at another root | A cold link and a warm one both take 1.9 bytes a value. New links send more values. Not built |
 | Presence as exceptions | Saying it all again is 0.8% of the limit. Not built |

@@ -95,8 +95,6 @@ pub const HOME_FIRST_IN_A_CROWD: Duration = HOME_FIRST_WHEN_STALE.times(3);
 pub const STEADY: Duration = secs(15);
 /// Work that can wait for spare budget goes ahead without it after this long.
 pub const LONGEST_WAIT_FOR_SPARE: Duration = secs(60);
-/// The same for a move home, which costs as much as the failure did and makes no answer fresher.
-pub const LONGEST_STAY_AWAY: Duration = secs(300);
 
 impl Tuning {
     /// A hub that may speak, and has said nothing for this long, is down. One report can follow its beat at once, and

@@ -28,7 +28,7 @@ use super::ownership::Ownership;
 use tiertrack_protocol::message::{CohortId, Home, Place, Presence, Request, RootToHub, Standby, Verdict, tag};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
-    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_STAY_AWAY, STALE_AFTER, STEADY,
+    ANSWER, GIVE_UP, HOME_FIRST, HOME_FIRST_WHEN_STALE, LEADERLESS, LONGEST_WAIT_FOR_SPARE, STALE_AFTER, STEADY,
 };
 
 /// A hub is given so many depots whose configs it lacks before their next choice is given as many.
@@ -350,7 +350,7 @@ impl State {
                 continue;
             }
             let wait =
-                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_STAY_AWAY };
+                if *has_spare.get_or_insert_with(|| self.has_spare_budget()) { STEADY } else { LONGEST_WAIT_FOR_SPARE };
             // Nothing is reported during a move, so one that can wait starts only just after a report.
             let is_home_well = may_call_home
                 && reported.binary_search(&id).is_ok()

@@ -11,13 +11,15 @@ use tiertrack_protocol::packets::{
     ACK_BYTES, DIAL_BURST_BYTES, DIAL_BYTES_PER_S, HANDSHAKE_BYTES, IN_USE_PERCENT, ip_bytes,
 };
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::MINUTE;
+use tiertrack_protocol::timing::{MINUTE, TICK};
 
 /// A hub is given credit for this many reports, so that grants can stand in for heartbeats. More would save a few requests, but
 /// credit that lies unspent is of no use to another hub, and has to be taken as spent if this one fails.
 const FLOAT_REPORTS: u64 = 6;
 /// Reports grow after a failure, so this part of the limit is rationed however small they are.
 const LEAST_RATIONED_PART: u64 = 3;
+/// The acknowledgement of a grant adds a twentieth or more to this.
+const SMALL_REPORT: u64 = 20 * ACK_BYTES;
 /// A message that needs more than this part of a minute is granted in parts, each once the last has come.
 const LARGEST_PART: u64 = 4;
 /// Each part costs two packets, so none comes out of the surplus that is under this part of a hub's share.
@@ -142,7 +144,8 @@ impl Budget {
         let mut queue = Vec::new();
         for (&hub, account) in &mut self.accounts {
             let is_waiting = account.credit.is_some_and(|credit| need(&credit) > 0 || credit.shortfall() > 0);
-            account.waiting_since = account.waiting_since.or(Some(now)).filter(|_| is_waiting);
+            let goes_on = account.ends_a_long_wait(now, limit);
+            account.waiting_since = account.waiting_since.or(Some(now)).filter(|_| is_waiting || goes_on);
             let is_due = |credit| is_waiting || is_low(&credit) || account.dial_debt > 0 || addressed.contains(&hub);
             if account.credit.is_some_and(is_due) {
                 queue.push((account.turn(), hub));
@@ -161,11 +164,15 @@ impl Budget {
             self.accounts.entry(*hub).and_modify(|account| account.draw_ration(*hub, limit, &mut round));
         }
         for (_, hub) in &queue {
-            let Some(Account { credit: Some(credit), ration, saved, waiting_since, .. }) = self.accounts.get_mut(hub)
+            let Some(Account { credit: Some(credit), ration, saved, waiting_since, refused_at, .. }) =
+                self.accounts.get_mut(hub)
             else {
                 continue;
             };
-            let needed = need(credit).min(limit.usable() / LARGEST_PART);
+            // One that is late waits for two reports' credit. With less, it would be a little late at every beat.
+            let is_small = credit.usual() <= SMALL_REPORT.min(2 * limit.share() / SMALLEST_PART);
+            let is_late = is_small && credit.shortfall() == 0 && credit.is_blocked() && *refused_at >= Some(now - TICK);
+            let needed = (need(credit) + if is_late { credit.usual() } else { 0 }).min(limit.usable() / LARGEST_PART);
             if needed > 0 {
                 let is_held = credit.shortfall() > 0;
                 let has_waited = *waiting_since < Some(now - limit.fresh_spacing());
@@ -182,9 +189,7 @@ impl Budget {
                     0
                 });
                 let available = surplus.max(if is_overdue { self.beyond_surplus.max(least) } else { 0 });
-                // The report that is behind a held message must not then wait its turn as well.
-                let most = needed + if is_held && is_overdue && has_waited { credit.usual() } else { 0 };
-                let Some(bytes) = round.grant(*hub, credit, least, most.min(available)) else {
+                let Some(bytes) = round.grant(*hub, credit, least, needed.min(available)) else {
                     // Nobody else has any until this one has had its turn.
                     round.surplus = 0;
                     continue;
@@ -253,6 +258,14 @@ impl Account {
         if credit.is_blocked() && (has_nothing || now - self.spent_at >= limit.beat) {
             self.refused_at = Some(now);
         }
-        self.waiting_since.take_if(|_| need(credit) == 0 && credit.shortfall() == 0);
+        let goes_on = self.ends_a_long_wait(now, limit);
+        self.waiting_since.take_if(|_| need(credit) == 0 && credit.shortfall() == 0 && !goes_on);
+    }
+
+    /// Whether a message that was long held is on its way. The report behind it has waited as long.
+    fn ends_a_long_wait(&self, now: Mono, limit: Limit) -> bool {
+        self.credit.is_some_and(|credit| credit.left_over() < credit.balance())
+            && self.waiting_since.is_some_and(|since| now - since > SHORT_WINDOW)
+            && self.refused_at >= Some(now - limit.beat)
     }
 }
