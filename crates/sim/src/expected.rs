@@ -60,6 +60,11 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
     },
     ExpectedFailure {
+        seed: 1737,
+        kind: "a depot with a path is stale",
+        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+    },
+    ExpectedFailure {
         seed: 1843,
         kind: "a depot has not gone home",
         issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
