@@ -29,6 +29,7 @@ pub struct Token {
     /// Only in a depot's config, where it signs the notes of a token that may make them.
     pub name: Option<String>,
     /// The sensors that it may see.
+    #[serde(default)]
     pub only: crate::Selector,
 }
 
