@@ -30,11 +30,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
     },
     ExpectedFailure {
-        seed: 675,
-        kind: "a depot has not gone home",
-        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
-    },
-    ExpectedFailure {
         seed: 769,
         kind: "a row is not current",
         issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
@@ -42,12 +37,12 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
         seed: 1160,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+        issue: "some-seeds-have-a-depot-that-is-stale",
     },
     ExpectedFailure {
         seed: 1300,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+        issue: "some-seeds-have-a-depot-that-is-stale",
     },
     ExpectedFailure {
         seed: 1412,
@@ -62,12 +57,7 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
         seed: 1737,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
-    },
-    ExpectedFailure {
-        seed: 1843,
-        kind: "a depot has not gone home",
-        issue: "some-seeds-have-a-depot-that-is-stale-or-away-from-home",
+        issue: "some-seeds-have-a-depot-that-is-stale",
     },
     ExpectedFailure {
         seed: 1924,
