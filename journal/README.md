@@ -275,6 +275,9 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A second reading of the tests that the redesign changed](runs/review-of-the-redesigns-tests.md)
 - [An outside check of the first redesigns](runs/outside-check-of-the-first-redesigns.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
+- [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
+- [The first runs of the national fleet](runs/national.md)
+- [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
 
 ## Terms
 

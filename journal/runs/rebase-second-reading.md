@@ -34,7 +34,7 @@ A filtered `pending accept` or `discard` ended with "0 pending", though others w
 
 ## What came of it
 
-Someone who had written neither the judges nor that reading applied each cure as it is worded. The cap on `StaleAtChangeOfHands` is 20 s. The four ported tests reach their faults again.
+Someone who had written neither the judges nor that reading applied the cures, of which [two fall short](growth-second-reading.md#the-earlier-cures). The cap on `StaleAtChangeOfHands` is 20 s. The four ported tests reach their faults again.
 Older backups are drawn with lost disks again (`SwapRootBackups`), which found no fault of the product's in 1,000 seeds. The month of shuffled back-fill may still make its own depot stale.
 
 | The issue that had gone with no fix shown | What was true | Test |

@@ -18,6 +18,10 @@ const DEFROSTING: i64 = 500_000;
 
 /// A spell lasts at most 40 s, and has 10 s of grace.
 fn fridge() -> World {
+    hushed(fridge_plan())
+}
+
+fn fridge_plan() -> Plan {
     let rule = Rule { condition: Condition::Between(-100, 100), held_for: 5000 };
     let unless = Unless {
         condition: Condition::Value(Ordering::Greater, 200),
@@ -25,7 +29,7 @@ fn fridge() -> World {
         grace: 10_000,
         at_most: 40_000,
     };
-    hushed(Plan { rules: [("x".into(), rule)].into(), unless: Some(unless), has_staff: true, ..plan() })
+    Plan { rules: [("x".into(), rule)].into(), unless: Some(unless), has_staff: true, ..plan() }
 }
 
 /// In seconds: when the probe is warm, when the unit defrosts, and until when its defrost sensor reads at all.
@@ -48,7 +52,11 @@ impl Story {
 
     /// Plays 90 s of it. Returns the first second at which the depot's siren sounded, and that at which the roots paged.
     fn play(&self, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
-        let (mut world, mut firsts) = (fridge(), [None; 2]);
+        self.play_in(fridge(), faults)
+    }
+
+    fn play_in(&self, mut world: World, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
+        let mut firsts = [None; 2];
         let began_at = now(&world);
         for second in 0..90 {
             world.send(1, &self.readings(began_at, second)).unwrap();
@@ -101,6 +109,18 @@ fn a_unit_whose_defrost_sensor_is_stuck_on_pages() {
 #[test]
 fn a_unit_whose_defrost_sensor_falls_silent_pages() {
     assert_alarms_at(Story { warm: 10..90, heard_until: 13, ..DEFROST }.play(&[]), 32);
+}
+
+/// The depot tells when the explanation ends, and the roots then wait 10 s for the excursion's end.
+#[test]
+fn a_quiet_depot_pages_for_those_without_waiting_for_its_next_report() {
+    for (heard_until, second) in [(90, 40), (13, 32), (25, 44)] {
+        let mut plan = fridge_plan();
+        plan.roster.depots[1].stale_after = 300_000.try_into().unwrap();
+        let [siren, page] = Story { warm: 10..90, heard_until, ..DEFROST }.play_in(hushed(plan), &[]);
+        assert_alarms_at([siren; 2], second);
+        assert!(page.is_some_and(|it| (second..=second + 12).contains(&it)), "{page:?} for {second}");
+    }
 }
 
 #[test]

@@ -27,6 +27,8 @@ const STREAMS_PER_HUB: usize = 2;
 /// Several beats, so that the root is past it.
 const IMAGE_AGE: Duration = Duration::from_secs(5);
 const STALE_AFTER: Duration = Duration::from_secs(300);
+/// What promise 6 gives those.
+const QUIET_RECOVERY: Millis = STALE_AFTER.as_millis() as Millis + 30_000;
 /// So long after a fault, a snapshot is taken of the fleet as it recovers.
 const MID_RECOVERY: Duration = Duration::from_secs(1);
 
@@ -109,9 +111,12 @@ impl Run<'_> {
         let waiting = |tally: &Tally| quiet_losses.iter().map(|&(_, loss)| tally.loss(loss).waiting.len()).sum();
         let outcome =
             self.wait_within(self.patience() + STALE_AFTER, "with a stale_after are not current", waiting).await;
-        for (place, loss) in quiet_losses {
-            results[place]["others_recovery_ms"] = lock(&self.tally).loss(loss).each.summary();
+        let tally = lock(&self.tally);
+        for &(place, loss) in &quiet_losses {
+            results[place]["others_recovery_ms"] = tally.loss(loss).each.summary();
         }
+        let slowest = quiet_losses.iter().filter_map(|&(_, loss)| tally.recoveries()[loss]).max().unwrap_or(0);
+        ensure!(slowest <= QUIET_RECOVERY, "a depot with a stale_after took {slowest} ms to recover");
         outcome
     }
 
