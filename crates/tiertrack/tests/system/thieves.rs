@@ -13,7 +13,9 @@ use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{DepotConfig, Route, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until, write_fleet};
 
@@ -44,6 +46,23 @@ fn call_from(port: &mut Listener, child: &str) -> Stream {
         }
     };
     RUNTIME.block_on(async { timeout(PATIENCE, accept).await }).expect("the child dials")
+}
+
+/// The same for a depot that hangs up at once. A hub's own handshake would then fail as it sent a ticket, and leave nothing to tempt.
+fn call_without_ticket(port: &TcpListener, identity: &Identity, depot: &str) -> Stream {
+    let mut config = identity.server(&[Role::Depot], false);
+    Arc::make_mut(&mut config).send_tls13_tickets = 0;
+    let accept = async {
+        loop {
+            let Ok(stream) = TlsAcceptor::from(config.clone()).accept(port.accept().await.unwrap().0).await else {
+                continue;
+            };
+            if Peer::from_certificate(&stream.get_ref().1.peer_certificates().unwrap()[0]).unwrap().name == depot {
+                return stream.into();
+            }
+        }
+    };
+    RUNTIME.block_on(async { timeout(PATIENCE, accept).await }).expect("the depot dials")
 }
 
 /// Says `bytes`, and returns all that the child says until it hangs up.
@@ -78,7 +97,7 @@ fn a_hub_tells_a_revoked_root_nothing_and_heeds_nothing_that_it_says() {
 fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     let mut network = Network::start();
     revoke(&mut network, "h1", "r1", "d1");
-    let mut port = pose_as(&network, "h1", Role::Depot);
+    let port = RUNTIME.block_on(TcpListener::bind(network.node("h1").listen.as_ref().unwrap())).unwrap();
     network.kill("h2");
     network.restart("d1");
 
@@ -86,7 +105,8 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     let config = Some(DepotConfig::new(Default::default(), vec![token], Default::default()).into());
     let welcome = Welcome { config, home: Home { name: "h1".into(), address: None }, ..Default::default() };
     let bytes = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
-    assert_eq!(tempt(call_from(&mut port, "d1"), &bytes), [0; 0]);
+    let identity = Identity::load(&network.node("h1").tls, Role::Hub, "h1").unwrap();
+    assert_eq!(tempt(call_without_ticket(&port, &identity, "d1"), &bytes), [0; 0]);
 
     network.await_ready("d1");
     let logged_at = network.log("d1", "t1", 2.0);
