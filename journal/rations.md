@@ -61,3 +61,15 @@ The next thing to try is in reports. Of their changed intervals, 47% had drifted
 - **A hub must dial before any root can refuse it.** One that loses its disk at each restart cannot know what it has spent, so only its wait at the start bounds that.
 - **Dial buckets are a tenth of the limit,** which is under three handshakes for each hub at the least limit. More, in a row and with no root to repay them, must wait. Larger buckets would throttle below 75%.
 - **A hub that is not heard may be spending.** [So reports can be slowed a little below 75%](bugs/throttled-below-three-quarters.md).
+
+## A harsh run on the finished budget
+
+This is one run of 6583eb30, in a development build, at a load of about 25: 4 hubs, 400 s, seed 2. **It is worse than the old budget's run, and we do not know why.** The workload has gained rules and queries since then too.
+
+| Waived | Recovery p50; p99 | Worst minute | Violations |
+|---|---|---|---|
+| 93% | 38; 180 s | 2.06% | 1,014 of progress, and 7 depots stale too soon. None in 397,000 rows or 777 excursions |
+
+Depot d0036 had a bit flipped at 48 s, and was not current again until the run had ended. Hub h02 welcomed it, and 140 s later it went to h01, which adopted it at once.
+
+Next, run the same seed on aacf0162, which has the new workload and the old budget. Then trace d0036.
