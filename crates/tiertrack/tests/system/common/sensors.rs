@@ -21,7 +21,9 @@ impl Sensors {
             let (api, values) = (network.api(&format!("d{depot}")), Arc::downgrade(&sensors.0));
             thread::spawn(move || {
                 while let Some(values) = values.upgrade().map(|values| values.lock().unwrap().clone()) {
-                    let reading = |name| Some(json!({"sensor": name, "time": now(), "value": values.get(name)?}));
+                    // A unit that is warm even a millisecond before its defrost is not explained by it.
+                    let time = now();
+                    let reading = |name| Some(json!({"sensor": name, "time": time, "value": values.get(name)?}));
                     // The test may have killed the depot.
                     api.post("/api/v1/readings", &names.iter().filter_map(reading).collect()).ok();
                     thread::sleep(Duration::from_millis(500));
