@@ -1,0 +1,181 @@
+"""What is done to the nodes. Each tier has one fault at a time, and the tiers' faults overlap.
+
+They stay within what the promises allow for. Only one hub ever loses its disk, and none is away for the 12 s that make
+a hole. A root that has lost its disk has rejoined before another fails.
+"""
+
+import random
+import shutil
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from ..fleet import CUSTOMER, DEPOTS, HUBS, QUERIES, ROOTS, SENSORS
+from ..record import Fault, now
+from .gateways import Gateways
+
+KINDS_BY_TIER = {
+    "depots": ("kill", "pause", "cut", "wipe", "image", "clone"),
+    "hubs": ("kill", "pause", "cut", "wipe"),
+    "roots": ("kill", "pause", "wipe", "restore", "move", "relabel", "query"),
+}
+KINDS = sorted({kind for kinds in KINDS_BY_TIER.values() for kind in kinds})
+# The busiest depot suffers most. One is spared, so that others' faults are all that could make it stale.
+VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS}
+
+
+class Saboteur:
+    def __init__(self, gateways: Gateways, tier: str, seed: int) -> None:
+        self._gateways, self._network, self._screen = gateways, gateways.network, gateways.screen
+        self._tier = tier
+        self._dice = random.Random(f"{seed} {tier}")
+        # Each is changed at most once, so that a stay is a sensor and a depot.
+        self._unchanged = [name for name, sensor in SENSORS.items() if not sensor.unit]
+        self._dice.shuffle(self._unchanged)
+        self._unasked = [name for name, query in QUERIES.items() if query.looks_back]
+
+    def run(self, kinds: Sequence[str], enough: threading.Event) -> None:
+        """Goes through its tier's faults again and again, in a new order each time."""
+        acts: dict[str, Callable[[str], None]] = {
+            "kill": self._kill,
+            "pause": self._pause,
+            "cut": self._cut,
+            "wipe": self._wipe,
+            "image": self._put_back_image,
+            "clone": self._clone,
+            "restore": self._restore,
+            "move": self._move,
+            "relabel": self._relabel,
+            "query": self._add_query,
+        }
+        deck = [kind for kind in KINDS_BY_TIER[self._tier] if kind in kinds]
+        while deck:
+            self._dice.shuffle(deck)
+            for kind in deck:
+                if enough.wait(self._dice.choice((0.3, 2, 6))):
+                    return
+                acts[kind](self._dice.choice(VICTIMS[self._tier]))
+
+    @contextmanager
+    def _fault(self, kind: str, *nodes: str) -> Iterator[None]:
+        began = now()
+        yield
+        ended = now()
+        for node in nodes:
+            self._network.recorder.add(Fault(kind, node, began, ended))
+
+    @contextmanager
+    def _dead(self, kind: str, *nodes: str) -> Iterator[None]:
+        self._network.kill(*nodes)
+        with self._fault(kind, *nodes):
+            yield
+        self._network.start(*nodes)
+        for root in set(nodes) & set(ROOTS):
+            self._network.insist("waiting", "GET queries", nodes=[root])
+
+    def _linger(self) -> None:
+        time.sleep(self._dice.choice((0.1, 3, 14 if self._tier == "depots" else 8)))
+
+    def _disk(self, node: str) -> Path:
+        return Path(self._network.nodes[node]["data"])
+
+    def _empty_disk(self, node: str) -> None:
+        shutil.rmtree(self._disk(node))
+        self._disk(node).mkdir()
+
+    def _kill(self, node: str) -> None:
+        is_everyone = self._tier == "roots" and self._dice.random() < 0.3
+        with self._dead("kill", *(ROOTS if is_everyone else [node])):
+            self._linger()
+
+    def _pause(self, node: str) -> None:
+        self._network.processes[node].send_signal(signal.SIGSTOP)
+        with self._fault("pause", node):
+            self._linger()
+        self._network.processes[node].send_signal(signal.SIGCONT)
+
+    def _cut(self, node: str) -> None:
+        self._network.links[node].cut(is_silent=self._dice.random() < 0.5)
+        with self._fault("cut", node):
+            self._linger()
+        self._network.links[node].mend()
+
+    def _wipe(self, node: str) -> None:
+        victim = HUBS[0] if node in HUBS else node
+        with self._dead("wipe", victim):
+            self._empty_disk(victim)
+
+    def _take_image(self, depot: str) -> Path:
+        """Copies a depot's disk, and lets it run on, so that the copy is old."""
+        image = self._network.folder / f"{depot}+{now()}"
+        with self._dead("kill", depot):
+            shutil.copytree(self._disk(depot), image)
+        self._linger()
+        return image
+
+    def _put_back_image(self, depot: str) -> None:
+        image = self._take_image(depot)
+        with self._dead("image", depot):
+            self._empty_disk(depot)
+            shutil.copytree(image, self._disk(depot), dirs_exist_ok=True)
+
+    def _clone(self, depot: str) -> None:
+        """Runs an old image beside the depot and sends to both. It has a last turn before it is switched off."""
+        image = self._take_image(depot)
+        clone, command = image.name, self._network.nodes[depot]["command"].copy()
+        keys = shutil.copytree(self._network.nodes[depot]["tls"], f"{image}-tls")
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            address = f"127.0.0.1:{free.getsockname()[1]}"
+        for option, value in (("--data", image), ("--tls", keys), ("--http", address)):
+            command[command.index(option) + 1] = str(value)
+        command[command.index("--alarm-webhook") + 1] += "-clone"
+        self._network.nodes[clone] = {"command": command, "http": f"http://{address}"}
+
+        gateway = self._gateways.at[depot]
+        with self._fault("clone", depot):
+            self._network.start(clone)
+            gateway.nodes = [depot, clone]
+            time.sleep(8)
+            # A turn ends after 10 s with no reading, so each has one while only it is sent any.
+            for node in (clone, depot):
+                gateway.nodes = [node]
+                gateway.wait_until_counted_through(node)
+            self._network.kill(clone)
+
+    def _restore(self, root: str) -> None:
+        backup, node = str(self._network.folder / "backup"), self._network.nodes[root]
+        with self._dead("restore", *ROOTS):
+            for each in ROOTS:
+                self._empty_disk(each)
+            self._network.must_run("restore", backup, "--name", root, "--data", node["data"], "--tls", node["tls"])
+
+    def _move(self, root: str) -> None:
+        if self._unchanged:
+            name = self._unchanged.pop()
+            depot = self._dice.choice([other for other in DEPOTS if other != SENSORS[name].depot])
+            self._change_sensor(root, name, depot, SENSORS[name].labels())
+            self._gateways.move(name, depot)
+            self._screen.wait_for_a_hub_to_hear()
+
+    def _relabel(self, root: str) -> None:
+        if self._unchanged:
+            name = self._unchanged.pop()
+            sensor = replace(SENSORS[name], customer="zed" if SENSORS[name].customer == CUSTOMER else CUSTOMER)
+            self._change_sensor(root, name, sensor.depot, sensor.labels())
+            self._screen.wait_for_a_hub_to_hear()
+
+    def _change_sensor(self, root: str, name: str, depot: str, labels: dict[str, str]) -> None:
+        row = {"name": name, "depot": depot, "labels": list(labels.values())}
+        self._network.insist("fleet", "PATCH fleet", {"sensor_labels": list(labels), "sensors": [row]}, [root])
+
+    def _add_query(self, root: str) -> None:
+        while self._unasked:
+            name = self._unasked.pop()
+            settings = QUERIES[name].settings() | {"from": now() - QUERIES[name].looks_back}
+            self._network.insist("query", f"PUT queries/{name}", settings, [root])
+        self._screen.wait_for_a_hub_to_hear()

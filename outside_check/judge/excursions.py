@@ -1,0 +1,67 @@
+"""Promise 7: the lists of excursions, against the true runs."""
+
+import itertools
+import math
+
+from ..fleet import LIMIT
+from ..record import Json
+from .facts import Facts, Run, coverage_of
+from .verdict import Promise, Verdict
+
+
+def judge(facts: Facts, verdict: Verdict) -> None:
+    record = facts.record
+    listings = record.answered("excursions")
+    for listing in listings:
+        snapshot = next(call for call in reversed(facts.snapshots) if call.received <= listing.sent)
+        is_restored = record.restores_before(snapshot.sent) != record.restores_before(listing.received)
+        if not is_restored and not facts.was_undone(snapshot):
+            for run in facts.runs(coverage_of(snapshot.reply)):
+                _judge_listed(run, listing.reply["excursions"], listing.sent, verdict)
+
+    last = _ids(facts.excursions)
+    verdict.check(Promise.IDS, len(last) == len(facts.excursions), "an id is listed twice")
+    for earlier, later in itertools.pairwise(listings):
+        # Restored roots list them again as their depots report.
+        is_restored = record.restores_before(earlier.sent) != record.restores_before(later.received)
+        gone = _ids(earlier.reply["excursions"]) - (last if is_restored else _ids(later.reply["excursions"]))
+        verdict.check(Promise.IDS, not gone, later.sent, gone)
+    for call in record.answered("own excursions"):
+        own, roots = _ids(call.reply["excursions"]), _ids([e for e in facts.excursions if e["depot"] == call.node])
+        verdict.check(Promise.IDS, own == roots, call.node, "only there", own - roots, "only at the roots", roots - own)
+
+    _judge_true_runs(facts, verdict)
+
+
+def _ids(excursions: list[Json]) -> set[str]:
+    return {excursion["id"] for excursion in excursions}
+
+
+def _judge_listed(run: Run, listed: list[Json], asked_at: int, verdict: Verdict) -> None:
+    overlapping = [
+        excursion
+        for excursion in listed
+        if (excursion["sensor"], excursion["depot"]) == (run.sensor, run.depot)
+        and excursion["start"] < (run.end or math.inf)
+        and run.start < (excursion["end"] or math.inf)
+    ]
+    uncut = sum(not excursion["cut"] for excursion in overlapping)
+    verdict.check(Promise.LISTED, overlapping and (uncut <= 1 or run.end is None), asked_at, run, overlapping)
+
+
+def _judge_true_runs(facts: Facts, verdict: Verdict) -> None:
+    runs, excursions = list(facts.runs()), facts.excursions
+    for excursion in excursions:
+        stay = facts.stays.get((excursion["sensor"], excursion["depot"]), [])
+        is_warm = any(reading.time == excursion["start"] and reading.value > LIMIT for reading in stay)
+        verdict.check(Promise.TRUE_RUNS, is_warm, excursion)
+
+    def outline(run: Run) -> tuple[object, ...]:
+        """Extremes are exact only once a run has ended."""
+        return run if run.end else run[:4]
+
+    for (sensor, _), stay in facts.stays.items():
+        if sensor not in facts.moves and all(a.logged_at <= b.logged_at for a, b in itertools.pairwise(stay)):
+            listed = {outline(Run(*(e[key] for key in Run._fields))) for e in excursions if e["sensor"] == sensor}
+            true = {outline(run) for run in runs if run.sensor == sensor}
+            verdict.check(Promise.TRUE_RUNS, listed == true, "listed", listed - true, "true", true - listed)

@@ -1,0 +1,111 @@
+"""What several judges need to know of a record: which readings counted, and how the fleet changed."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+from ..fleet import DEPOTS, FOR, LIMIT, SENSORS
+from ..record import Call, Fault, Json, Record, csv_rows, millis
+
+Coverage = Mapping[str, int | None]
+
+
+class Counted(NamedTuple):
+    sensor: str
+    time: int
+    value: float
+    depot: str
+    logged_at: int
+    fleet: int
+
+
+class Change(NamedTuple):
+    """A sensor's move or relabel."""
+
+    version: int
+    depot: str
+    labels: dict[str, str]
+    asked_at: int
+    moved_at: int | None
+
+
+class Run(NamedTuple):
+    sensor: str
+    depot: str
+    start: int
+    end: int | None
+    min: float
+    max: float
+
+
+def coverage_of(snapshot: Json) -> dict[str, int | None]:
+    return {source["depot"]: source["covered_to"] for source in snapshot["sources"]}
+
+
+class Facts:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.snapshots = record.answered("answers")
+        self.counted = sorted(
+            Counted(command.subject, millis(time), float(value), depot, millis(logged_at), int(fleet))
+            for command in record.commands
+            if command.words[0] == "record"
+            for time, value, depot, logged_at, fleet in csv_rows(command.stdout)
+        )
+        self.log_times = {depot: sorted(r.logged_at for r in self.counted if r.depot == depot) for depot in DEPOTS}
+        # By sensor and depot, in the order of the readings' own times.
+        self.stays: dict[tuple[str, str], list[Counted]] = defaultdict(list)
+        for reading in self.counted:
+            self.stays[reading.sensor, reading.depot].append(reading)
+
+        self.changes: dict[str, Change] = {}
+        for call in record.answered("fleet"):
+            (row,) = call.body["sensors"]
+            labels = dict(zip(call.body["sensor_labels"], row["labels"], strict=True))
+            first_try = min(other.sent for other in record.calls if other.body == call.body)
+            change = Change(call.reply["version"], row["depot"], labels, first_try, call.reply.get("moved_at"))
+            self.changes[row["name"]] = change
+        self.moves = {name: change for name, change in self.changes.items() if change.depot != SENSORS[name].depot}
+
+    @property
+    def excursions(self) -> list[Json]:
+        """The roots' last list."""
+        return list(self.record.answered("excursions")[-1].reply["excursions"])
+
+    def sources(self) -> Iterator[tuple[Call, Json]]:
+        return ((call, source) for call in self.snapshots for source in call.reply["sources"])
+
+    def count(self, source: Json) -> int:
+        return bisect.bisect_right(self.log_times[source["depot"]], source["covered_to"] or 0)
+
+    def was_undone(self, snapshot: Call) -> bool:
+        """Whether a restore took this coverage back while a clone ran, which then filled it with other readings.
+
+        The archive is then no truth for the snapshot.
+        """
+        restores_before = self.record.restores_before
+        return any(
+            clone.kind == "clone"
+            and clone.node == source["depot"]
+            and clone.began < snapshot.received
+            and restores_before(snapshot.sent) < restores_before(clone.ended)
+            and source["readings"] != self.count(source)
+            for clone in self.record.faults
+            for source in snapshot.reply["sources"]
+        )
+
+    def lost_disks(self, node: str) -> list[Fault]:
+        return [fault for fault in self.record.faults if fault.node == node and fault.kind in ("wipe", "image")]
+
+    def runs(self, coverage: Coverage | None = None) -> Iterator[Run]:
+        """The true excursions among the covered readings, or among all."""
+        for (sensor, depot), stay in self.stays.items():
+            covered = [r for r in stay if coverage is None or r.logged_at <= (coverage[depot] or 0)]
+            spells = [list(spell) for _, spell in itertools.groupby(covered, lambda r: r.value > LIMIT)]
+            for spell, following in itertools.zip_longest(spells, spells[1:]):
+                if spell[0].value > LIMIT and spell[-1].time - spell[0].time >= FOR:
+                    values = [reading.value for reading in spell]
+                    end = following[0].time if following else None
+                    yield Run(sensor, depot, spell[0].time, end, min(values), max(values))

@@ -1,0 +1,91 @@
+"""Promises 3, 4 and 6: what each snapshot says of each depot."""
+
+import itertools
+
+from ..fleet import DEPOTS, HUBS, ROOTS, SENSORS
+from ..record import Call, Json
+from .facts import Facts, coverage_of
+from .verdict import Promise, Verdict
+
+PATH_FOR = 30_000
+DEFAULT_STALE_AFTER = 10_000
+# What a depot sent just before its fault may still be on its way.
+IN_FLIGHT = 250
+
+
+def judge(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.snapshots:
+        is_true = call.sent - 5000 <= call.reply["time"] <= call.received + 5000
+        verdict.check(Promise.TIME, is_true, call.node, call.sent, call.reply["time"])
+    for call, source in facts.sources():
+        covered_to = source["covered_to"] or 0
+        if not facts.was_undone(call):
+            count = facts.count(source)
+            verdict.check(Promise.COUNT, source["readings"] == count, call.sent, count, source)
+        furthest = max(source["copied_to"] or 0, source["archived_to"] or 0)
+        verdict.check(Promise.WATERMARKS, furthest <= covered_to, source)
+        if source["hub"] not in call.reply["throttled"] and _has_had_path(facts, call, source["depot"]):
+            verdict.check(Promise.PROGRESS, not source["stale"], call.sent, source)
+        if not source["stale"]:
+            _judge_current(facts, call, source, verdict)
+    _judge_order(facts, verdict)
+
+    for source in facts.snapshots[-1].reply["sources"]:
+        times = facts.log_times[source["depot"]]
+        is_kept = times and min(source["copied_to"] or 0, source["archived_to"] or 0) >= times[-1]
+        has_trouble = any(source.get(field) for field in ("stale", "pending", "hole", "lost", "unarchived"))
+        verdict.check(Promise.RECOVERY, is_kept and not has_trouble, source)
+
+
+def _has_had_path(facts: Facts, call: Call, depot: str) -> bool:
+    """Whether the depot, one hub and most roots have all been left alone for long enough."""
+    stale_after = DEPOTS[depot].stale_after
+    since = call.sent - PATH_FOR - (0 if stale_after == DEFAULT_STALE_AFTER else stale_after)
+    hurt = {fault.node for fault in facts.record.faults if fault.began <= call.received and fault.ended >= since}
+    return (
+        since > facts.snapshots[0].received
+        and depot not in hurt
+        and not hurt.issuperset(HUBS)
+        and len(hurt.intersection(ROOTS)) <= 1
+    )
+
+
+def _judge_current(facts: Facts, call: Call, source: Json, verdict: Verdict) -> None:
+    depot, time, covered_to = source["depot"], call.reply["time"], source["covered_to"] or 0
+    stale_after = DEPOTS[depot].stale_after
+    is_gone = any(
+        fault.began + stale_after + IN_FLIGHT < call.sent and call.received < fault.ended
+        for fault in facts.record.faults
+        if fault.node == depot and fault.kind != "clone"
+    )
+    verdict.check(Promise.STALE, time - covered_to <= stale_after and not is_gone, time, source)
+    if facts.was_undone(call):
+        return
+    for name, sensor in SENSORS.items():
+        if sensor.depot == depot and name not in facts.changes:
+            stay = reversed(facts.stays.get((name, depot), []))
+            last = next((reading.logged_at for reading in stay if reading.logged_at <= covered_to), None)
+            if last is not None and time - last > stale_after:
+                verdict.check(Promise.SILENT, source["silent"].get(name) == last, name, last, time, source)
+            elif last is not None and covered_to - last < 3000:
+                verdict.check(Promise.SILENT, name not in source["silent"], name, last, time, source)
+
+
+def _watermarks(snapshot: Json) -> dict[tuple[object, ...], int | None]:
+    marks: dict[tuple[object, ...], int | None] = {("version",): snapshot["version"]}
+    for source in snapshot["sources"]:
+        marks |= {(source["depot"], field): source[field] for field in ("covered_to", "copied_to", "archived_to")}
+    for answer in snapshot["answers"]:
+        for row in answer["rows"]:
+            for depot, covered_to in (coverage_of(snapshot) | row["coverage"]).items():
+                marks[answer["query"], row["window"], *row["group"].values(), depot] = covered_to
+    return marks
+
+
+def _judge_order(facts: Facts, verdict: Verdict) -> None:
+    """Each snapshot was asked for after the last had come."""
+    for earlier, later in itertools.pairwise(facts.snapshots):
+        if facts.record.restores_before(earlier.sent) == facts.record.restores_before(later.received):
+            old, new = _watermarks(earlier.reply), _watermarks(later.reply)
+            fallen = {key: (old[key], new[key]) for key in old if key in new and (new[key] or 0) < (old[key] or 0)}
+            verdict.check(Promise.FORWARD, not fallen, later.node, later.sent, fallen)

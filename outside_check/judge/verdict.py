@@ -1,0 +1,69 @@
+"""The promises that a record is held to, and how it fared."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from enum import Enum
+
+from ..record import Json
+
+
+class Promise(Enum):
+    NOT_LOST = "An acknowledged reading counts, unless the only disk that held it was lost"
+    NOT_DOUBLED = "No reading counts twice, at one depot or at two"
+    NOT_INVENTED = "Only what was sent counts, and the first value stands"
+    LOSS_SHOWN = "`reset_at` marks where a lost disk took readings with it"
+    NOT_REFUSED = "A good reading is rejected only because its sensor has moved, and a request is refused only with 503"
+    RECEIPT = "A receipt accounts for its whole batch, which counts by its `through`"
+    LOGGED_AT = "`logged_at` lies between the request and its reply"
+    LABELS = "A reading keeps the fleet that its receipt names"
+    MOVE = "A reading that is dated after `moved_at` counts only at the new depot"
+    LOG = "A depot's log has just the readings that count there"
+
+    COUNT = "A source's `readings` is exact"
+    WATERMARKS = "`copied_to` and `archived_to` never pass `covered_to`"
+    FORWARD = "No version or coverage moves backward, except at a restore"
+    TIME = "`time` is within 5 s of the truth"
+    STALE = "A depot that has not confirmed in is shown as stale"
+    SILENT = "`silent` lists each quiet sensor, and no live one"
+    PROGRESS = "A depot that has had a path for 30 s is not stale, unless its hub is throttled"
+    RECOVERY = "After the faults, all is covered, copied and archived, with nothing pending and no hole"
+
+    BOUND = "Every row is within its bound over the data that it covers, and exact once settled"
+    ROWS = "No row is missing"
+    RANKING = "A ranking leaves out no group that is better by over twice the bound"
+    SETTLED = "A window settles once it is covered past its end, and no sooner"
+    SINCE = "A query stays, and covers every window from the one that it asked for"
+
+    LISTED = "Every excursion is listed once, as soon as it is covered"
+    TRUE_RUNS = "An excursion begins with a warm reading, and readings in order give exactly the true runs"
+    IDS = "An excursion keeps its id, and its depot lists it under the same"
+    EXPLAINED = "An excursion is explained only within a defrost and its grace, and then is"
+    PAGED = "Every excursion that is not explained pages, and nothing else does"
+    SIREN = "A siren is left with what is open and not explained"
+    NOTES = "Every note is kept once, unless a restore or a lost disk took it"
+
+    ASK = "`ask` gives what SQLite does"
+    RULES_TEST = "`rules test` gives the true runs"
+
+    REVOKED = "A revoked token stays revoked, after a restore too"
+    SCOPE = "A token with `--only` sees its own, and nothing of others"
+
+
+@dataclass
+class Verdict:
+    checked: Counter[Promise] = field(default_factory=Counter)
+    broken: dict[Promise, list[tuple[object, ...]]] = field(default_factory=dict)
+    # Those whose counts and rows could not be judged.
+    undone_snapshots: int = 0
+
+    def check(self, promise: Promise, holds: object, *evidence: object) -> None:
+        self.checked[promise] += 1
+        if not holds:
+            self.broken.setdefault(promise, []).append(evidence)
+
+    def summary(self) -> Json:
+        return {
+            "broken": {promise.name.lower(): len(evidence) for promise, evidence in self.broken.items()},
+            "undone_snapshots": self.undone_snapshots,
+            "checked": {promise.name.lower(): self.checked[promise] for promise in Promise},
+        }

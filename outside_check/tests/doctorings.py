@@ -1,0 +1,326 @@
+"""Each makes an honest record into that of a system with one bug."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from outside_check.fleet import DEPOTS, QUERIES, SENSORS
+from outside_check.judge import Judge, archive, excursions, readings, rows, shift, sources, tokens
+from outside_check.judge.facts import Facts
+from outside_check.judge.receipts import receipts
+from outside_check.judge.verdict import Promise
+from outside_check.record import Call, Command, Fault, Json, Record
+
+Doctor = Callable[[Record], None]
+DOCTORINGS: list[tuple[Promise, Judge, Doctor]] = []
+# No fault is aimed at this depot, and its probe reads in order.
+STEADY, PROBE = "d4", "s13"
+
+
+def breaks(promise: Promise, judge: Judge) -> Callable[[Doctor], None]:
+    return lambda doctor: DOCTORINGS.append((promise, judge, doctor))
+
+
+def command(record: Record, first_word: str, subject: str = "") -> Command:
+    return next(it for it in record.commands if (it.words[0], it.subject) == (first_word, subject))
+
+
+def rewrite_row(printed: Command, change: Callable[[str], list[str]]) -> None:
+    header, first, *rest = printed.stdout.splitlines()
+    printed.stdout = "\n".join([header, *change(first), *rest])
+
+
+def steady_batch(record: Record) -> Call:
+    return next(call for call in record.answered("readings") if call.node == STEADY and call.reply["accepted"])
+
+
+def last_snapshot(record: Record) -> Json:
+    snapshot: Json = record.answered("answers")[-1].reply
+    return snapshot
+
+
+def last_source(record: Record) -> Json:
+    source: Json = last_snapshot(record)["sources"][list(DEPOTS).index(STEADY)]
+    return source
+
+
+def last_rows(record: Record, query: str) -> list[Json]:
+    """Also drops the earlier snapshots, which are slow to judge."""
+    last = record.answered("answers")[-1]
+    record.calls = [call for call in record.calls if call.purpose != "answers" or call is last]
+    replies = [call.reply for call in record.answered("answers", "history")]
+    found: list[list[Json]] = [it["rows"] for reply in replies for it in reply["answers"] if it["query"] == query]
+    return found[-1]
+
+
+def last_list(record: Record) -> list[Json]:
+    listed: list[Json] = record.answered("excursions")[-1].reply["excursions"]
+    return listed
+
+
+def probes_excursion(record: Record, *, explained: bool) -> Json:
+    return next(it for it in last_list(record) if it["sensor"] == PROBE and it["end"] and it["explained"] == explained)
+
+
+def shift_figure(figure: Json, by: float) -> None:
+    for key in ("value", "low", "high"):
+        figure[key] += by
+
+
+@breaks(Promise.NOT_LOST, readings.judge)
+def a_reading_never_counts(record: Record) -> None:
+    rewrite_row(command(record, "record", PROBE), lambda _: [])
+
+
+@breaks(Promise.NOT_LOST, readings.judge)
+def a_lost_disk_takes_a_reading_that_was_covered(record: Record) -> None:
+    facts = Facts(record)
+    loss = next(loss for depot in DEPOTS for loss in facts.lost_disks(depot))
+    covered = [it.call for it in receipts(facts) if it.call.node == loss.node and it.confirmed_at < loss.began]
+    covered[-1].body[0]["time"] += 1
+
+
+@breaks(Promise.NOT_DOUBLED, readings.judge)
+def a_reading_counts_at_two_depots(record: Record) -> None:
+    rewrite_row(command(record, "record", PROBE), lambda row: [row, row.replace(STEADY, "d1")])
+
+
+@breaks(Promise.NOT_INVENTED, readings.judge)
+def another_value_counts_than_was_sent_first(record: Record) -> None:
+    next(call for call in record.calls if call.purpose == "readings" and call.node == STEADY).body[0]["value"] += 0.001
+
+
+@breaks(Promise.LOSS_SHOWN, readings.judge)
+def a_disk_takes_a_reading_with_it_in_silence(record: Record) -> None:
+    next(it for it in receipts(Facts(record)) if it.may_be_lost).call.body[0]["time"] += 1
+    for _, source in Facts(record).sources():
+        source["reset_at"] = None
+
+
+@breaks(Promise.NOT_REFUSED, readings.judge)
+def a_good_reading_is_rejected(record: Record) -> None:
+    steady_batch(record).reply["rejected"].append({"index": 0, "reason": "too old"})
+
+
+@breaks(Promise.NOT_REFUSED, readings.judge)
+def a_root_answers_500(record: Record) -> None:
+    record.answered("answers")[1].status = 500
+
+
+@breaks(Promise.RECEIPT, readings.judge)
+def a_batch_counts_only_because_it_was_sent_again(record: Record) -> None:
+    receipt = steady_batch(record).reply
+    receipt["through"] = receipt["logged_at"] = receipt["logged_at"] - 1
+
+
+@breaks(Promise.LOGGED_AT, readings.judge)
+def a_batch_is_logged_before_it_is_sent(record: Record) -> None:
+    call = steady_batch(record)
+    call.sent = call.reply["logged_at"] + 251
+
+
+@breaks(Promise.LABELS, readings.judge)
+def a_batch_counts_under_another_fleet(record: Record) -> None:
+    steady_batch(record).reply["fleet"] += 1
+
+
+@breaks(Promise.MOVE, readings.judge)
+def readings_count_at_the_old_depot_after_a_move(record: Record) -> None:
+    next(call for call in record.answered("fleet") if call.reply.get("moved_at")).reply["moved_at"] = 1
+
+
+@breaks(Promise.LOG, readings.judge)
+def a_depot_lacks_a_reading_that_counts(record: Record) -> None:
+    log = record.answered("log")[0]
+    log.reply = "\n".join(log.reply.splitlines()[:-1])
+
+
+@breaks(Promise.COUNT, sources.judge)
+def a_source_counts_one_more(record: Record) -> None:
+    last_source(record)["readings"] += 1
+
+
+@breaks(Promise.WATERMARKS, sources.judge)
+def more_is_copied_than_is_covered(record: Record) -> None:
+    last_source(record)["copied_to"] = last_source(record)["covered_to"] + 1
+
+
+@breaks(Promise.FORWARD, sources.judge)
+def a_root_serves_an_old_snapshot(record: Record) -> None:
+    snapshots = record.answered("answers")
+    snapshots[-1].reply = snapshots[-8].reply
+
+
+@breaks(Promise.FORWARD, sources.judge)
+def one_row_covers_less_than_it_did(record: Record) -> None:
+    last_snapshot(record)["answers"][0]["rows"][0]["coverage"][STEADY] = 1
+
+
+@breaks(Promise.TIME, sources.judge)
+def the_time_is_wrong(record: Record) -> None:
+    last_snapshot(record)["time"] -= 6000
+
+
+@breaks(Promise.STALE, sources.judge)
+def a_depot_is_stale_a_millisecond_late(record: Record) -> None:
+    last_source(record)["covered_to"] = last_snapshot(record)["time"] - 10_001
+
+
+@breaks(Promise.STALE, sources.judge)
+def a_dead_depot_is_shown_as_current(record: Record) -> None:
+    call = record.answered("answers")[-1]
+    record.faults.append(Fault("kill", STEADY, call.sent - 11_000, call.received + 1))
+
+
+@breaks(Promise.SILENT, sources.judge)
+def a_quiet_sensor_is_not_listed(record: Record) -> None:
+    del last_source(record)["silent"][PROBE]
+
+
+@breaks(Promise.SILENT, sources.judge)
+def every_sensor_is_called_silent(record: Record) -> None:
+    for _, source in Facts(record).sources():
+        source["silent"] = dict.fromkeys(SENSORS) | source["silent"]
+
+
+@breaks(Promise.PROGRESS, sources.judge)
+def a_depot_is_stale_for_nothing(record: Record) -> None:
+    last_source(record)["stale"] = True
+
+
+@breaks(Promise.RECOVERY, sources.judge)
+def a_reading_stays_pending(record: Record) -> None:
+    last_source(record)["pending"] = 1
+
+
+def out_of_bound(name: str) -> Doctor:
+    def doctor(record: Record) -> None:
+        query = QUERIES[name]
+        row = [row for row in last_rows(record, name) if row["value"] is not None][-1]
+        figure = row["values"]["a"] if len(query.items) > 1 else row
+        bound = abs(figure["value"]) * query.within / 100 if query.is_relative else query.within
+        shift_figure(figure, -2.1 * bound - 0.03)
+
+    doctor.__name__ = f"{name}_is_out_of_bound"
+    return doctor
+
+
+DOCTORINGS += [(Promise.BOUND, rows.judge, out_of_bound(name)) for name in QUERIES]
+
+
+@breaks(Promise.BOUND, rows.judge)
+def a_settled_row_is_only_within_bound(record: Record) -> None:
+    next(row for row in last_rows(record, "hours") if row["settled"])["value"] += 1
+
+
+@breaks(Promise.BOUND, rows.judge)
+def a_row_covers_more_than_it_says(record: Record) -> None:
+    for row in last_rows(record, "count"):
+        row["coverage"][STEADY] = None
+
+
+@breaks(Promise.ROWS, rows.judge)
+def a_past_window_is_missing(record: Record) -> None:
+    shown = last_rows(record, "count")
+    shown.remove(next(row for row in shown if row["value"]))
+
+
+@breaks(Promise.RANKING, rows.judge)
+def a_ranking_lacks_its_first(record: Record) -> None:
+    del last_rows(record, "warmest")[0]
+
+
+@breaks(Promise.SETTLED, rows.judge)
+def an_open_window_is_settled(record: Record) -> None:
+    last_rows(record, "count")[-1]["settled"] = True
+
+
+@breaks(Promise.SETTLED, rows.judge)
+def an_old_window_never_settles(record: Record) -> None:
+    last_rows(record, "count")[0]["settled"] = False
+
+
+@breaks(Promise.SINCE, rows.judge)
+def a_restore_forgets_a_query(record: Record) -> None:
+    last_rows(record, "past")
+    last_snapshot(record)["answers"] = [it for it in last_snapshot(record)["answers"] if it["query"] != "past"]
+
+
+@breaks(Promise.LISTED, excursions.judge)
+def one_list_lags_its_coverage(record: Record) -> None:
+    record.answered("excursions")[-2].reply["excursions"].clear()
+
+
+@breaks(Promise.LISTED, excursions.judge)
+def an_excursion_is_listed_twice(record: Record) -> None:
+    last_list(record).append(probes_excursion(record, explained=False) | {"id": "twin"})
+
+
+@breaks(Promise.TRUE_RUNS, excursions.judge)
+def an_excursions_peak_is_wrong(record: Record) -> None:
+    probes_excursion(record, explained=False)["max"] -= 0.01
+
+
+@breaks(Promise.IDS, excursions.judge)
+def an_id_changes(record: Record) -> None:
+    record.answered("excursions")[-2].reply["excursions"][0]["id"] = "former"
+
+
+@breaks(Promise.IDS, excursions.judge)
+def a_depot_has_another_id(record: Record) -> None:
+    record.answered("own excursions")[0].reply["excursions"][0]["id"] = "local"
+
+
+@breaks(Promise.EXPLAINED, shift.judge)
+def a_failure_passes_for_a_defrost(record: Record) -> None:
+    probes_excursion(record, explained=False)["explained"] = True
+
+
+@breaks(Promise.EXPLAINED, shift.judge)
+def a_defrost_is_not_explained(record: Record) -> None:
+    probes_excursion(record, explained=True)["explained"] = False
+
+
+@breaks(Promise.PAGED, shift.judge)
+def an_excursion_pages_nobody(record: Record) -> None:
+    unpaged = next(it["id"] for it in last_list(record) if not it["explained"] and not it["acknowledged"])
+    for delivery in record.deliveries:
+        if delivery.path.endswith("/alerts"):
+            delivery.body = [alert for alert in delivery.body if alert["labels"].get("excursion") != unpaged]
+
+
+@breaks(Promise.SIREN, shift.judge)
+def a_siren_is_left_sounding(record: Record) -> None:
+    over = probes_excursion(record, explained=False)
+    record.deliveries.append(replace(record.deliveries[-1], path=f"/siren/{STEADY}", body={"open": [over]}))
+
+
+@breaks(Promise.NOTES, shift.judge)
+def notes_are_kept_twice(record: Record) -> None:
+    for excursion in last_list(record):
+        excursion["acknowledgements"] *= 2
+
+
+@breaks(Promise.NOTES, shift.judge)
+def notes_are_lost(record: Record) -> None:
+    for excursion in last_list(record):
+        excursion["acknowledgements"] = []
+
+
+@breaks(Promise.ASK, archive.judge)
+def ask_gives_a_wrong_count(record: Record) -> None:
+    rewrite_row(command(record, "ask", "count"), lambda row: [row + "0"])
+
+
+@breaks(Promise.RULES_TEST, archive.judge)
+def rules_test_misses_a_run(record: Record) -> None:
+    rewrite_row(command(record, "rules"), lambda _: [])
+
+
+@breaks(Promise.REVOKED, tokens.judge)
+def a_revoked_token_works(record: Record) -> None:
+    next(call for call in reversed(record.calls) if call.purpose == "revoked").status = 200
+
+
+@breaks(Promise.SCOPE, tokens.judge)
+def a_customer_sees_everything(record: Record) -> None:
+    record.answered("customer")[0].reply = last_snapshot(record)

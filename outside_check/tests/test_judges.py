@@ -1,0 +1,33 @@
+"""The judges accept the record of a real run, and reject it once it has been doctored to break any one promise.
+
+`honest.jsonl.xz` is a minute of every fault but `clone`, less its folder's name and its tokens. If the fleet or the
+record's shape changes, make another.
+"""
+
+import unittest
+from pathlib import Path
+
+from outside_check.judge import judge
+from outside_check.judge.verdict import Promise
+from outside_check.record import Record
+
+from .doctorings import DOCTORINGS
+
+HONEST = Path(__file__).with_name("honest.jsonl.xz")
+
+
+class Judges(unittest.TestCase):
+    def test_the_honest_record_keeps_every_promise(self) -> None:
+        verdict = judge(Record.load(HONEST))
+        self.assertEqual(verdict.broken, {})
+        self.assertEqual(set(verdict.checked), set(Promise))
+
+    def test_every_promise_has_a_doctoring(self) -> None:
+        self.assertEqual({promise for promise, _, _ in DOCTORINGS}, set(Promise))
+
+    def test_each_doctored_record_breaks_its_promise(self) -> None:
+        for promise, its_judge, doctor in DOCTORINGS:
+            with self.subTest(doctor.__name__):
+                record = Record.load(HONEST)
+                doctor(record)
+                self.assertIn(promise, list(judge(record, [its_judge]).broken))
