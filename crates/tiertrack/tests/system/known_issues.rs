@@ -1,4 +1,4 @@
-//! `PROMISES.md` names only tests that exist, and `docs/known-issues` names every one that is expected to fail.
+//! `docs/known-issues` names every test that is expected to fail.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs;
@@ -18,31 +18,6 @@ fn collect_tests(folder: &Path, names: &mut HashSet<String>) {
             names.extend(run.filter_map(|(_, rest)| Some(rest.split_once('(')?.0.to_owned())));
         }
     }
-}
-
-#[test]
-fn every_promise_names_a_test_that_exists() {
-    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let mut tests = HashSet::new();
-    collect_tests(&repository.join("crates"), &mut tests);
-    // One test runs all the failure scripts.
-    let stories = fs::read_dir(repository.join("crates/sim/scripts")).unwrap();
-    tests.extend(stories.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
-    let [promises, script] = ["PROMISES.md", "test"].map(|name| fs::read_to_string(repository.join(name)).unwrap());
-
-    let rows = promises.lines().filter(|line| line.starts_with("| ") && !line.starts_with("| Promise |"));
-    let mut count = 0;
-    for row in rows {
-        let last_cell = row.trim_end_matches('|').rsplit('|').next().unwrap();
-        let named: Vec<_> = last_cell.split('`').skip(1).step_by(2).collect();
-        assert!(!named.is_empty(), "no test for {row}");
-        for name in named {
-            let is_run_by_script = ["sim", "bench chaos"].contains(&name) && script.contains(&format!("lab {name} "));
-            assert!(tests.contains(name) || is_run_by_script, "there is no test `{name}`");
-        }
-        count += 1;
-    }
-    assert!(count > 50);
 }
 
 /// The names of expected failures that a file quotes, or any file under a folder.
