@@ -29,6 +29,8 @@ mod doubts;
 mod fleet;
 #[cfg(test)]
 mod forgeries;
+#[cfg(test)]
+mod garbled;
 mod identity;
 mod log;
 mod merge;

@@ -70,7 +70,12 @@ pub(crate) fn read_index(path: &Path, start: &[u8], size: u64) -> Result<Vec<Sec
     if offset == size { Ok(sections) } else { Err(damaged(path, "it is not as long as its index says")) }
 }
 
-fn parse_index(version: u8, plain: &[u8]) -> Option<Vec<Section>> {
+pub(crate) fn plain_index(sections: &[Section]) -> Vec<u8> {
+    let with_orders = Vec::from_iter(sections.iter().map(|section| (section, &section.order)));
+    postcard::to_stdvec(&with_orders).expect("an index can be serialised")
+}
+
+pub(crate) fn parse_index(version: u8, plain: &[u8]) -> Option<Vec<Section>> {
     fn whole<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
         postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|it| it.0)
     }
@@ -100,9 +105,7 @@ fn name(sections: &[Section], index: &[u8]) -> Name {
 /// An object's path in `folder`, and its bytes. `parts` are those of all the sections.
 pub(crate) fn assemble(folder: Path, sections: &[Section], parts: &[u8]) -> (Path, Bytes) {
     let mut deflater = DeflateEncoder::new(Vec::new(), Compression::default());
-    let plain = postcard::to_stdvec(&Vec::from_iter(sections.iter().map(|section| (section, &section.order))));
-    let plain = plain.expect("an index can be serialised");
-    let index = deflater.write_all(&plain).and_then(|()| deflater.finish()).expect("a vector can grow");
+    let index = deflater.write_all(&plain_index(sections)).and_then(|()| deflater.finish()).expect("a vector can grow");
     let bytes = [MAGIC, &[VERSION], &(index.len() as u32).to_le_bytes(), &index, parts].concat();
     (folder.join(name(sections, &index).text()), bytes.into())
 }

@@ -15,6 +15,8 @@ mod depots;
 mod enrolment;
 mod fetch;
 mod history;
+#[cfg(test)]
+mod hostile_neighbours;
 mod indexed;
 mod inquiries;
 mod neighbours;

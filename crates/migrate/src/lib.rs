@@ -18,6 +18,8 @@ mod decode;
 pub mod depot;
 mod error;
 mod first_release;
+#[cfg(test)]
+mod garbled;
 mod read;
 pub mod revocations;
 pub mod root;

@@ -232,8 +232,7 @@ mod tests {
         assert!(unpack(&bytes) == Ok(vec![batch]));
     }
 
-    #[test]
-    fn every_kind_of_record_comes_back_as_it_was() {
+    fn every_kind_of_record() -> [Batch; 3] {
         let (late, heard) = (reading(3, 50, -7), Heard { version: 9, fleet: 4, sensors: 40, lineage: 9 });
         let others = vec![
             Record::Late { reading: late, before: None, after: reading(3, 90, 1) },
@@ -250,12 +249,38 @@ mod tests {
             Record::Rejected { sensor: 1, reason: 2, count: 3, first: 4, last: 5, least: -6, greatest: 7 },
             Record::NewRoots { id: u64::MAX, shared: 3 },
         ];
-        let batches = [
+        [
             Batch { logged_at: 100, boot: u64::MAX, readings: Vec::new(), others: others.clone() },
             Batch::of_readings(100, 1, vec![reading(0, 99, 4250)]),
             Batch { logged_at: 2000, boot: 1, readings: vec![reading(0, 1999, 4300)], others },
-        ];
+        ]
+    }
+
+    #[test]
+    fn every_kind_of_record_comes_back_as_it_was() {
+        let batches = every_kind_of_record();
         assert_eq!(unpack(&pack(&batches)).unwrap(), batches);
+    }
+
+    #[test]
+    fn garbled_records_are_refused_or_can_be_packed_again() {
+        let (good, mut read) = (pack(&every_kind_of_record()), 0);
+        for mut choices in tiertrack_mutation::seeds(2000) {
+            let mut unpacker = Unpacker::new(tiertrack_mutation::garble(&good, &mut choices));
+            let batches = Vec::from_iter(std::iter::from_fn(|| unpacker.next_batch().ok()?).take(100));
+            assert!(unpack(&pack(&batches)).as_ref() == Ok(&batches));
+            read += batches.len();
+        }
+        assert!(read > 0);
+    }
+
+    #[test]
+    fn records_with_any_numbers_come_back_as_they_were() {
+        for mut choices in tiertrack_mutation::seeds(2000) {
+            let batches = tiertrack_mutation::mutate(&every_kind_of_record(), &mut choices).into_iter().flatten();
+            let batches = Vec::from_iter(batches.filter(|batch| !batch.is_empty()));
+            assert_eq!(unpack(&pack(&batches)).unwrap(), batches);
+        }
     }
 
     #[test]

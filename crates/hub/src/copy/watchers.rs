@@ -153,6 +153,10 @@ impl Hub {
     pub(super) fn hear_ack(&mut self, conn: Conn, ack: Ack) {
         let Some(watcher) = self.copy.watchers.get_mut(&conn) else { return };
         match ack {
+            // The store also has the depots of the hubs that this one watches, which its own watchers may not read.
+            Ack::Want(want) if !self.copy.tips.contains_key(&want.depot) => {
+                self.out.send(conn, Push::Supplied(Time::MAX).frame())
+            }
             Ack::Want(want) => watcher.want = Some(want),
             Ack::Kept { id, is_kept } => {
                 let Some((_, bytes)) = watcher.unanswered.remove(&id) else { return };

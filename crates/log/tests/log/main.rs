@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod faulty_disk;
 mod full_disk;
+mod garbled;
 mod guarded;
 mod lines;
 mod real_disk;

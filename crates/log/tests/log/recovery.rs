@@ -18,17 +18,17 @@ const NOTE: &[u8] = b"the names of the sensors, and much else";
 const TOTALS: &[u8] = b"the totals of the open windows";
 const LAST_TIME: Time = 1500;
 
-fn open(disk: &FaultyDisk) -> std::io::Result<DiskLog> {
+pub fn open(disk: &FaultyDisk) -> std::io::Result<DiskLog> {
     DiskLog::recovering(Arc::new(disk.clone()), 600)
 }
 
-fn scrub(log: &mut DiskLog) {
+pub fn scrub(log: &mut DiskLog) {
     let mut scrub = Scrub::default();
     (0..50).for_each(|now| scrub.step(log, now, Some(Time::MAX)).unwrap());
 }
 
 /// A trimmed log of several packed segments and a plain one, with a batch every 10 ms. Also says which file each went to.
-fn sample() -> (Files, Batches, BTreeMap<String, Vec<Time>>) {
+pub fn sample() -> (Files, Batches, BTreeMap<String, Vec<Time>>) {
     let (disk, mut rng) = (FaultyDisk::default(), Rng::with_seed(1));
     let mut log = open(&disk).unwrap();
     let mut contents = BTreeMap::<_, Vec<_>>::new();
@@ -47,7 +47,7 @@ fn segments(files: &Files) -> Vec<String> {
 }
 
 /// Reads everything as a depot would, handing each error back to the log.
-fn read(log: &mut DiskLog) -> Batches {
+pub fn read(log: &mut DiskLog) -> Batches {
     loop {
         match replayed(log, -1, Time::MAX) {
             Ok(batches) => return batches,

@@ -3,13 +3,13 @@
 use std::panic::catch_unwind;
 
 use rayon::prelude::*;
+use tiertrack_mutation::mutate;
 use tiertrack_protocol::Cursor;
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot};
 use tiertrack_protocol::wire::Message;
 
 use super::forger::Lies;
 use super::invention::Inventor;
-use super::mutation::mutate;
 use super::*;
 
 /// Of so many honest messages, one is changed and one is followed by a made-up one.
@@ -153,8 +153,7 @@ fn attack(seed: u64, trace: bool) -> Result<u64> {
 /// `HOSTILE_SEEDS=FIRST..END` runs others, and traces a single one.
 #[test]
 fn made_up_messages_of_every_kind_cause_no_panic_no_growth_and_no_lasting_harm() {
-    let range = std::env::var("HOSTILE_SEEDS").unwrap_or("0..200".to_owned());
-    let [first, end] = range.split_once("..").map(|(a, b)| [a, b].map(|it| it.parse::<u64>().unwrap())).unwrap();
+    let std::ops::Range { start: first, end } = tiertrack_mutation::seed_range(200);
     let run = |seed| {
         let outcome = catch_unwind(|| attack(seed, end - first == 1)).unwrap_or(Err(anyhow::anyhow!("a panic")));
         outcome.map_err(|error| format!("seed {seed}: {error:#}"))

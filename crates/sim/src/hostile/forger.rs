@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tiertrack_mutation::{Choices, mutate};
 use tiertrack_protocol::message::{DepotToHub, HubToDepot, HubToRoot};
 use tiertrack_protocol::wire::{Encoder, Message};
 use tiertrack_protocol::{Conn, DepotConfig, Effect};
 
-use super::mutation::{Choices, mutate};
 use crate::net::Arrival;
 use crate::roster::Node;
 use crate::tap::{Sent, Tracer};

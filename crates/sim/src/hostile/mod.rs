@@ -13,10 +13,10 @@ mod every_kind;
 mod forger;
 #[cfg(test)]
 mod invention;
-mod mutation;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use tiertrack_mutation::Choices;
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::time::Duration;
@@ -24,7 +24,6 @@ use tiertrack_query::{Log, Millis};
 
 pub use self::forger::Forger;
 use self::forger::RandomLies;
-use self::mutation::Choices;
 use super::action::Action;
 use super::clock::DAY;
 use super::plan::Plan;
@@ -153,8 +152,7 @@ mod tests {
     /// `HOSTILE_SEEDS=FIRST..END` runs others, and traces a single one.
     #[test]
     fn hostile_messages_cause_no_panic_no_growth_and_no_lasting_harm() {
-        let range = std::env::var("HOSTILE_SEEDS").unwrap_or("0..400".to_owned());
-        let [first, end] = range.split_once("..").map(|(a, b)| [a, b].map(|it| it.parse::<u64>().unwrap())).unwrap();
+        let std::ops::Range { start: first, end } = tiertrack_mutation::seed_range(400);
         let run = |seed| {
             let mut input = [0; 4001];
             Rng::with_seed(seed).fill(&mut input);

@@ -1,5 +1,6 @@
 mod faults;
 mod fetching;
+mod garbled;
 mod logs;
 mod reading;
 mod real_disk;

@@ -6,8 +6,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::clock::{DAY, HOUR};
-
+const HOUR: i64 = 3_600_000;
+const DAY: i64 = 24 * HOUR;
 /// Changes that keep a time plausible, and most windows aligned.
 const STEPS: [i64; 9] = [1, 2, 60_000, HOUR, DAY, 7 * DAY, 30 * DAY, 365 * DAY, 5000 * 365 * DAY];
 const WIDTHS: [u32; 9] = [1, 7, 16, 32, 49, 63, 64, 101, 128];
@@ -33,12 +33,13 @@ impl Choices {
 
 pub fn mutate<M: Serialize + DeserializeOwned>(message: &M, choices: &mut Choices) -> Option<M> {
     let bytes = postcard::to_stdvec(message).expect("a message can be serialised");
-    let original: Vec<Vec<u8>> = bytes.split_inclusive(|byte| byte & 0x80 == 0).map(Vec::from).collect();
-    (0..TRIES).find_map(|_| {
-        let mut varints = original.clone();
-        (0..=choices.below(2)).for_each(|_| change(&mut varints, choices));
-        postcard::from_bytes(&varints.concat()).ok()
-    })
+    (0..TRIES).find_map(|_| postcard::from_bytes(&change_numbers(&bytes, choices)).ok())
+}
+
+pub(crate) fn change_numbers(bytes: &[u8], choices: &mut Choices) -> Vec<u8> {
+    let mut varints = bytes.split_inclusive(|byte| byte & 0x80 == 0).map(Vec::from).collect();
+    (0..=choices.below(2)).for_each(|_| change(&mut varints, choices));
+    varints.concat()
 }
 
 fn change(varints: &mut Vec<Vec<u8>>, choices: &mut Choices) {
