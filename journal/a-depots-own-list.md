@@ -39,7 +39,20 @@ Longer searches then failed one seed in 120:
 
 Rules' names and units in every amendment took the test of 1,000 rules to 29,068 bytes, against its limit of 28,800. Only those that have changed are sent.
 
+## Ids after a restore
+
+Roots that were restored from before a new rule had it looked back for again, and listed a run under whichever start they heard of first. The depot kept the earlier id (seed 350995).
+
+| Option | Against |
+|---|---|
+| The depot takes the roots' new id | The two agree, but the id has still changed, so it pages again and the depot's notes are under the old one |
+| An id from the start at which the run was decided, however far the look back has got | It needs no memory, but changes the id of every run that a new rule finds, and how repeats are matched |
+| **The depot first tells of the run from the start that its id had** | A report now reads the list |
+
+Only the last was built. The extra event names a part of the same run, so the roots merge the two. It is sent only for an excursion that was listed under other roots, and only while the list is of the present line.
+I first applied it to the look back's events alone. A backup from before the run began has it found by the ordinary catch-up instead, which the test's second story showed.
+A depot whose list was made afresh has no former id to give.
+
 ## Still open
 
-Roots that are restored from before a new rule look back for it again, and may then list a run under another id than they first gave it. The depot keeps the first. Seed 350995 fails its judge so, and it is [a known issue](../docs/known-issues/wrong/restored-roots-can-give-a-run-another-id-than-its-depot.md).
 If two hubs each had a first preview under the same cursor, the depot can only guess which arrived. Sending the same start again in the second would end that.

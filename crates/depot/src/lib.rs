@@ -188,6 +188,7 @@ pub struct Depot<L> {
     /// The same for a welcome that told it of a rule's end, unless a hub with an older config has welcomed it since.
     ends_came_at: Option<Time>,
     previewed: local::Previewed,
+    former_ids: Option<local::FormerIds>,
     /// The time of a cursor from which it cannot report, and the gap that that needs.
     dead_end: Option<(Time, Gap)>,
     fault: Option<String>,
@@ -255,6 +256,7 @@ impl<L: Log> Depot<L> {
             rules_came_at: Time::MAX,
             ends_came_at: None,
             previewed: local::Previewed::default(),
+            former_ids: None,
             dead_end: None,
             fault: None,
             out: Outbox::default(),

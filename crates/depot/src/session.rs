@@ -16,6 +16,7 @@ use super::archive::Archiver;
 use super::drill_down::DrillDown;
 use super::filling::Owed;
 use super::hearing::rule_ends_after;
+use super::local::FormerIds;
 use super::numbering::Numbering;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
@@ -54,6 +55,8 @@ pub(super) struct Session {
     pub preview: Option<Preview>,
     /// What that gave for the last report.
     pub previewed: Vec<ExcursionEvent>,
+    pub former_ids: Option<FormerIds>,
+    restore_id: u64,
     pub owed: Owed,
     open_cache: OpenCache,
     /// The hub's copies.
@@ -112,6 +115,8 @@ impl Session {
             has_looked_back: false,
             preview: None,
             previewed: Vec::new(),
+            former_ids: None,
+            restore_id: welcome.restore_id,
             owed: Owed::new(cursor.filling, layout, welcome.heartbeat.may_fill),
             open_cache: OpenCache::default(),
             intervals: values.iter().chain(per_depot).map(|(&key, &span)| (key, span)).collect(),
@@ -284,11 +289,16 @@ impl Session {
         log: &dyn Log,
         (old, facts): (Cursor, &Facts),
         look_back: Option<&LookBack>,
-        mut own: Vec<ExcursionEvent>,
+        own: Vec<ExcursionEvent>,
     ) -> io::Result<Vec<ExcursionEvent>> {
-        let (layout, mut found) = (&self.numbering.layout, std::mem::take(&mut self.found));
+        let recall = |events, are_previews| match &self.former_ids {
+            Some(ids) => ids.recall(&self.numbering, (self.restore_id, self.evaluator.time()), events, are_previews),
+            None => events,
+        };
+        let (layout, mut found) = (&self.numbering.layout, recall(std::mem::take(&mut self.found), false));
+        let mut own = recall(own, false);
         if let Some(preview) = &mut self.preview {
-            self.previewed = preview.advance(log, look_back, self.evaluator.time())?;
+            self.previewed = recall(preview.advance(log, look_back, self.evaluator.time())?, true);
             found.extend(&self.previewed);
         }
         let ended = BTreeMap::from_iter(

@@ -1,9 +1,10 @@
 //! A depot's own list of its excursions, for the people and the siren beside it. It needs no uplink.
 //!
 //! The events of a log are a function of that log. So following them here, as they are logged, gives what the roots will list once they
-//! have been told, under the same ids. Nothing that is reported depends on this list, and it can always be made again from the log. It is
-//! saved only so that a restart has little to read, and keeps what was listed under rules that have since gone.
+//! have been told, under the same ids. Reports take only [former ids](former_ids) from this list, and it can always be made again from
+//! the log. It is saved only so that a restart has little to read, and keeps what was listed under rules that have since gone.
 
+mod former_ids;
 mod listing;
 mod notes;
 mod previewed;
@@ -20,6 +21,7 @@ use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Floor, Follower, Log, Millis, RuleId, Time, Tip, is_gone};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::former_ids::FormerIds;
 pub use self::listing::Listing;
 pub use self::notes::NoteError;
 use self::notes::Notes;
@@ -37,7 +39,7 @@ const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
 /// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.
@@ -199,6 +201,7 @@ impl LocalExcursions {
             }
         }
         (progress.place, progress.rules, self.follower) = (Some((time, digest)), rules, Some(follower));
+        depot.former_ids = Some(FormerIds { record: progress.record.clone(), boot: depot.boot });
         self.saved.2 += read;
         Ok(has_more)
     }

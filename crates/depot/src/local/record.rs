@@ -42,6 +42,14 @@ pub struct LocalExcursion {
     /// The list is being made afresh, or its rule has gone. It goes on if its run is found again.
     is_interrupted: bool,
     naming: Naming,
+    /// Of the roots that its depot had when it was listed.
+    pub(super) restore_id: u64,
+}
+
+impl LocalExcursion {
+    pub(super) fn was_previewed(&self) -> bool {
+        self.naming != Naming::Own
+    }
 }
 
 /// Where the start in an id comes from.
@@ -199,6 +207,7 @@ impl Record {
             may_repeat: false,
             is_interrupted: false,
             naming: Naming::Own,
+            restore_id: depot.restore_id(),
         })
     }
 
@@ -215,6 +224,17 @@ impl Record {
         let is_news = (key, naming) != (old_key, old.naming);
         self.0.insert(key, LocalExcursion { id, ordinal, naming, ..old });
         is_news
+    }
+
+    /// The excursion that has a reading at `start`, and the start in its id. One that is interrupted may be of another line, and is left out.
+    pub fn run_at(&self, numbering: &Numbering, (sensor, rule, start): Key) -> Option<(Time, &LocalExcursion)> {
+        let of_number = |&no: &SensorNo| {
+            let before = self.0.range((no, rule, Time::MIN)..=(no, rule, start)).next_back();
+            before.into_iter().chain(self.0.range((no, rule, start + 1)..=(no, rule, Time::MAX)).next())
+        };
+        let mut near = run_numbers(numbering, rule, &sensor).iter().flat_map(of_number);
+        let (key, it) = near.find(|(_, it)| it.extent.overlaps(start, start + 1))?;
+        (!it.is_interrupted).then_some((key.2, it))
     }
 
     fn of_stay<'a>(

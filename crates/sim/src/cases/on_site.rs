@@ -221,18 +221,26 @@ fn a_run_is_cut_at_its_rules_end_though_it_ended_under_a_hub_that_had_not_heard_
     assert_eq!(are_cut, [None, Some(false), Some(true)]);
 }
 
+/// It looks back again, and has got further or less far by its first report.
 #[test]
-#[should_panic(expected = "a depot's list is not the roots'")]
-fn known_issue_roots_that_are_restored_from_before_a_rule_can_give_a_run_another_id() {
-    let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
-    let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
-    let stay_warm = |world: &mut World| (0..200).for_each(|_| read(world, 0, WARM, 1000));
-    stay_warm(&mut world);
-    play(&mut world, &[(Action::BackupRoots, 0)]);
-    stay_warm(&mut world);
-    put_rule(&mut world, 5000);
-    stay_warm(&mut world);
-    play(&mut world, &[(Action::RestoreRoots, 0)]);
-    stay_warm(&mut world);
-    at_root(world);
+fn roots_that_are_restored_from_before_a_rule_give_a_run_the_same_id() {
+    let runs = [(200, 200), (0, 200), (10, 10), (30, 30), (50, 50), (400, 0)];
+    for ((before, after), has_ended) in runs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
+        let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+        let stay_warm = |world: &mut World, seconds| (0..seconds).for_each(|_| read(world, 0, WARM, 1000));
+        stay_warm(&mut world, before);
+        play(&mut world, &[(Action::BackupRoots, 0)]);
+        stay_warm(&mut world, after);
+        put_rule(&mut world, 5000);
+        stay_warm(&mut world, 200);
+        let id = write(&mut world, "a");
+        if has_ended {
+            read(&mut world, 0, COLD, 5000);
+            play(&mut world, &[(REBOOT, 5000)]);
+        }
+        play(&mut world, &[(Action::RestoreRoots, 0)]);
+        stay_warm(&mut world, 200);
+        assert_eq!(at_root(world).last(), Some(&(id, "a".into())), "{before} {after} {has_ended}");
+    }
 }
