@@ -17,3 +17,7 @@ Only the last was built. A disk without the mark fetches that log and rebases, j
 
 **What is left.** Answers do not wait for the history. A hub that has the entry asks for no depot until the roots have it too. One that lacks it, since it was away or has lost its disk, may report the original before any other hub is heard.
 That holds for the move itself as well. To close it, every depot would have to be stale after a restore until the last hub had been heard, which breaks promise 6.
+
+That was found by reasoning, and two `known_issue_` plans in `cases/releases.rs` now show it: 14 readings count of 10, and 2 of 1. The second needs no clone, only an old depot that was cut off through the move.
+It can be fixed without waiting. When the history comes late, the new depot would have to go back to its restored cursor and ask again about all that is no newer than the old depot's newest covered reading.
+If it has been covered first itself, the old depot has to give way instead. Each needs a new fact in places and welcomes, and the second case a later `moved_at` than the history has. That was not built.

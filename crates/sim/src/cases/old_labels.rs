@@ -498,6 +498,21 @@ fn known_issue_readings_take_the_present_labels_after_a_restore_if_their_hubs_ar
     demand_the_same_labels(&mut world, &[&down.map(|action| (action, 0))[..], &up, &last].concat());
 }
 
+#[test]
+#[should_panic(expected = "under other labels than its receipt's")]
+fn known_issue_a_reading_that_an_old_image_takes_before_it_links_counts_under_newer_labels() {
+    let mut world = with_an_image(None, true);
+    play(&mut world, &[(RELABEL, 20_000), (CUT, 0), (RESTORE, 0), (START, 5000)]);
+    let batch = [Reading { sensor: 0, time: EPOCH + world.now, value: COLD }];
+    let receipt = world.send_to(Node::Depot(1), &batch).unwrap().unwrap();
+    play(&mut world, &[(MEND, 60_000)]);
+    come_to_rest(&mut world).unwrap();
+    let counted =
+        world.oracle.truths[1].facts.iter().find(|it| it.logged.reading.time == batch[0].time).unwrap().logged;
+    assert_eq!(Some(counted.logged_at), receipt.logged_at);
+    assert_eq!((counted.reading, counted.fleet), (batch[0], receipt.fleet), "under other labels than its receipt's");
+}
+
 /// A new disk logs this if it is rebuilt to the restored cursor, and the old disk's last report then turns up.
 #[test]
 fn an_image_that_hears_of_a_restore_does_not_make_its_log_forget_the_relabels_since() {

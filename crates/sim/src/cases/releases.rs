@@ -1,7 +1,7 @@
 //! A clone releases a moved sensor, and the roots are then restored from before that.
 
 use super::after;
-use super::fixtures::{hushed, play};
+use super::fixtures::{COLD, demand_promises, hushed, now, play};
 use super::loans::{OLD, at_rest, dump, move_truck, plan, send, tallies};
 use crate::action::Action;
 use crate::hub_disks::DiskFault;
@@ -53,4 +53,42 @@ fn it_counts_once_though_nobody_has_the_log_that_was_released() {
     (0..3).for_each(|hub| after(&mut world, Action::Start { node: Node::Hub(hub) }, 0));
     after(&mut world, START, 60_000);
     assert_eq!(at_rest(&mut world), [(2, 0), (8, 0), (0, 0)]);
+}
+
+/// The roots are restored while the only hub that runs is the old depot's, which has lost all its files. The others then come back.
+fn restore_with_a_hub_that_knows_nothing(world: &mut World) {
+    (0..3).for_each(|hub| after(world, Action::Kill { node: Node::Hub(hub) }, 0));
+    world.histories.at_hubs.remove(&0);
+    world.has_own_checker = true;
+    play(world, &[(Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0), (Action::RestoreRoots, 0)]);
+    play(world, &[(Action::Start { node: Node::Hub(0) }, 0), (Action::Mend { node: OLD }, 0), (START, 60_000)]);
+    (1..3).for_each(|hub| after(world, Action::Start { node: Node::Hub(hub) }, 0));
+    demand_promises(world, 120_000);
+}
+
+fn counted(world: &World) -> u64 {
+    (0..3).map(|depot| world.control.state.cursor(depot).readings).sum()
+}
+
+#[test]
+#[should_panic(expected = "14 readings count")]
+fn known_issue_a_moved_reading_counts_twice_if_restored_roots_first_hear_a_hub_that_missed_its_release() {
+    let mut world = released_by_an_image(true);
+    after(&mut world, SWAP, 0);
+    restore_with_a_hub_that_knows_nothing(&mut world);
+    assert!(counted(&world) == 10, "{} readings count", counted(&world));
+}
+
+/// Both depots are sent a reading from after the move, while the old one is cut off.
+#[test]
+#[should_panic(expected = "2 readings count")]
+fn known_issue_a_moved_reading_counts_twice_if_restored_roots_first_hear_a_hub_that_missed_the_move() {
+    let mut world = hushed(Plan { true_clocks: false, ..plan() });
+    play(&mut world, &[(Action::BackupRoots, 1000), (Action::cut(OLD, None), 1000)]);
+    move_truck(&mut world, (0, 1), 20_000);
+    let live = [(now(&world), COLD)];
+    (0..2).for_each(|depot| drop(send(&mut world, depot, &live)));
+    world.run_for(10_000).unwrap();
+    restore_with_a_hub_that_knows_nothing(&mut world);
+    assert!(counted(&world) == 1, "{} readings count", counted(&world));
 }
