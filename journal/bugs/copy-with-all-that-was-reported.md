@@ -17,4 +17,4 @@ a write back from the data folder alone. A missed excursion is worse than a loss
 **Done again, since the rebase.** Both faults came from what a reset did, and `reset_at` is now only a marker: `latest` and runs carry on. So a depot keeps the log time of its last receipt beside its keys, unsynced.
 At a start, a whole log that ends sooner logs a reset at once, which no later restart can move. A time is compared and not a mark, since a rebase changes marks. An image of the whole machine still takes the file back with it.
 
-**Tests.** `a_folder_that_is_put_back_is_shown_though_no_other_node_knows_what_it_lacks`, `a_folder_that_is_put_back_in_an_outage_is_shown_if_it_lacks_a_reading` and `known_issue_a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported`.
+**Tests.** `a_folder_that_is_put_back_is_shown_though_no_other_node_knows_what_it_lacks`, `a_folder_that_is_put_back_in_an_outage_is_shown_if_it_lacks_a_reading` and `a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported`.

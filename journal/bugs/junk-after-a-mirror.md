@@ -11,4 +11,4 @@ A power cut alone cannot cause it: a frame is mirrored only once it is synced in
 An end mark after each frame would tell the two apart. But the next frame would have to be written over it, and the log is safe through power cuts because it never writes over synced bytes. A copy of a live
 folder could also lack the mark, and would then list a loss in its turn.
 
-**Test.** `known_issue_junk_after_the_end_of_a_mirror_is_listed_as_lost_if_its_length_is_unknown`.
+**Test.** `junk_after_the_end_of_a_mirror_is_listed_as_lost_if_its_length_is_unknown`.

@@ -31,9 +31,9 @@ Take two networks with the same backup. In one, the depot ran on after its image
 restored roots are the same in both, and so is every hub but its own and that one's watchers.
 
 - **While those are away,** every node that can be asked behaves alike in both. In the second the depot must be current within 30 s of having a path, its windows must settle, and it must have no `reset_at`. So in the
-  first the loss cannot be shown until one of them is back. That is `known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`.
+  first the loss cannot be shown until one of them is back. That is `a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore`.
 - **If they have all lost their disks,** the two stay the same for ever, unless the lost readings had been archived. So no fix is possible for those of the last minute or two, nor for any in a network with no archive.
-  That is `known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too`.
+  That is `a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too`.
 
 The archive does tell the two apart if the image is older than that. Its readings are then not lost, and `record` has them, but the restored roots' windows lack them unmarked. A hub could search the store after
 each restore for readings in time that a depot has reported as empty, and have that listed as above. That has not been tried.

@@ -167,28 +167,33 @@ fn a_watcher_that_was_away_is_told_all_that_a_hub_remembers() {
 
 /// No other node ever heard of the lost readings, so this is just like a depot that was off since the image.
 #[test]
-#[should_panic(expected = "is not shown")]
-fn known_issue_a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported() {
+fn a_lost_disk_is_not_shown_if_the_copy_has_all_that_it_had_reported() {
     let mut world = network(1);
     after(&mut world, Action::cut(DEPOT, None), 0);
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Mend { node: DEPOT }, 0), (START, 45_000)]);
     assert!(world.shown.0.sources[0].covered_to > Some(copied_at + 60_000));
-    assert!(world.shown.0.sources[0].reset_at.is_some(), "the lost disk is not shown");
+    assert_taken_to_have_been_off(&world, copied_at);
+}
+
+/// A limit that docs/known-issues/limits.md states.
+#[track_caller]
+fn assert_taken_to_have_been_off(world: &World, copied_at: Time) {
+    let source = &world.shown.0.sources[0];
+    assert!(source.covered_to > Some(copied_at + 50_000) && !source.stale && source.reset_at.is_none(), "{source:?}");
 }
 
 /// There is no other hub, so no node has any trace of the lost readings.
 #[test]
-#[should_panic(expected = "is not shown")]
-fn known_issue_a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too() {
+fn a_lost_disk_is_not_shown_if_its_hub_and_the_roots_forget_it_too() {
     let mut world = network(1);
     let copied_at = take_image(&mut world);
     world.run_for(20_000).unwrap();
     play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (Action::RestoreRoots, 0)]);
     after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Lost }, 0);
     play(&mut world, &[(Action::Start { node: HOME }, 0), (START, 45_000)]);
-    assert_reset_at(&mut world, copied_at);
+    assert_taken_to_have_been_off(&world, copied_at);
 }
 
 /// No other hub could watch it. The depot must be current within 30 s of having a path, so it cannot wait for that hub.
@@ -203,10 +208,9 @@ fn with_the_hub_that_knows_away() -> (World, Time) {
 }
 
 #[test]
-#[should_panic(expected = "is not shown")]
-fn known_issue_a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
-    let (mut world, copied_at) = with_the_hub_that_knows_away();
-    assert_reset_at(&mut world, copied_at);
+fn a_lost_disk_is_shown_late_if_its_hub_is_away_after_a_restore() {
+    let (world, copied_at) = with_the_hub_that_knows_away();
+    assert_taken_to_have_been_off(&world, copied_at);
 }
 
 #[test]
