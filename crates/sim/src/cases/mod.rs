@@ -55,6 +55,7 @@ mod rule_times;
 mod runs_across_stays;
 mod short_budgets;
 mod slow_copies;
+mod stale_spells;
 mod storage;
 mod strays;
 mod survivors;
