@@ -244,3 +244,17 @@ fn roots_that_are_restored_from_before_a_rule_give_a_run_the_same_id() {
         assert_eq!(at_root(world).last(), Some(&(id, "a".into())), "{before} {after} {has_ended}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the depot has another id")]
+fn known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id() {
+    let look_back = Pace { slice: 24, passes: 1, before_report: 1, rest: Duration::from_millis(500) };
+    let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+    let stay_warm = |world: &mut World| (0..200).for_each(|_| read(world, 0, WARM, 1000));
+    stay_warm(&mut world);
+    put_rule(&mut world, 5000);
+    stay_warm(&mut world);
+    let id = write(&mut world, "a");
+    play(&mut world, &[(WIPE, 0), (START, 60_000)]);
+    assert_eq!(write(&mut world, "b"), id, "the depot has another id");
+}
