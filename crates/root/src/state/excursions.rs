@@ -287,7 +287,7 @@ impl State {
             self.cut_as_of_report(report, events);
         }
         self.note_retirements_shown(depot, before);
-        self.review_explained();
+        self.expire_explanations(self.cursor(depot).time);
     }
 
     /// The same as [`State::list_excursion`] for one that is over. A later run under its rule may be open already.

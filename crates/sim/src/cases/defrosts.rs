@@ -7,6 +7,7 @@ use tiertrack_query::{Reading, Time};
 
 use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, hushed, now, plan, play};
 use crate::action::Action;
+use crate::clock::HOUR;
 use crate::excursions::Rule;
 use crate::explanations::Unless;
 use crate::plan::Plan;
@@ -132,6 +133,16 @@ fn a_defrost_does_not_explain_a_unit_that_was_warm_before_it() {
 fn a_depot_that_is_cut_off_in_a_defrost_is_paged_for_by_the_roots_own_clock() {
     let [siren, page] = Story { warm: 10..90, ..DEFROST }.play(&[(20, CUT)]);
     assert_alarms_at([siren, page.map(|second| second - 25)], 40);
+}
+
+/// The judge of explanations looks after each command.
+#[test]
+fn an_explanation_ends_with_the_report_that_covers_its_end_however_far_that_leaps() {
+    let mut plan = fridge_plan();
+    plan.unless.as_mut().unwrap().grace = HOUR / 2;
+    let steps = [(60, Action::Reboot { depot: 1, error: HOUR })];
+    let [_, page] = Story { warm: 10..90, heard_until: 35, ..DEFROST }.play_in(hushed(plan), &steps);
+    assert!(page.is_some());
 }
 
 #[test]

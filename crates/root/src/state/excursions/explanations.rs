@@ -32,13 +32,14 @@ impl State {
         }
     }
 
-    /// Call after a report's events. Only then is it known whether what they list is explained.
-    pub(super) fn review_explained(&mut self) {
+    /// Only after all of a report's events is it known whether what they list is explained.
+    fn review_explained(&mut self) {
         while !self.excursions.unreviewed.is_empty() {
             self.excursions.unreviewed.pop_first().into_iter().for_each(|id| self.review_explanation(id));
         }
     }
 
+    /// Call when the roots' time, or any depot's cursor, has reached `now`.
     pub(in crate::state) fn expire_explanations(&mut self, now: Time) {
         self.review_explained();
         let due = Vec::from_iter(self.excursions.expiring.iter().copied().take_while(|it| it.0 < now));
