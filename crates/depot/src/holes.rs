@@ -42,6 +42,8 @@ pub(super) struct Holes {
     refusing_since: Option<Mono>,
     /// The last that a late reading was logged beside. Its run may reach into that, so reports wait while it is fetched.
     beside_late: Option<Mark>,
+    /// As in the last welcome.
+    pub boot_ends: Vec<Mark>,
 }
 
 impl Holes {

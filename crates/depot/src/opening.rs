@@ -80,6 +80,7 @@ impl<L: Log> Depot<L> {
         if self.standing.is_offering() {
             return Ok(Fit::NotYet);
         }
+        self.holes.boot_ends.clone_from(&welcome.boot_ends);
         self.forget_other_sequel(Some(cursor));
         let is_inside = |gap: &Gap| gap.after < cursor.time && cursor.is_at_break();
         // Copies are made in order, so only the first gap is waited for. Whatever is held past a hole comes back as a stray.

@@ -96,14 +96,17 @@ impl<L: Log> Depot<L> {
 
     /// The log time up to which this line is the start of the one that has this tip.
     pub(super) fn shared_with(&self, tip: &Tip) -> io::Result<Time> {
-        let marks = [&tip.facts.boot_ends[..], &[tip.mark]].concat();
+        let mut marks = [&tip.facts.boot_ends[..], &[tip.mark]].concat();
+        // A break forgets the boots before it, but the root has kept their ends.
+        let hole_end = tip.facts.broke.map_or(0, |_| marks[0].count);
+        marks.extend(self.holes.boot_ends.iter().filter(|end| end.count < hole_end));
         let own = self.log.last_mark_of(&Vec::from_iter(marks.iter().map(|mark| mark.boot)))?;
         let Some((own, end)) = own.and_then(|own| Some((own, *marks.iter().find(|end| end.boot == own.boot)?))) else {
             return Ok(-1);
         };
         // A boot begins at a new log time, so a line that has all of one has all of its last log time too. Otherwise that is fetched
         // again, in case it had more. But before a hole nobody could supply it.
-        let keeps_last = own.count >= end.count || tip.facts.broke.is_some_and(|_| end == marks[0]);
+        let keeps_last = own.count >= end.count || end.count <= hole_end;
         if keeps_last { self.log.shared_with(&[own.min(end)]) } else { self.log.shared_with(&marks) }
     }
 

@@ -2,10 +2,10 @@
 
 use std::io;
 
-use tiertrack_protocol::Now;
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{MAY_BE_STALE, SEAL_LEASE, SENSOR_QUIET};
+use tiertrack_protocol::{Now, boot_ends};
 use tiertrack_query::{Log, Time, gap_in, is_gone};
 
 use super::Depot;
@@ -90,6 +90,8 @@ impl<L: Log> Depot<L> {
         self.begin_rest(now.mono);
         self.fault = None;
         report.lost = lost_between(&self.log.tip().facts, from.time, report.cursor.time);
+        let ends = self.log.tip().facts.boot_ends.iter().rev().take_while(|end| end.count >= from.mark().count);
+        report.boot_ends = boot_ends::before(report.cursor, ends.copied());
         if report.behind && self.leans_on_earlier_boot(report.cursor.time)? {
             report.confirmed = Mono::ZERO;
         }

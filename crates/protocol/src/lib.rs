@@ -12,6 +12,7 @@
 pub mod answers;
 pub mod archival;
 pub mod backlog;
+pub mod boot_ends;
 pub mod calendar;
 pub mod clock;
 pub mod covered;

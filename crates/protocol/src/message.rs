@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    Allowance, Amendment, Cell, DepotId, ExcursionEvent, Extract, MeasureNo, QueryId, SensorNo, Spans, Time, Version,
+    Allowance, Amendment, Cell, DepotId, ExcursionEvent, Extract, Mark, MeasureNo, QueryId, SensorNo, Spans, Time,
+    Version,
 };
 use tiertrack_records::fetch::{Answer, Ask, TotalsId, TotalsPart};
 pub use tiertrack_series::{Arrival, Moves};
@@ -160,6 +161,8 @@ pub struct DepotReport {
     pub wants_heartbeat: bool,
     /// What was found destroyed since the last cursor, before it could count.
     pub lost: Vec<LostRange>,
+    /// The last mark of each boot that another has followed since the last cursor.
+    pub boot_ends: Vec<Mark>,
     /// All since the last cursor. `None` if they would have held the report up, and the hub must then ask for them.
     pub records: Option<Extract>,
 }
@@ -241,6 +244,8 @@ pub struct Welcome {
     pub came_through: Option<String>,
     /// As in the [`Place`].
     pub until: Option<Time>,
+    /// As in the [`Place`].
+    pub boot_ends: Vec<Mark>,
     /// As in the [`Place`].
     pub release: Option<crate::CoveredRelease>,
     /// As in the [`Place`]. A first report that ends just there makes the same backlog again.
@@ -505,6 +510,8 @@ pub struct MemberReport {
     pub silent: Vec<(SensorNo, Option<Silence>)>,
     /// As in the [`DepotReport`]s since the cursor that the root holds.
     pub lost: Vec<LostRange>,
+    /// Likewise.
+    pub boot_ends: Vec<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -699,6 +706,8 @@ pub struct Place {
     pub came_through: Option<String>,
     /// It is retired, and is only to report again what had been covered up to this time before a restore.
     pub until: Option<Time>,
+    /// If it has had a break: the last marks of its covered log's earlier boots, oldest first. No copy of that log may be left to tell them.
+    pub boot_ends: Vec<Mark>,
     /// One that had been covered before a restore, and that `cursor` is short of.
     pub release: Option<crate::CoveredRelease>,
     /// The time of the cursor that ends a backlog of its own, if the root has part of that.

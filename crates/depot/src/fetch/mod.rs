@@ -3,7 +3,8 @@
 //! Any hub answers a depot about its own log, on any link and with no session. A [`Walk`] knows what one fetch must ask next, and
 //! `tries` whom to ask, and when nobody in reach has it. `strays` looks for what those copies hold off the log.
 //!
-//! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead.
+//! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead. Only
+//! once a hub has searched in vain are the others asked together: they probably lack it too, and their answers are of the least size.
 
 mod strays;
 mod tries;
@@ -199,7 +200,6 @@ impl Fetcher {
         parents: &mut Parents,
         out: &mut Outbox,
     ) -> Mono {
-        let free_at = self.awaited.map_or(self.next_at, |awaited| awaited.1 + FETCH_ELSEWHERE);
         let due = self.running.iter().filter_map(|(&fetch, it)| Some((Some(fetch), it.1.due(mono, links)?)));
         let due = due.min_by_key(|it| it.0 == self.strays.fetch());
         let Some((fetch, (conn, ask))) =
@@ -207,6 +207,9 @@ impl Fetcher {
         else {
             return Mono::NEVER;
         };
+        let is_scarce = fetch.is_some_and(|fetch| self.running[&fetch].1.was_lacking_before(conn));
+        let awaited = self.awaited.filter(|_| !is_scarce);
+        let free_at = awaited.map_or(self.next_at, |awaited| awaited.1 + FETCH_ELSEWHERE);
         if mono < free_at {
             return free_at;
         }
@@ -216,10 +219,10 @@ impl Fetcher {
             None => self.strays.note_ask(mono, conn, id),
         }
         // A link that has been slow to answer, or idle for a while, may no longer carry what it did.
-        if self.awaited.replace((id, mono)).is_some() || mono > self.next_at + 2 * FETCH_ELSEWHERE {
+        if awaited.is_some() || mono > self.next_at + 2 * FETCH_ELSEWHERE {
             self.pace = Pace::default();
         }
-        self.next_at = mono + CHUNK_EVERY;
+        (self.awaited, self.next_at) = (Some((id, mono)), mono + CHUNK_EVERY);
         let bytes = if Some(conn) == self.source { self.pace } else { Pace::default() }.bytes as u16;
         parents.send(mono, conn, DepotToHub::Fetch(Fetch { id, ask, bytes }), out);
         mono + FETCH_ELSEWHERE

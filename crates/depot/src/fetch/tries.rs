@@ -73,6 +73,11 @@ impl Tries {
         tries.filter(|it| it.1 <= Some(mono)).min_by_key(|it| it.1).map(|it| it.0).zip(self.ask)
     }
 
+    /// Whether another hub has answered to no avail, and this one has yet to be asked.
+    pub fn was_lacking_before(&self, conn: Conn) -> bool {
+        self.links.get(&conn).is_some_and(|it| it.at.is_none()) && self.links.values().any(|it| it.has_answered)
+    }
+
     pub fn note_ask(&mut self, mono: Mono, conn: Conn, id: u32) {
         let link = self.links.entry(conn).or_default();
         link.is_late |= link.id.replace(id).is_some();

@@ -8,11 +8,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, MeasureNo, Span, Spans, Stage, Time};
+use tiertrack_query::{Cell, DepotId, ExcursionEvent, Key, Mark, MeasureNo, Span, Spans, Stage, Time};
 
 use super::backlog::{Backlog, rows_of};
 use crate::allowance::Loan;
-use tiertrack_protocol::LostRange;
 use tiertrack_protocol::backlog::{Items, is_backlog};
 use tiertrack_protocol::clock::DRIFT;
 use tiertrack_protocol::depot_config::{ancestors, by_cell};
@@ -23,9 +22,10 @@ use tiertrack_protocol::message::{
 };
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::validate::{
-    Fault, MOST_STAGED, are_sane_events, are_sane_losses, has_few_windows, most_staged,
+    Fault, MOST_STAGED, are_sane_boot_ends, are_sane_events, are_sane_losses, has_few_windows, most_staged,
 };
 use tiertrack_protocol::{Changes, Cursor, DepotConfig, Digest, Horizon, Intervals, Renumbering, Silent, Tuning};
+use tiertrack_protocol::{LostRange, boot_ends};
 
 /// The most that one depot's value can honestly be: 2^34 terms of the greatest size.
 const DEPOT_LIMIT: i128 = 1 << 84;
@@ -34,8 +34,8 @@ const MOST_UNACKNOWLEDGED: usize = 5000;
 /// The root holds the cursor of a hub's last report, or of the one before if that is on its way or was void.
 const MOST_EARLIER: usize = 3;
 
-/// The time of a report's cursor, and what it adds: entries, events and losses.
-type Additions = (Time, Spans<Cell>, Vec<ExcursionEvent>, Vec<LostRange>);
+/// The time of a report's cursor, and what it adds: entries, events, losses and the ends of boots.
+type Additions = (Time, Spans<Cell>, Vec<ExcursionEvent>, Vec<LostRange>, Vec<Mark>);
 
 /// A depot that the root has yet to move into this hub's cohort.
 struct PendingAdoption {
@@ -76,6 +76,7 @@ pub(crate) struct Member {
     /// As in its place.
     pub until: Option<Time>,
     pub release: Option<tiertrack_protocol::CoveredRelease>,
+    pub boot_ends: Vec<Mark>,
     batches: VecDeque<Additions>,
     /// A report that must not go up at once. And then that backlog, until the root has acknowledged its cursor.
     pub(super) backlog: Option<Box<Backlog>>,
@@ -126,6 +127,7 @@ impl Member {
             staged_through: place.staged_through,
             until: place.until,
             release: place.release,
+            boot_ends: place.boot_ends,
             batches: VecDeque::new(),
             backlog: None,
             published: None,
@@ -394,6 +396,7 @@ impl Member {
             || !report.entries.iter().all(|(&key, &span)| self.is_entry(key, span, report.cursor, horizon))
             || !are_sane_events(&report.excursions, report.cursor, layout.sensors.len())
             || !are_sane_losses(&report.lost, report.cursor)
+            || !are_sane_boot_ends(&report.boot_ends, report.cursor)
             || !self.knows_sensors(report.silent.iter().map(|change| &change.0))
         {
             return Err("its report does not fit its layout");
@@ -415,8 +418,12 @@ impl Member {
         for (key, rule, span) in by_cell(&layout, report.cursor.covered(), report.entries) {
             merge_into(&mut entries, key, rule, span);
         }
-        if !entries.is_empty() || !report.excursions.is_empty() || !report.lost.is_empty() {
-            self.batches.push_back((report.cursor.time, entries, report.excursions, report.lost));
+        if !entries.is_empty()
+            || !report.excursions.is_empty()
+            || !report.lost.is_empty()
+            || !report.boot_ends.is_empty()
+        {
+            self.batches.push_back((report.cursor.time, entries, report.excursions, report.lost, report.boot_ends));
         }
         self.intervals.jumps(report.beats, &report.changes).for_each(|(measure, jump)| self.loan.note(measure, jump));
         self.set_aside();
@@ -503,6 +510,11 @@ impl Member {
         self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time).flat_map(|batch| batch.3.iter().copied())
     }
 
+    fn untold_boot_ends(&self) -> Vec<Mark> {
+        let untold = self.batches.iter().filter(|batch| batch.0 > self.told.cursor.time);
+        boot_ends::before(self.cursor, untold.flat_map(|batch| batch.4.iter().copied()))
+    }
+
     pub fn acknowledge(&mut self, time: Time) {
         self.acknowledged = self.acknowledged.max(time);
         self.batches.retain(|batch| batch.0 > time);
@@ -521,7 +533,7 @@ impl Member {
 
     /// Whether the root has all its entries and events.
     pub(super) fn is_acknowledged(&self) -> bool {
-        self.batches.is_empty()
+        self.batches.iter().all(|batch| batch.1.is_empty() && batch.2.is_empty() && batch.3.is_empty())
     }
 
     /// Whether one more step of a catch-up might be more than it takes.
@@ -536,7 +548,7 @@ impl Member {
     }
 
     fn unacknowledged(&self) -> usize {
-        self.batches.iter().map(|batch| batch.1.len() + batch.2.len() + batch.3.len()).sum()
+        self.batches.iter().map(|batch| batch.1.len() + batch.2.len() + batch.3.len() + batch.4.len()).sum()
     }
 
     fn is_sane(&self, key: Key<MeasureNo>, span: Span) -> bool {
@@ -704,6 +716,7 @@ impl Member {
             per_depot,
             excursions,
             lost: self.untold_losses().collect(),
+            boot_ends: self.untold_boot_ends(),
             silent,
         })
     }

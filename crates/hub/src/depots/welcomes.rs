@@ -51,6 +51,8 @@ impl Hub {
         let came_through = link.session.place().and_then(|place| place.came_through.clone());
         let until = member.map(|it| it.until).or(link.session.place().map(|it| it.until)).flatten();
         let release = member.map(|it| it.release).or(link.session.place().map(|it| it.release)).flatten();
+        let ends = link.session.place().map(|it| &it.boot_ends).or(member.map(|it| &it.boot_ends));
+        let boot_ends = tiertrack_protocol::boot_ends::before(cursor, ends.into_iter().flatten().copied());
         let staged_through = member.map(|it| it.staged_through).or(link.session.place().map(|it| it.staged_through));
         let staged_through = staged_through.flatten().filter(|&time| time > cursor.time);
         let config = link.config.clone().expect("a member and a place each come with a config");
@@ -74,6 +76,7 @@ impl Hub {
             came_through,
             staged_through,
             until,
+            boot_ends,
             release: release.filter(|it| it.version > cursor.released),
         };
         self.send(conn, &HubToDepot::Welcome(Box::new(welcome)));

@@ -33,6 +33,7 @@ fn check_welcome(welcome: &Welcome, horizon: Horizon) -> Result<(), Fault> {
     check_cursor(cursor, horizon)?;
     let is_in_a_log = |it: crate::CoveredRelease| horizon.admits_log_time(it.time) && it.mark.is_possible();
     require(welcome.release.is_none_or(is_in_a_log), "its release is in no log")?;
+    require(super::are_sane_boot_ends(&welcome.boot_ends, *cursor), "its earlier boots are not before its cursor")?;
     require(per_depot.iter().all(|(key, span)| key.window.is_none() && is_span(span)), "its intervals are malformed")?;
     config.as_deref().map_or(Ok(()), check_config)?;
     check_home(home)?;

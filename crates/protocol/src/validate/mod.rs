@@ -13,13 +13,14 @@ mod upward;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Millis, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, Key, MAX_VALUE, Mark, Millis, Stage, Time};
 
 pub use self::downward::from_hub_to_depot;
 pub use self::fetch::{check_answer, check_ask, check_totals};
 pub(crate) use self::records::MOST_RECORDS;
 pub use self::records::check_extract;
 pub use self::upward::from_hub_to_root;
+use crate::boot_ends::MOST_BOOT_ENDS;
 use crate::cursor::END_OF_TIME;
 use crate::time::Duration;
 use crate::{Cursor, LostRange};
@@ -57,6 +58,11 @@ pub fn is_time(time: Time) -> bool {
 /// Whether a depot could have found these to be lost by `cursor`.
 pub fn are_sane_losses(lost: &[LostRange], cursor: Cursor) -> bool {
     lost.iter().all(|&(from, to)| 0 <= from && from <= to && to <= cursor.time)
+}
+
+/// Whether these could end boots before this cursor's own.
+pub fn are_sane_boot_ends(ends: &[Mark], cursor: Cursor) -> bool {
+    ends.len() <= MOST_BOOT_ENDS && ends.iter().all(|end| (1..cursor.mark().count).contains(&end.count))
 }
 
 /// Whether a depot with this many `sensors` could have had these events by `cursor`.

@@ -124,6 +124,7 @@ impl FromDepot {
             behind,
             wants_heartbeat,
             lost,
+            boot_ends,
             records,
         } = report;
         self.cursors.code(coder, 0, &Cursors::default(), cursor);
@@ -141,6 +142,7 @@ impl FromDepot {
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
         coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
+        coder.usually(context!(Field::Present, Field::Cursor), &Vec::new(), boot_ends);
         if coder.is(Field::Flag, &[context!(Field::Records)], records.is_some()) {
             self.reported.get_or_insert_default().code(coder, Some(cursor.time), records.get_or_insert_default());
         }
@@ -344,7 +346,7 @@ impl FromHub {
         previous: &mut (DepotId, Cursors, u16),
         report: &mut MemberReport,
     ) {
-        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lost } = report;
+        let MemberReport { depot, cursor, age, per_depot, excursions: events, silent, lost, boot_ends } = report;
         let next = self.members.range(previous.0..).map(|(&id, member)| (id, member.seen_in));
         let next = next.take(8).find(|&(_, seen_in)| seen_in != self.reports && seen_in + 4 > self.reports);
         let guess = next.map_or(i128::from(previous.0) + 1, |(id, _)| id.into());
@@ -362,6 +364,7 @@ impl FromHub {
         silences(coder, cursor.time, silent);
         excursions::code(coder, cursor.time, events);
         coder.usually(context!(Field::Present, Field::Records), &Vec::new(), lost);
+        coder.usually(context!(Field::Present, Field::Cursor), &Vec::new(), boot_ends);
         (member.age, member.seen_in, *previous) = (*age, self.reports, (*depot, member.cursors, *age));
     }
 }

@@ -179,6 +179,7 @@ pub fn depot_to_hub() -> impl Strategy<Value = DepotToHub> {
                 entries,
                 excursions,
                 lost: Vec::from_iter(cursor.hole),
+                boot_ends: Vec::from_iter(cursor.hole.and(cursor.mark)),
                 silent,
                 loan,
                 behind,
@@ -201,6 +202,7 @@ pub fn hub_to_root() -> impl Strategy<Value = HubToRoot> {
     let member = (number!(u32), cursor(), number!(u16), changes(number!(u32)), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lost: Vec::from_iter(cursor.hole),
+            boot_ends: Vec::from_iter(cursor.hole.and(cursor.mark)),
             depot,
             cursor,
             age,
@@ -395,6 +397,7 @@ pub fn report_after_sync() -> impl Strategy<Value = HubReport> {
     let member = (0..3_u32, cursor(), number!(u16), changes(measure()), silences(), events()).prop_map(
         |(depot, cursor, age, per_depot, silent, excursions)| MemberReport {
             lost: Vec::from_iter(cursor.hole),
+            boot_ends: Vec::from_iter(cursor.hole.and(cursor.mark)),
             depot,
             cursor,
             age,

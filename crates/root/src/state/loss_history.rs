@@ -1,10 +1,10 @@
 //! What the root remembers of the readings that a depot has lost, and of its breaks.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Time, Version};
+use tiertrack_query::{Mark, Time, Version};
 
 use tiertrack_protocol::timing::LOSS_STANDS_FOR;
-use tiertrack_protocol::{Cursor, LostRange};
+use tiertrack_protocol::{Cursor, LostRange, boot_ends};
 
 /// A disk that has failed this often has long needed replacing. Beyond it, the oldest ranges are forgotten.
 const MOST_RANGES: usize = 256;
@@ -21,6 +21,9 @@ pub(crate) struct LossHistory {
     /// How far the first report after its last restart covered it. A log that was ahead may have left out the downtime.
     #[serde(default)]
     pub restarted_at: Option<Time>,
+    /// See [`boot_ends`].
+    #[serde(default)]
+    boot_ends: Vec<Mark>,
 }
 
 impl LossHistory {
@@ -59,6 +62,17 @@ impl LossHistory {
             overlaps
         });
         self.ranges.drain(..self.ranges.len().saturating_sub(MOST_RANGES));
+    }
+
+    pub(super) fn add_boot_ends(&mut self, cursor: Cursor, ends: &[Mark]) {
+        if !ends.is_empty() {
+            self.boot_ends = boot_ends::before(cursor, self.boot_ends.iter().chain(ends).copied());
+        }
+    }
+
+    /// Until a depot has had a break, the log that it fetches tells it these.
+    pub(super) fn boot_ends_to_tell(&self, cursor: Cursor) -> Vec<Mark> {
+        if cursor.broke_at.is_some() { self.boot_ends.clone() } else { Vec::new() }
     }
 
     pub(super) fn cursor_moved(&mut self, old: Cursor, new: Cursor) {

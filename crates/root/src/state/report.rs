@@ -14,7 +14,9 @@ use tiertrack_protocol::intervals::is_sane;
 use tiertrack_protocol::message::{AGE_UNIT, CohortId, HubReport, MemberReport, Staging};
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::{STALE_AFTER, TICK};
-use tiertrack_protocol::validate::{MOST_OPEN_WINDOWS, are_sane_events, are_sane_losses, has_few_windows};
+use tiertrack_protocol::validate::{
+    MOST_OPEN_WINDOWS, are_sane_boot_ends, are_sane_events, are_sane_losses, has_few_windows,
+};
 use tiertrack_protocol::{Changes, Cursor};
 
 impl State {
@@ -78,6 +80,7 @@ impl State {
             let depot = &mut self.depots[member.depot as usize];
             depot.reported.silent.apply(&member.silent);
             depot.losses.add(&member.lost);
+            depot.losses.add_boot_ends(member.cursor, &member.boot_ends);
             let age = transit.min(Duration::from_millis(u32::MAX.into())) + i64::from(member.age) * AGE_UNIT;
             depot.via = Some(hub);
             depot.is_unheard &= !has_moved;
@@ -197,6 +200,7 @@ impl State {
                     && are_sane_events(&member.excursions, new, sensors)
                     && member.silent.iter().all(|(sensor, _)| usize::from(*sensor) < sensors)
                     && are_sane_losses(&member.lost, new)
+                    && are_sane_boot_ends(&member.boot_ends, new)
                     && member
                         .per_depot
                         .iter()

@@ -99,18 +99,35 @@ fn an_empty_depot_takes_no_reading_until_it_knows_what_has_counted() {
     assert_eq!(world.sites[1].log().gaps(), []);
 }
 
-/// The first gap was never covered, and the second is needed for the values at the cursor.
-#[test]
-fn a_depot_with_two_holes_waits_for_only_one() {
-    let mut world = hushed(plan());
-    after(&mut world, Action::HubDisk { hub: 0, fault: DiskFault::Full }, 0);
+/// The first gap was never covered, and the second is needed for the values at the cursor. The depot is cut off.
+fn with_two_holes(hubs: usize) -> World {
+    let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, ..calm(hubs, 2) });
+    (0..hubs).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Full }, 0));
     (0..3).for_each(|_| read(&mut world, 0, 1, 1500));
     after(&mut world, CUT, 0);
     (0..3).for_each(|_| read(&mut world, 0, 1, 1000));
     play(&mut world, &[0, 80].map(|percent| (Action::Damage { depot: 1, percent, batches: 1 }, 15_000)));
+    world
+}
+
+#[test]
+fn a_depot_with_two_holes_waits_for_only_one() {
+    let mut world = with_two_holes(1);
     after(&mut world, MEND, 21_000);
     let source = source(&mut world);
     assert!(!source.stale && source.broke_at.is_some() && source.lost.len() == 1, "{source:?}");
+}
+
+#[test]
+fn a_depot_with_two_holes_is_current_within_30_s_though_each_of_its_hubs_is_slow_to_answer() {
+    let mut world = with_two_holes(5);
+    (0..5).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Slow }, 0));
+    after(&mut world, MEND, 0);
+    let began_at = world.now;
+    while source(&mut world).stale {
+        world.run_for(100).unwrap();
+    }
+    assert!(world.now - began_at < 30_000 && source(&mut world).broke_at.is_some());
 }
 
 /// The judge of the archive sees to the fleets. The hub that archives has not seen the log's start, and the depot has lost it.
@@ -154,15 +171,31 @@ fn log_that_a_full_disk_cannot_take_back_is_no_reason_for_a_break() {
     assert_eq!((source.broke_at, source.hole), (None, None));
 }
 
+/// The image is from an earlier boot than the cursor's, and its last reading may be one that only the next boot reported.
 #[test]
-#[should_panic(expected = "the archive lacks a reading")]
-fn known_issue_an_old_disks_readings_are_not_archived_if_a_hole_hides_that_they_counted() {
-    let mut world = hushed(Plan { has_archive: true, ..plan() });
-    read(&mut world, 0, 1, 5000);
-    play(&mut world, &[(BACKUP, 0), (Action::Reboot { depot: 1, error: 0 }, 5000)]);
-    read(&mut world, 0, 1, 5000);
-    let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
-    play(&mut world, &[(RESTORE, 0), (Action::Kill { node: HOME }, 0), (lose, 0), (HOME_RETURNS, 0), (START, 200_000)]);
+fn an_old_disks_readings_are_archived_though_a_hole_hides_the_restarts_since() {
+    for (is_reported, restarts, is_put_back_again) in [(true, 1, false), (false, 3, false), (true, 2, true)] {
+        let mut world = hushed(Plan { has_archive: true, ..plan() });
+        after(&mut world, Action::ArchiveDown { millis: 120_000 }, 0);
+        read(&mut world, 0, 1, 5000);
+        after(&mut world, if is_reported { MEND } else { CUT }, 0);
+        read(&mut world, 0, 1, 5000);
+        after(&mut world, BACKUP, 0);
+        for _ in 0..restarts {
+            after(&mut world, Action::Reboot { depot: 1, error: 0 }, 3000);
+            read(&mut world, 0, 1, 1000);
+        }
+        let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
+        play(&mut world, &[(MEND, 15_000), (RESTORE, 0), (Action::Kill { node: HOME }, 0), (lose, 0)]);
+        play(&mut world, &[(HOME_RETURNS, 0), (START, 40_000)]);
+        if is_put_back_again {
+            play(&mut world, &[(RESTORE, 0), (START, 0)]);
+        }
+        world.run_for(200_000).unwrap();
+        let source = source(&mut world);
+        assert!(source.broke_at.is_some() && source.pending == 0, "{source:?}");
+        assert_eq!(world.unstored(1), restarts, "only those of the later boots are gone");
+    }
 }
 
 /// The judge of excursions sees that the run is listed. Only its first readings are in the gap, and they are over `for` before the late one.

@@ -241,6 +241,7 @@ fn absurd_values_crash_nothing() {
         let report = DepotReport {
             records: None,
             lost: Vec::new(),
+            boot_ends: Vec::new(),
             cursor: Cursor { time, readings: u64::MAX, mark, ..cursor },
             confirmed: heartbeat.clock,
             beats: 1,
