@@ -175,7 +175,9 @@ impl<L: Log> Depot<L> {
     pub(super) fn hole_to_show(&self, now: Now, shown: Option<(Time, Time)>, covered_to: Time) -> Option<(Time, Time)> {
         let since = if self.log.tip().facts.pending.count() > 0 { -1 } else { self.refilled_since(now) };
         // After a restart it takes a fetch to know it again.
-        let is_hole = |gap: &Gap| self.holes.has_had(gap.end) || shown.is_some_and(|it| it.1 == gap.to);
+        let is_hole = |gap: &Gap| {
+            (self.holes.has_had(gap.end) || shown.is_some_and(|it| it.1 == gap.to)) && !self.holes.is_unwritten(gap.end)
+        };
         let holes = self.log.gaps().into_iter().filter(|gap| (since..=covered_to).contains(&gap.to) && is_hole(gap));
         holes.map(|gap| (gap.after + 1, gap.to)).reduce(|first, last| (first.0, last.1))
     }

@@ -380,7 +380,9 @@ impl Session {
         let time = self.evaluator.time();
         let fleet_at = |time| facts.fleet_at(time).map_or(layout.fleet, |it| it.min(layout.fleet));
         let (fleet, tip) = (old.fleet.max(fleet_at(time)), log.tip_at(time)?);
-        let is_reached = |ended| facts.heard_at(ended).is_some_and(|at| at <= time);
+        // A full disk cannot log that it has heard. A restart would forget that, so the rule ends once all is reported.
+        let is_all = time >= to && tip.mark == log.tip().mark;
+        let is_reached = |ended| facts.heard_at(ended).map_or(is_all, |at| at <= time);
         self.cursor = Cursor {
             time,
             ending: rule_ends_after(old, &layout).filter(|&ended| !is_reached(ended)).min(),

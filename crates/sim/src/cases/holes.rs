@@ -171,6 +171,16 @@ fn log_that_a_full_disk_cannot_take_back_is_no_reason_for_a_break() {
     assert_eq!((source.broke_at, source.hole), (None, None));
 }
 
+#[test]
+fn log_that_a_full_disk_cannot_take_back_is_not_shown_as_a_hole() {
+    let mut world = running(Plan { retention: 0, ..plan() });
+    play(&mut world, &[(MEND, 200_000), (Action::FillDisk { depot: 1 }, 5000)]);
+    let trimmed = now(&world) - 200_000;
+    assert_eq!(send(&mut world, trimmed), None);
+    world.run_for(150_000).unwrap();
+    assert!(source(&mut world).hole.is_none() && !world.sites[1].log().gaps().is_empty());
+}
+
 /// The image is from an earlier boot than the cursor's, and its last reading may be one that only the next boot reported.
 #[test]
 fn an_old_disks_readings_are_archived_though_a_hole_hides_the_restarts_since() {

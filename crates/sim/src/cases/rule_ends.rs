@@ -52,6 +52,22 @@ fn a_log_that_leaps_ahead_in_an_outage_ends_a_rule_where_it_hears() {
     assert!(source(&mut world).readings == 12 && starts.len() == 2 && starts.contains(&start), "{starts:?}");
 }
 
+#[test]
+fn a_rule_that_ends_while_the_disk_is_full_stays_ended_through_a_restart_with_no_link() {
+    let mut world = cut_off_under_a_rule();
+    after(&mut world, MEND, 20_000);
+    world.sites[1].disk().has_reserve = false;
+    after(&mut world, Action::FillDisk { depot: 1 }, 5000);
+    delete_rule(&mut world);
+    play(
+        &mut world,
+        &[(MEND, 20_000), (CUT, 0), (Action::Reboot { depot: 1, error: 0 }, 0), (Action::FreeDisk { depot: 1 }, 5000)],
+    );
+    have_excursion(&mut world);
+    after(&mut world, MEND, 30_000);
+    assert_eq!((source(&mut world).readings, excursion_starts(&world)), (4, vec![]));
+}
+
 /// One rule ends as its depot restarts fast, and another while the hub's words are slow.
 #[test]
 fn rules_may_end_while_the_reports_of_a_log_that_has_leapt_are_slow() {
