@@ -1,7 +1,8 @@
 //! "A *hole* is covered log that nobody in reach holds." The plan decides whether there can be one, and never the product's word.
 //!
 //! A holder is a hub whose disk took the record and has been spared since, or the archive. A hub is in reach of a depot if their link
-//! has been clear for longer than a depot waits and tries again, or if both have had such a link to a hub between them.
+//! has been clear for longer than a depot waits and tries again, or if both have had such a link to a hub between them. That hub
+//! may read only what depots gave to a hub that it watches, and what it has itself passed on to a watcher.
 
 use std::collections::BTreeMap;
 
@@ -46,14 +47,21 @@ impl World {
         }
     }
 
-    /// The hubs that a node has been able to ask `since` then, or to have asked.
+    /// The hubs that a node has been able to ask `since` then.
     fn hubs_in_reach(&self, node: Node, since: Instant) -> Vec<usize> {
-        let is_clear = |node, hub| self.reach.hidden_until.get(&(node, hub)) <= Some(&since);
         let is_known = |hub| node.depot().is_none() || self.site(node).hubs.contains(&hub);
-        let near = Vec::from_iter((0..self.relays.len()).filter(|&hub| is_known(hub) && is_clear(node, hub)));
+        Vec::from_iter((0..self.relays.len()).filter(|&hub| is_known(hub) && self.is_clear(node, hub, since)))
+    }
+
+    fn is_clear(&self, node: Node, hub: usize, since: Instant) -> bool {
+        self.reach.hidden_until.get(&(node, hub)) <= Some(&since)
+    }
+
+    /// Whether one hub has been able to read what a `holder` has from that origin.
+    fn can_read(&self, hub: usize, holder: usize, origin: Option<Node>, since: Instant) -> bool {
         let watches = |hub: usize, other| self.relays[hub].watched.contains(&other);
-        let leads_to = |via, hub| is_clear(Node::Hub(via), hub) && (watches(via, hub) || watches(hub, via));
-        (0..self.relays.len()).filter(|&hub| near.iter().any(|&via| via == hub || leads_to(via, hub))).collect()
+        let is_open = origin.map_or(watches(hub, holder), |it| it == Node::Hub(hub) && watches(holder, hub));
+        hub == holder || is_open && self.is_clear(Node::Hub(hub), holder, since)
     }
 
     /// Whether any of these records of a depot has no holder that has been in reach of `node` for so long. It needs none for its own.
@@ -69,8 +77,9 @@ impl World {
             return Ok(true);
         }
         let mut held = node.depot().map(|_| Written::held_by(self.site(node).log())).transpose()?.unwrap_or_default();
-        for &hub in hubs.iter().filter(|&&hub| self.relays[hub].disk.faulty_until <= since) {
-            for (_, boot, (after, to)) in self.hub_copies.spared(hub).filter(|it| it.0 == depot) {
+        for holder in (0..self.relays.len()).filter(|&hub| self.relays[hub].disk.faulty_until <= since) {
+            let is_open = |origin| hubs.iter().any(|&hub| self.can_read(hub, holder, origin, since));
+            for (_, boot, (after, to)) in self.hub_copies.spared_from(holder, is_open).filter(|it| it.0 == depot) {
                 held.extend((after + 1..=to).map(|count| (boot, count)));
             }
         }

@@ -54,8 +54,8 @@ struct Reported {
     not_due: VecDeque<(Instant, Option<Time>)>,
 }
 
-/// One write that a hub's disk took: the depot, the boot, the counts, and whether the plan has spared it.
-type Taken = (usize, u64, (u64, u64), bool);
+/// One write that a hub's disk took: the depot, the boot, the counts, whether the plan has spared it, and any hub that passed it on.
+type Taken = (usize, u64, (u64, u64), bool, Option<Node>);
 
 #[derive(Default)]
 pub struct HubCopies {
@@ -121,9 +121,10 @@ impl HubCopies {
 
     pub fn note_write(&mut self, hub: usize, write: Write, was_confirmed: bool) {
         let Some(depot) = write.depot.get(1..).and_then(|number| number.parse().ok()) else { return };
+        let origin = write.origin.and_then(|name| name.parse().ok());
         for stretch in write.stretches {
             let (boot, counts) = (stretch.boot(), (stretch.parent.count, stretch.end().count));
-            self.taken.entry(hub).or_default().push((depot, boot, counts, was_confirmed));
+            self.taken.entry(hub).or_default().push((depot, boot, counts, was_confirmed, origin));
             let own = self.taken_by.entry((depot, boot)).or_default().entry(hub).or_default();
             for ever in [self.ever_taken.entry((depot, boot)).or_default(), own] {
                 *ever = ever.union(&Ranges::of(counts.0 as i64, counts.1 as i64));
@@ -138,7 +139,16 @@ impl HubCopies {
 
     /// The depot, the boot and the counts of each write that a hub's disk has taken, and that the plan has spared.
     pub fn spared(&self, hub: usize) -> impl Iterator<Item = (usize, u64, (u64, u64))> {
-        self.taken.get(&hub).into_iter().flatten().filter(|it| it.3).map(|it| (it.0, it.1, it.2))
+        self.spared_from(hub, |_| true)
+    }
+
+    /// Those of them that some hubs passed on. `None` stands for the depot itself.
+    pub fn spared_from(
+        &self,
+        hub: usize,
+        is_from: impl Fn(Option<Node>) -> bool,
+    ) -> impl Iterator<Item = (usize, u64, (u64, u64))> {
+        self.taken.get(&hub).into_iter().flatten().filter(move |it| it.3 && is_from(it.4)).map(|it| (it.0, it.1, it.2))
     }
 
     /// The plan may have destroyed all but so many of them.
@@ -309,7 +319,7 @@ impl World {
     /// Checks what a hub's disk would give after a power cut. Call when it has stopped, and at the end.
     pub fn audit_hub_disk(&mut self, hub: usize) -> Result<()> {
         let mut owed: HashMap<(usize, u64), Vec<(i64, i64)>> = HashMap::new();
-        for &(depot, boot, (after, to), _) in self.hub_copies.taken.get(&hub).into_iter().flatten().filter(|it| it.3) {
+        for &(depot, boot, (after, to), ..) in self.hub_copies.taken.get(&hub).into_iter().flatten().filter(|it| it.3) {
             owed.entry((depot, boot)).or_default().push((after as i64, to as i64));
         }
         let owed: HashMap<_, _> = owed.into_iter().map(|(key, counts)| (key, Ranges::from(counts))).collect();

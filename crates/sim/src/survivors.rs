@@ -94,6 +94,14 @@ impl World {
         Ok(())
     }
 
+    /// Whether a depot's covered log had heard that a reading's sensor is retired, by a log time before the reading's own.
+    fn was_retired_before(&self, depot: usize, (id, time): Key) -> bool {
+        let (truth, retired_in) =
+            (&self.oracle.truths[depot], self.oracle.roster.newest_of(id).and_then(|it| it.retired_in));
+        let last = truth.log.iter().rfind(|it| it.0 < time).and_then(|it| truth.events.written.get(it.1));
+        last.zip(retired_in).is_some_and(|(line, retired_in)| line.fleet >= retired_in)
+    }
+
     /// What is still pending must be shown, and must be so for a fault that has no cure.
     fn check_pending(&self) -> Result<()> {
         let (pending, roster) = (self.oracle.ledger.pending(), &self.oracle.roster);
@@ -107,8 +115,11 @@ impl World {
         for &((id, time), doubt) in &pending {
             let depots = Vec::from_iter(roster.places_of(id).map(|it| it.0));
             let is_homeless = roster.newest_of(id).is_some_and(|it| it.retired_in.is_some());
+            // One that was kept for a slow clock meets its sensor's retirement next, if it is dated after the log heard of that.
+            let is_too_late = doubt == Doubt::Retired
+                || doubt == Doubt::Clock && depots.iter().any(|&depot| self.was_retired_before(depot, (id, time)));
             let has_no_judge = depots.iter().any(|&depot| roster.depots[depot].retired)
-                || (depots.len() > 1 || doubt == Doubt::Retired) && is_homeless;
+                || (depots.len() > 1 || is_too_late) && is_homeless;
             let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
             if !(depots.iter().any(|&depot| holes[depot] >= Some(time)) || has_no_judge || is_ahead) {
                 bail!("a reading is pending for good: {:?} for {doubt:?}, and {} more", (id, time), pending.len() - 1);

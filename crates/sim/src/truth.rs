@@ -311,7 +311,14 @@ impl DepotTruth {
             let is_meant = |it: &&Line| machines.is_empty() || machines.contains(&it.machine);
             let lines = written.lines().filter(|it| (from..=to).contains(&it.logged_at)).filter(is_meant);
             let mut readings = lines.filter(|it| it.reading().is_some());
-            let is_narrow = readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to);
+            // A slow clock dates new readings among those that damage to the log's end may have taken. They must be logged again later.
+            let was_moved_out = |line: &Line| {
+                damage.iter().any(|gap| gap.to == Time::MAX && (from - 1..line.logged_at).contains(&gap.after))
+                    && line.was_dated_slow()
+                    && written.lines().any(|it| it.logged_at > to && it.reading() == line.reading())
+            };
+            let is_narrow =
+                readings.all(|it| it.was_taken_away || Some(it.logged_at) <= trimmed_to || was_moved_out(it));
             ensure!(has_cause && is_narrow, "a loss is wider than its damage: {damage:?}");
         }
         self.lost.clone_from(&source.lost);

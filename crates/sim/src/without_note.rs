@@ -10,7 +10,7 @@ use tiertrack_protocol::message::{DepotReport, DepotToHub, HubHeartbeat, HubToDe
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::wire::{Decoder, Encoder};
 use tiertrack_protocol::{Cursor, Effect, Event, Now};
-use tiertrack_query::{Log, Millis};
+use tiertrack_query::{Log, Millis, Time};
 
 use super::action::Action;
 use super::disk::Disk;
@@ -38,15 +38,22 @@ impl World {
                 continue;
             }
             for &cursor in cursors.iter().step_by(cursors.len().div_ceil(most)) {
-                let with = answers(depot, depot.log().copy(), *cursor, start)?;
-                let without = answers(depot, depot.log().copy_without_note(false), *cursor, start)?;
+                let with = answers(depot, depot.log().copy(), (*cursor, None), start)?;
+                let without = answers(depot, depot.log().copy_without_note(false), (*cursor, None), start)?;
                 ensure!(with == without, "values depend on a note: at {cursor:?}, {with:?} against {without:?}");
                 compared += u64::from(without.len() == 2);
 
                 // Saved totals can stand in for readings that are gone. They also spare the root events that it has had.
-                let bare = answers(depot, depot.log().copy_without_note(true), *cursor, start)?;
+                let bare = answers(depot, depot.log().copy_without_note(true), (*cursor, None), start)?;
                 if bare.len() == 2 || depot.log().gaps().is_empty() {
-                    let [with, bare] = [with, bare].map(without_events);
+                    // Events take up room in a step of a catch-up, so both are made to stop where the shorter did.
+                    let until = reported_to(&with).zip(reported_to(&bare)).filter(|it| it.0 > it.1).map(|it| it.1);
+                    let again = |disk| answers(depot, disk, (*cursor, until), start);
+                    let both = match until {
+                        Some(_) => [again(depot.log().copy())?, again(depot.log().copy_without_note(true))?],
+                        None => [with, bare],
+                    };
+                    let [with, bare] = both.map(without_events);
                     ensure!(with == bare, "values depend on totals: at {cursor:?}, {with:?} against {bare:?}");
                 }
             }
@@ -56,7 +63,12 @@ impl World {
 }
 
 /// The opening and the first report of a process that starts on `disk` at a log time, as far as it gets.
-fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result<Vec<DepotToHub>> {
+fn answers(
+    like: &Depot<Disk>,
+    disk: Disk,
+    (cursor, until): (Cursor, Option<Time>),
+    start: i64,
+) -> Result<Vec<DepotToHub>> {
     let config = like.config().expect("it is ready").clone();
     let mut now = Now::from_millis(0, start);
     let hubs = vec![Node::Hub(0).route()];
@@ -68,7 +80,7 @@ fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
     let (digest, restore_id) = (config.digest, like.restore_id());
-    let welcome = Welcome { cursor, digest, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
+    let welcome = Welcome { cursor, until, digest, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
     let welcome = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
 
     let (mut decoder, mut answers) = (Decoder::default(), Vec::new());
@@ -85,6 +97,10 @@ fn answers(like: &Depot<Disk>, disk: Disk, cursor: Cursor, start: i64) -> Result
     }
     answers.truncate(2);
     Ok(answers)
+}
+
+fn reported_to(answers: &[DepotToHub]) -> Option<Time> {
+    answers.iter().find_map(|it| if let DepotToHub::Report(report) = it { Some(report.cursor.time) } else { None })
 }
 
 fn of_values(message: DepotToHub) -> Option<DepotToHub> {

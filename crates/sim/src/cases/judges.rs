@@ -46,6 +46,21 @@ fn trouble_on_another_link_of_a_hub_excuses_no_hole() {
     assert_eq!([Node::Depot(0), Node::Depot(1), Node::Root(0)].map(may_have_a_hole), [true, false, false]);
 }
 
+/// The depot can reach only the second hub, which watches the first and has lost its own copy.
+#[test]
+fn a_copy_that_a_hub_in_reach_may_read_from_another_excuses_no_hole() {
+    let (mut world, watcher) = (network(2, 1), Node::Hub(1));
+    let lose = Action::HubDisk { hub: 1, fault: DiskFault::Lost };
+    play(
+        &mut world,
+        &[(Action::cut(HOME, Some(Node::Depot(0))), 0), (WIPE, 0), (Action::Kill { node: watcher }, 0), (lose, 0)],
+    );
+    play(&mut world, &[(Action::Start { node: watcher }, 0)]);
+    assert_eq!(world.newest_in_lasting_hole(0).unwrap(), None);
+    play(&mut world, &[(Action::cut(HOME, Some(watcher)), 0)]);
+    assert!(world.newest_in_lasting_hole(0).unwrap().is_some());
+}
+
 /// What the oracle says if the depot answers so to one reading, and logs nothing.
 fn answered(world: &World, reading: Reading, receipt: Receipt) -> String {
     let (entry, clock) = (&world.oracle.roster.depots[0], EPOCH + world.now);

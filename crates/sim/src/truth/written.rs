@@ -36,6 +36,11 @@ impl Line {
         matches!(self.record, Err(Record::Pending { reading, doubt: Doubt::Clock }) if reading.time > EPOCH + self.at + 58_000)
     }
 
+    /// Whether its log time is further behind than a clock that is called true can be.
+    pub fn was_dated_slow(&self) -> bool {
+        self.logged_at < EPOCH + self.at - 1000
+    }
+
     pub fn is_pending(&self) -> bool {
         matches!(self.record, Err(Record::Pending { .. }))
     }
