@@ -6,6 +6,10 @@ use clap::{Parser, Subcommand};
 use tiertrack_lab::bench::{self, hosts};
 use tiertrack_sim as sim;
 
+/// `scale` has hundreds of threads in a heap of tens of gigabytes.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulator, checker and benchmarks for tiertrack.
 #[derive(Parser)]
 #[command(version)]

@@ -13,8 +13,10 @@ use tiertrack_query::{Millis, Time};
 
 use super::histogram::Histogram;
 
-/// A depot has recovered once it is covered to within this of the present.
+/// A depot has recovered once it is not stale, and is covered past the fault and to within this and its leeway of the present.
 const CURRENT: Millis = 3000;
+/// Promise 6: a depot that has had a path for this long and its `stale_after` is not stale, unless its hub is throttled.
+pub const FRESH_WITHIN: Millis = 30_000;
 
 /// The log time of each batch that a depot logged, and how many readings it had logged by then.
 #[derive(Default)]
@@ -77,14 +79,28 @@ struct Watched {
     stale: bool,
     /// Since the measured time began.
     has_been_stale: bool,
+    has_had_no_excuse: bool,
+    /// Since when it has been running, and has had a path to the roots.
+    path_since: Option<Time>,
+    name: String,
     hub: String,
     is_home: bool,
-    /// It has a `stale_after`, so nothing but its own recovery waits for it.
-    is_quiet: bool,
+    /// Its `stale_after`, if it has one. Nothing but its own recovery and the close then waits for it.
+    leeway: Millis,
     /// How many of the diary's batches every row has been seen to cover.
     seen: usize,
     /// When it had no path to the root, or had not had one for long. Readings logged then have no lag.
     excused: Vec<Range<Time>>,
+}
+
+impl Watched {
+    fn is_quiet(&self) -> bool {
+        self.leeway > 0
+    }
+
+    fn is_short_of(&self, time: Time) -> bool {
+        self.seen == 0 || lock(&self.diary.batches).get(self.seen).is_some_and(|next| next.0 < time)
+    }
 }
 
 pub struct Loss {
@@ -128,9 +144,12 @@ impl Tally {
             covered_to: -1,
             stale: true,
             has_been_stale: false,
+            has_had_no_excuse: false,
+            path_since: None,
+            name: name.into(),
             hub: String::new(),
             is_home: true,
-            is_quiet: false,
+            leeway: 0,
             seen: 0,
             excused: Vec::new(),
         });
@@ -141,8 +160,12 @@ impl Tally {
         self.depots[depot].excused.push(during);
     }
 
-    pub fn set_quiet(&mut self, depot: usize) {
-        self.depots[depot].is_quiet = true;
+    pub fn set_path_since(&mut self, depot: usize, since: Option<Time>) {
+        self.depots[depot].path_since = since;
+    }
+
+    pub fn set_quiet(&mut self, depot: usize, stale_after: Millis) {
+        self.depots[depot].leeway = stale_after;
         self.excuse(depot, 0..Time::MAX);
     }
 
@@ -160,7 +183,7 @@ impl Tally {
     pub fn begin_measuring(&mut self, at: Time) {
         self.measured = at..Time::MAX;
         (self.lags, self.reading_lags, self.most_throttled, self.most_rows_behind) = Default::default();
-        self.depots.iter_mut().for_each(|depot| depot.has_been_stale = depot.stale);
+        self.depots.iter_mut().for_each(|depot| (depot.has_been_stale, depot.has_had_no_excuse) = (depot.stale, false));
     }
 
     /// How many depots have been stale in the measured time, apart from these, which are in order.
@@ -169,9 +192,30 @@ impl Tally {
         stale.filter(|(number, _)| depots.binary_search(number).is_err()).count()
     }
 
+    /// How many depots have been stale in the measured time when promise 6 says that they are not.
+    pub fn stale_without_excuse(&self) -> usize {
+        self.depots.iter().filter(|depot| depot.has_had_no_excuse).count()
+    }
+
+    /// How many depots, quiet ones included, are stale, away or not covered for all that they logged before `time`.
+    pub fn not_at_rest(&self, time: Time) -> usize {
+        self.depots.iter().filter(|depot| depot.stale || !depot.is_home || depot.is_short_of(time)).count()
+    }
+
+    /// The few depots on the 10 s rule that are covered least far.
+    pub fn hindmost(&self, now: Time) -> String {
+        let mut prompt = Vec::from_iter(self.depots.iter().filter(|depot| !depot.is_quiet()));
+        prompt.sort_by_key(|depot| depot.covered_to);
+        let describe = |depot: &&Watched| match depot.covered_to {
+            ..0 => format!("{} at {} never", depot.name, depot.hub),
+            time => format!("{} at {} {} ms ago", depot.name, depot.hub, now - time),
+        };
+        Vec::from_iter(prompt.iter().take(4).map(describe)).join(", ")
+    }
+
     /// How many depots are under another hub than their home.
     pub fn away(&self) -> usize {
-        self.depots.iter().filter(|depot| !depot.is_home && !depot.is_quiet).count()
+        self.depots.iter().filter(|depot| !depot.is_home && !depot.is_quiet()).count()
     }
 
     /// How many depots' counts may still lack what a lost disk had.
@@ -186,8 +230,7 @@ impl Tally {
 
     /// How many depots have yet to be seen covered, in every row, for all that they logged before `time`.
     pub fn short_of(&self, time: Time) -> usize {
-        let is_short = |depot: &&Watched| lock(&depot.diary.batches).get(depot.seen).is_some_and(|next| next.0 < time);
-        self.depots.iter().filter(|depot| !depot.is_quiet && (depot.seen == 0 || is_short(depot))).count()
+        self.depots.iter().filter(|depot| !depot.is_quiet() && depot.is_short_of(time)).count()
     }
 
     pub fn stale(&self) -> usize {
@@ -195,9 +238,11 @@ impl Tally {
     }
 
     pub fn summary(&self) -> String {
-        let stale = self.stale();
+        let (stale, moves) = (self.stale(), self.moves);
         let (throttled, held, frames) = (self.throttled, self.behind.len(), self.frames);
-        format!("{stale} depots stale, {throttled} hubs throttled, {held} rows held, {frames} events so far")
+        format!(
+            "{stale} depots stale, {throttled} hubs throttled, {held} rows held, {moves} moves and {frames} events so far"
+        )
     }
 
     pub fn observe(&mut self, frame: Frame, at: Time) {
@@ -228,6 +273,8 @@ impl Tally {
         let mut slowest: Vec<Time> = self.depots.iter().map(|depot| depot.covered_to).collect();
         self.behind.values().flatten().for_each(|&(depot, time)| slowest[depot] = slowest[depot].min(time));
         for (depot, &covered_to) in self.depots.iter_mut().zip(&slowest) {
+            let is_promised = depot.path_since.is_some_and(|since| at - since > FRESH_WITHIN + depot.leeway);
+            depot.has_had_no_excuse |= depot.stale && is_promised && !frame.throttled.contains(&depot.hub);
             let batches = lock(&depot.diary.batches);
             for &(logged_at, total) in batches[depot.seen..].iter().take_while(|batch| batch.0 <= covered_to) {
                 let readings = total - batches[..depot.seen].last().map_or(0, |before| before.1);
@@ -240,7 +287,10 @@ impl Tally {
         }
         for loss in self.losses.iter_mut().filter(|loss| loss.recovery.is_none()) {
             let waited = loss.waiting.len();
-            loss.waiting.retain(|&depot| self.depots[depot].stale || slowest[depot] <= loss.at.max(at - CURRENT));
+            loss.waiting.retain(|&number| {
+                let depot = &self.depots[number];
+                depot.stale || slowest[number] <= loss.at.max(at - CURRENT - depot.leeway)
+            });
             loss.each.add(at - loss.at, (waited - loss.waiting.len()) as u64);
             loss.recovery = loss.waiting.is_empty().then_some(at - loss.at);
         }
@@ -291,6 +341,32 @@ mod tests {
         );
         tally.observe(frame(2200, 11, None), 2700);
         assert_eq!(tally.wrong_counts, 1);
+    }
+
+    #[test]
+    fn a_quiet_depot_has_recovered_with_its_first_report_after_the_fault_though_that_took_over_3_s() {
+        let mut tally = Tally::default();
+        tally.add_depot("d");
+        tally.set_quiet(0, 300_000);
+        tally.await_recovery(1500, vec![0]);
+        tally.observe(frame(1400, 0, None), 2000);
+        assert_eq!(tally.recoveries(), [None]);
+        tally.observe(frame(105_400, 0, None), 109_000);
+        assert_eq!(tally.recoveries(), [Some(107_500)]);
+    }
+
+    #[test]
+    fn a_stale_depot_has_no_excuse_after_30_s_of_a_path_unless_its_hub_is_throttled() {
+        let count = |(since, at, throttled): (Option<Time>, Time, &str)| {
+            let (mut tally, mut frame) = (Tally::default(), frame(0, 0, None));
+            tally.add_depot("d");
+            tally.set_path_since(0, since);
+            (frame.sources[0].stale, frame.throttled) = (true, vec![throttled.into()]);
+            tally.observe(frame, at);
+            tally.stale_without_excuse()
+        };
+        let cases = [(Some(0), 31_000, "g"), (Some(0), 31_000, "h"), (Some(0), 29_000, "g"), (None, 31_000, "g")];
+        assert_eq!(cases.map(count), [1, 0, 0, 0]);
     }
 
     #[test]

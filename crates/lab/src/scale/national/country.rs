@@ -114,7 +114,9 @@ impl Country {
         }
         let (now, stagger) = (Instant::now(), Duration::from_secs(args.stagger.max(1).into()));
         for depot in 0..fleet.depots.len() {
-            network.tell_depot(depot, now + stagger.mul_f64(rng.f64()), depots::Input::Start);
+            let wait = stagger.mul_f64(rng.f64());
+            network.tell_depot(depot, now + wait, depots::Input::Start);
+            tally.set_path_since(depot, Some(tiertrack::clock::now().wall.to_time() + wait.as_millis() as i64));
         }
         tokio::spawn(probe(country.screen.clone()));
         Ok(country)

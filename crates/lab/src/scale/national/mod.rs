@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 use tiertrack::workload::sensors::Profile;
 
 use self::country::Country;
-use self::phases::{Phase, Run};
+use self::phases::{Phase, Run, STALE_AFTER};
 use self::values::Values;
 use super::roots::{self, Roots};
 use super::tally::{Tally, lock};
@@ -61,6 +61,9 @@ pub async fn measure(args: &Args, dir: &Path) -> Result<bool> {
         args.outage.is_none_or(|seconds| seconds >= 3),
         "links take 3 s to time out; use a longer --outage"
     );
+    if std::env::var_os("TIERTRACK_LOG").is_some() {
+        tiertrack::node::init_logging();
+    }
     let mut results =
         json!({"hubs": args.shape.hubs, "queries": args.shape.queries, "roots": args.roots(), "phases": []});
     let outcome = run(args, dir, &mut results).await;
@@ -93,7 +96,9 @@ async fn run(args: &Args, dir: &Path, results: &mut Value) -> Result<bool> {
     let country = Country::start(&fleet, args, dir, &roots, &mut lock(&tally))?;
     let column = fleet.depot_labels.iter().position(|label| label == "stale_after").context("no `stale_after`")?;
     let is_prompt = Vec::from_iter(fleet.depots.iter().map(|depot| depot.labels[column].is_empty()));
-    (0..is_prompt.len()).filter(|&depot| !is_prompt[depot]).for_each(|depot| lock(&tally).set_quiet(depot));
+    (0..is_prompt.len())
+        .filter(|&depot| !is_prompt[depot])
+        .for_each(|depot| lock(&tally).set_quiet(depot, STALE_AFTER));
     let viewed = fleet.depots.iter().step_by(DEPOTS_PER_VIEW).map(|depot| depot.name.clone()).collect();
     drop(fleet);
 

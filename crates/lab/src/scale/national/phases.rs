@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -17,7 +17,7 @@ use super::country::Country;
 use super::values::Values;
 use super::{SCREEN, depots, hub, rounded};
 use crate::scale::roots::Roots;
-use crate::scale::tally::{Tally, lock};
+use crate::scale::tally::{FRESH_WITHIN, Tally, lock};
 use crate::scale::{Args, await_coverage};
 
 const READING_BYTES: f64 = 16.0;
@@ -26,9 +26,9 @@ const EDITED_SENSORS: usize = 1000;
 const STREAMS_PER_HUB: usize = 2;
 /// Several beats, so that the root is past it.
 const IMAGE_AGE: Duration = Duration::from_secs(5);
-const STALE_AFTER: Duration = Duration::from_secs(300);
-/// What promise 6 gives those.
-const QUIET_RECOVERY: Millis = STALE_AFTER.as_millis() as Millis + 30_000;
+/// That of the depots that have one.
+pub const STALE_AFTER: Millis = 300_000;
+const QUIET_RECOVERY: Millis = STALE_AFTER + FRESH_WITHIN;
 /// So long after a fault, a snapshot is taken of the fleet as it recovers.
 const MID_RECOVERY: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,8 @@ pub enum Phase {
     Hub,
     /// The same for the leading root.
     Leader,
+    /// The largest hub is killed, and is started only when its depots with a stale_after are current elsewhere too.
+    HubForLong,
     /// A third of the depots are cut off for --outage seconds, or 60.
     Outage,
     /// One depot in a hundred loses its disk, or every other time gets an old image back, and its gateway sends everything again.
@@ -53,12 +55,14 @@ pub enum Phase {
     Edits,
     /// Two more streams for each hub, and a view of one depot in six, for --seconds.
     Screens,
+    /// No fault, until the depots with a stale_after too are home, and covered for all that they have logged so far.
+    Close,
 }
 
 impl Phase {
     pub fn lack(self, args: &Args) -> Option<&'static str> {
         match self {
-            Phase::Hub if args.shape.hubs < 2 => Some("the phase `hub` needs two hubs"),
+            Phase::Hub | Phase::HubForLong if args.shape.hubs < 2 => Some("killing a hub needs two hubs"),
             Phase::Leader if args.roots() < 3 => Some("the phase `leader` needs three roots"),
             _ => None,
         }
@@ -102,6 +106,7 @@ impl Run<'_> {
             let after = counts(&tally);
             (figures["moves"], figures["turned_stale"]) = (json!(after.0 - before.0), json!(after.1 - before.1));
             (figures["lag_ms"], figures["took_ms"]) = (tally.reading_lags.summary(), json!(now() - began));
+            figures["stale_without_excuse"] = tally.stale_without_excuse().into();
             figures["most_hubs_throttled"] = tally.most_throttled.into();
             eprintln!("{figures}");
             quiet_losses.extend(lock(&self.quiet_loss).take().map(|loss| (results.len(), loss)));
@@ -109,8 +114,7 @@ impl Run<'_> {
             outcome.with_context(|| format!("in the phase {}", json!(phase)))?;
         }
         let waiting = |tally: &Tally| quiet_losses.iter().map(|&(_, loss)| tally.loss(loss).waiting.len()).sum();
-        let outcome =
-            self.wait_within(self.patience() + STALE_AFTER, "with a stale_after are not current", waiting).await;
+        let outcome = self.wait_within(self.quiet_patience(), "with a stale_after are not current", waiting).await;
         let tally = lock(&self.tally);
         for &(place, loss) in &quiet_losses {
             results[place]["others_recovery_ms"] = tally.loss(loss).each.summary();
@@ -136,13 +140,16 @@ impl Run<'_> {
                 self.roots.kill(root)?;
                 self.restart(root, figures).await
             }
-            Phase::Hub => {
+            Phase::Hub | Phase::HubForLong => {
                 let size = |hub: &usize| self.country.homes.iter().filter(|&home| home == hub).count();
                 let largest = (0..self.args.shape.hubs).max_by_key(size).context("there is no hub")?;
                 let (hub, homeless) =
                     (&self.country.network.hubs[largest], self.depots(|it| self.country.homes[it] == largest));
                 hub.interrupt(hub::Input::Kill);
                 self.recover(&homeless, figures).await?;
+                let quiet_loss = lock(&self.quiet_loss).filter(|_| matches!(phase, Phase::HubForLong));
+                let waiting = |tally: &Tally| quiet_loss.map_or(0, |loss| tally.loss(loss).waiting.len());
+                self.wait_within(self.quiet_patience(), "with a stale_after have not moved", waiting).await?;
                 hub.send(hub::Input::Start);
                 let began = now();
                 self.wait_for("are not home", Tally::away).await?;
@@ -158,8 +165,10 @@ impl Run<'_> {
             Phase::Outage => {
                 let third = self.draw(3);
                 self.tell(&third, || depots::Input::Cut);
+                self.set_paths_since(&third, None);
                 sleep(Duration::from_secs(self.args.outage.unwrap_or(OUTAGE_SECONDS).into())).await;
                 self.tell(&third, || depots::Input::Reconnect);
+                self.set_paths_since(&third, Some(now()));
                 let outcome = self.recover(&third, figures).await;
                 figures["others_turned_stale"] = lock(&self.tally).have_been_stale_but(&third).into();
                 outcome
@@ -169,13 +178,23 @@ impl Run<'_> {
                 self.tell(&Vec::from_iter(wiped.iter().copied().step_by(2)), || depots::Input::TakeImage);
                 sleep(IMAGE_AGE).await;
                 self.tell(&wiped, || depots::Input::Start);
+                self.set_paths_since(&wiped, Some(now()));
                 // Rows may rightly lack what those disks had, until it has been sent again.
                 self.time_recovery(&wiped, figures).await?;
                 self.wait_for("have yet to count what was sent again", Tally::in_doubt).await
             }
             Phase::Edits => self.edit(figures).await,
             Phase::Screens => self.open_screens(figures).await,
+            Phase::Close => {
+                let began = now();
+                self.wait_within(self.quiet_patience(), "are not home and covered", |it| it.not_at_rest(began)).await
+            }
         }
+    }
+
+    fn set_paths_since(&self, depots: &[usize], since: Option<Time>) {
+        let mut tally = lock(&self.tally);
+        depots.iter().for_each(|&depot| tally.set_path_since(depot, since));
     }
 
     fn depots(&self, wanted: impl Fn(usize) -> bool) -> Vec<usize> {
@@ -200,6 +219,10 @@ impl Run<'_> {
         Duration::from_secs(self.args.national.patience.into())
     }
 
+    fn quiet_patience(&self) -> Duration {
+        self.patience() + Duration::from_millis(STALE_AFTER as u64)
+    }
+
     /// Waits until `count` finds no depots.
     async fn wait_for(&self, trouble: &str, count: impl Fn(&Tally) -> usize) -> Result<()> {
         self.wait_within(self.patience(), trouble, count).await
@@ -212,7 +235,10 @@ impl Run<'_> {
             if left == 0 {
                 return Ok(());
             }
-            ensure!(began.elapsed() < patience, "{left} depots {trouble} after {patience:?}");
+            if began.elapsed() >= patience {
+                let hindmost = lock(&self.tally).hindmost(now());
+                bail!("{left} depots {trouble} after {patience:?}; the least covered are {hindmost}");
+            }
             sleep(Duration::from_millis(100)).await;
         }
     }
