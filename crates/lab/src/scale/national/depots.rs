@@ -15,6 +15,9 @@ use super::links::{Endpoint, Network, Packet};
 use super::mailbox::Mailbox;
 use super::meter::Meter;
 
+/// Real depots have cores of their own. When all are busy at once here, hubs and roots must not wait for them.
+const NICENESS: i32 = 10;
+
 pub enum Input {
     Packet(Packet),
     /// With its image if it has one, or else with an empty disk. If it was running, its gateway sends everything again.
@@ -40,6 +43,8 @@ pub struct DepotSite {
 }
 
 pub async fn run(mut depots: Vec<DepotSite>, mut mailbox: Mailbox<(usize, Input)>, meter: Arc<Meter>) {
+    // On Linux this is for one thread.
+    rustix::process::nice(NICENESS).ok();
     loop {
         let ((place, input), late) = mailbox.next().await;
         meter.note_lateness(late);

@@ -1,5 +1,6 @@
 //! One real hub, under its daemon's own [`Driver`]. Its store and the archive are on disk, and it dials the roots over TLS.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,7 +23,7 @@ pub enum Input {
     Kill,
     /// These two have crossed the backbone. Each has the run that it belongs to.
     ToRoots(u64, Vec<Effect>),
-    FromRoots(u64, Arrival),
+    FromRoots(u64),
 }
 
 pub struct HubSite {
@@ -43,6 +44,8 @@ struct Process {
     run: u64,
     driver: Driver,
     uplinks: Links,
+    /// Each with when it is due. Only the first has a place in the mailbox, since a daemon too reads one chunk of a link at a time.
+    from_roots: VecDeque<(Instant, Arrival)>,
     wake_at: Mono,
 }
 
@@ -68,7 +71,8 @@ impl HubSite {
         let hub = Hub::new(config, clock::now()).with_watchers(self.watchers.clone());
         let driver = Driver::start(hub, &self.name, &self.storage, &mut Default::default());
         let uplinks = Links::new(Some((self.dialer.clone(), Role::Root)), None);
-        Process { run, driver: driver.expect("the run's own folders work"), uplinks, wake_at: Mono::ZERO }
+        let driver = driver.expect("the run's own folders work");
+        Process { run, driver, uplinks, from_roots: VecDeque::new(), wake_at: Mono::ZERO }
     }
 
     async fn run_until_killed(&mut self, mut process: Process, mailbox: &mut Mailbox<Input>) {
@@ -81,7 +85,10 @@ impl HubSite {
                 arrival = process.uplinks.next() => match arrival {
                     Arrival::Tick => process.driver.hear(arrival, || None),
                     _ => {
-                        self.cross_backbone(Input::FromRoots(process.run, arrival));
+                        process.from_roots.push_back((Instant::now() + TO_ROOTS, arrival));
+                        if process.from_roots.len() == 1 {
+                            self.cross_backbone(Input::FromRoots(process.run));
+                        }
                         continue;
                     }
                 },
@@ -115,7 +122,13 @@ impl HubSite {
     fn take(&mut self, process: &mut Process, input: Input) -> Option<Arrival> {
         match input {
             Input::Packet(packet) => return self.endpoint.receive(packet),
-            Input::FromRoots(run, arrival) if run == process.run => return Some(arrival),
+            Input::FromRoots(run) if run == process.run => {
+                let (_, arrival) = process.from_roots.pop_front()?;
+                if let Some(&(due, _)) = process.from_roots.front() {
+                    self.network.hubs[self.number].send_at(due.max(Instant::now()), Input::FromRoots(run));
+                }
+                return Some(arrival);
+            }
             Input::ToRoots(run, actions) if run == process.run => {
                 process.uplinks.apply(Effects { actions, wake_at: process.wake_at })
             }
