@@ -44,6 +44,8 @@ const ASK_BURST: i64 = 8;
 const ASK_GAP: Duration = Duration::from_millis(100);
 /// Batches of joins and renewals that may wait for the driver. Beyond that they are dropped, and asked for again.
 const MOST_ENROLMENTS: usize = 256;
+/// Fewer bytes than this are decoded in less time than other threads spend on waking, and on looking for more work.
+const WORTH_SHARING: usize = 4096;
 
 /// Messages and their sizes.
 type Decoded = Result<Vec<(HubToRoot, usize)>, WireError>;
@@ -201,11 +203,14 @@ impl Sessions {
     pub fn receive(&mut self, now: Now, chunks: &[(Conn, Vec<u8>)]) -> bool {
         let mut by_link: BTreeMap<Conn, Vec<u8>> = BTreeMap::new();
         chunks.iter().for_each(|(conn, bytes)| by_link.entry(*conn).or_default().extend(bytes));
-        let work = self.links.iter_mut().filter_map(|(conn, link)| Some((*conn, link, by_link.get(conn)?)));
+        let Some((&first, &last)) = by_link.keys().next().zip(by_link.keys().next_back()) else { return false };
+        let links = self.links.range_mut(first..=last);
+        let work = links.filter_map(|(conn, link)| Some((*conn, link, by_link.get(conn)?)));
         let decode = |(conn, link, bytes): (Conn, &mut Session, &Vec<u8>)| (conn, link.decoder.decode(bytes));
-        let decoded: Vec<_> = match by_link.len() {
-            1 => work.map(decode).collect(),
-            _ => work.collect::<Vec<_>>().into_par_iter().map(decode).collect(),
+        let decoded: Vec<_> = match by_link.len() > 1 && by_link.values().map(Vec::len).sum::<usize>() >= WORTH_SHARING
+        {
+            false => work.map(decode).collect(),
+            true => work.collect::<Vec<_>>().into_par_iter().map(decode).collect(),
         };
         for (conn, decoded) in decoded {
             if let Err(why) = self.take_in(now, conn, decoded) {
