@@ -4,6 +4,7 @@
 //! the lull after a report, when depots have most of a beat to spare. However fast changes come, a depot is welcomed
 //! once a beat, and reports in between. The root can read reports under the old configs meanwhile.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tiertrack_query::QueryId;
@@ -24,25 +25,33 @@ impl Hub {
     }
 
     /// Whether there are revisions to take up now. A depot turns readings away until it knows their sensor or their token,
-    /// so those do not wait for a lull.
+    /// so those do not wait for a lull, unless the hub is so large that it needs all of one.
     pub(super) fn has_revisions_for(&self, is_lull: bool) -> bool {
         let is_urgent = |it: &MemberRevision| it.tokens.is_some() || matches!(it.layout, LayoutChange::Replaced(_));
-        self.revisions.iter().any(|revision| is_lull || revision.members.iter().any(is_urgent))
+        self.revisions
+            .iter()
+            .any(|revision| is_lull || (!self.staggers_welcomes() && revision.members.iter().any(is_urgent)))
     }
 
     /// Also call before acting on anything that the root sent later, and that names members' configs.
     pub(super) fn take_up_revisions(&mut self) {
+        let mut changed = BTreeMap::<_, bool>::new();
         for Revision { deleted, revoked, members } in std::mem::take(&mut self.revisions) {
             self.stream.iter_mut().for_each(|stream| stream.revisions += 1);
             self.allowances.forget(&deleted);
             for revision in members {
                 let (depot, Some(member)) = (revision.depot, self.members.get_mut(&revision.depot)) else { continue };
                 member.follow(&revision);
+                let has_new_sensors = matches!(revision.layout, LayoutChange::Replaced(_));
                 // Otherwise it lacks the config that this one amends, and fetches the whole.
                 if let Some(config) = revised(member.config(), revision, &deleted, &revoked) {
                     self.reconfigure(depot, config);
+                    *changed.entry(depot).or_default() |= has_new_sensors;
                 }
             }
+        }
+        if self.staggers_welcomes() {
+            self.stagger_welcomes(&changed);
         }
         self.take_back_past_moves();
     }

@@ -69,7 +69,8 @@ impl Hub {
             let heartbeat = HubHeartbeat { clock: clock.round_down(CLOCK_GRAIN), ..self.make_heartbeat(conn) };
             self.send(conn, &HubToDepot::Heartbeat(heartbeat));
         }
-        self.links.first(LinkIndex::ExpiresAt).unwrap_or(Mono::NEVER)
+        let deadlines = [LinkIndex::ExpiresAt, LinkIndex::RetryAt].map(|index| self.links.first(index));
+        deadlines.into_iter().flatten().min().unwrap_or(Mono::NEVER)
     }
 
     pub(super) fn make_heartbeat(&mut self, conn: Conn) -> HubHeartbeat {

@@ -88,6 +88,8 @@ impl Hub {
                 self.post(conn, &HubToDepot::NextPiece, true);
             }
             (DepotToHub::Report(report), Stage::Opened | Stage::Flowing) => self.hear_report(conn, report)?,
+            // It may have an excursion.
+            (DepotToHub::Report(_), Stage::Idle) if link.is_quiet() => link.application.skip_queue(),
             (DepotToHub::Tell { id, samples, truncated }, _) => {
                 if let Some(depot) = link.depot() {
                     self.hear_response(depot, id, samples, truncated);

@@ -20,6 +20,7 @@ mod reports;
 pub mod review;
 pub mod rivals;
 mod session;
+mod stagger;
 mod welcomes;
 pub(crate) mod withdrawals;
 

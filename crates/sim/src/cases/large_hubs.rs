@@ -28,6 +28,30 @@ fn a_hubs_work_for_each_depot_does_not_grow_with_their_number() {
 }
 
 #[test]
+fn a_large_hub_welcomes_its_depots_a_few_at_a_time_after_a_change_and_none_falls_behind() {
+    let mut plan = calm(1, 64);
+    plan.roster.depots[30..].iter_mut().for_each(|depot| depot.stale_after = 300_000.try_into().unwrap());
+    plan.tuning.limit_ppm = 1_000_000;
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(16_000).unwrap();
+    let digests = |world: &World| {
+        Vec::from_iter(world.sites.iter().map(|site| site.process.as_ref().unwrap().config().unwrap().digest))
+    };
+    let (mut before, mut counts) = (digests(&world), Vec::new());
+    after(&mut world, Action::AddSensor { depot: 0 }, 0);
+    for _ in 0..500 {
+        world.run_for(10).unwrap();
+        let now = digests(&world);
+        counts.push(now.iter().zip(&before).filter(|(new, old)| new != old).count());
+        before = now;
+        let answers = &world.shown.0;
+        assert!(answers.sources.iter().filter(|source| source.covered_to > Some(answers.time - 3000)).count() >= 30);
+    }
+    assert!(counts.iter().sum::<usize>() == 64 && counts.iter().all(|&count| count <= 8), "{counts:?}");
+    assert_all_fresh_through(&world, HOME);
+}
+
+#[test]
 fn the_hub_that_depots_would_move_to_is_given_their_configs_beforehand() {
     let mut world = network(3, 20);
     let prepared = |world: &World, hub: usize| world.relays[hub].process.as_ref().unwrap().standbys_with_configs();
