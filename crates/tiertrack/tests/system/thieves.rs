@@ -1,9 +1,12 @@
 //! Thieves who hold a revoked parent's key and its address too. Its children must have nothing to do with them.
 
 use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use tiertrack::enrolment::{self, Ask};
 use tiertrack::link::{Dialer, Listener, Remote, Stream};
 use tiertrack::pki::{Applicant, Identity, Issuer, Peer, Role};
@@ -13,9 +16,7 @@ use tiertrack_protocol::message::{Home, HubToDepot, RootToHub, Welcome};
 use tiertrack_protocol::wire::Encoder;
 use tiertrack_protocol::{DepotConfig, Route, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until, write_fleet};
 
@@ -48,29 +49,34 @@ fn call_from(port: &mut Listener, child: &str) -> Stream {
     RUNTIME.block_on(async { timeout(PATIENCE, accept).await }).expect("the child dials")
 }
 
-/// The same for a depot that hangs up at once. A hub's own handshake would then fail as it sent a ticket, and leave nothing to tempt.
-fn call_without_ticket(port: &TcpListener, identity: &Identity, depot: &str) -> Stream {
-    let mut config = identity.server(&[Role::Depot], false);
-    Arc::make_mut(&mut config).send_tls13_tickets = 0;
-    let accept = async {
-        loop {
-            let Ok(stream) = TlsAcceptor::from(config.clone()).accept(port.accept().await.unwrap().0).await else {
-                continue;
-            };
-            if Peer::from_certificate(&stream.get_ref().1.peer_certificates().unwrap()[0]).unwrap().name == depot {
-                return stream.into();
-            }
-        }
-    };
-    RUNTIME.block_on(async { timeout(PATIENCE, accept).await }).expect("the depot dials")
-}
-
 /// Says `bytes`, and returns all that the child says until it hangs up.
 fn tempt(mut stream: Stream, bytes: &[u8]) -> Vec<u8> {
     let mut heard = Vec::new();
     RUNTIME.block_on(async {
         stream.write_all(bytes).await.ok();
         timeout(PATIENCE, stream.read_to_end(&mut heard)).await.expect("the child hangs up").ok();
+    });
+    heard
+}
+
+/// The same for the next depot that dials for a link. It may hang up as soon as it has seen the certificate, so the thief asks
+/// for none in return, which lets him send `bytes` together with his own.
+fn tempt_during_handshake(port: &TcpListener, identity: &Identity, bytes: &[u8]) -> Vec<u8> {
+    let hubs = identity.server(&[Role::Depot], false);
+    let builder = ServerConfig::builder_with_provider(hubs.crypto_provider().clone());
+    let builder = builder.with_protocol_versions(&[&rustls::version::TLS13]).unwrap();
+    let mut config = builder.with_no_client_auth().with_cert_resolver(hubs.cert_resolver.clone());
+    (config.alpn_protocols, config.send_half_rtt_data) = (hubs.alpn_protocols.clone(), true);
+    let (config, mut heard) = (Arc::new(config), Vec::new());
+    port.set_nonblocking(true).unwrap();
+    until("a depot dials", || {
+        let Ok((tcp, _)) = port.accept() else { return false };
+        tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut link = StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), tcp);
+        link.conn.writer().write_all(bytes).unwrap();
+        let end = link.read_to_end(&mut heard);
+        assert!(!end.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "the depot hangs up");
+        link.conn.alpn_protocol().is_some()
     });
     heard
 }
@@ -97,8 +103,8 @@ fn a_hub_tells_a_revoked_root_nothing_and_heeds_nothing_that_it_says() {
 fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     let mut network = Network::start();
     revoke(&mut network, "h1", "r1", "d1");
-    let port = RUNTIME.block_on(TcpListener::bind(network.node("h1").listen.as_ref().unwrap())).unwrap();
-    network.kill("h2");
+    ["h2", "d1", "d2", "d3"].into_iter().for_each(|node| network.kill(node));
+    let port = TcpListener::bind(network.node("h1").listen.as_ref().unwrap()).unwrap();
     network.restart("d1");
 
     let token = Token::new(tiertrack::http::hash_token("the thief's"), tiertrack_protocol::Role::Admin);
@@ -106,11 +112,15 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
     let welcome = Welcome { config, home: Home { name: "h1".into(), address: None }, ..Default::default() };
     let bytes = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
     let identity = Identity::load(&network.node("h1").tls, Role::Hub, "h1").unwrap();
-    assert_eq!(tempt(call_without_ticket(&port, &identity, "d1"), &bytes), [0; 0]);
+    assert_eq!(tempt_during_handshake(&port, &identity, &bytes), [0; 0]);
+    let log = network.node("d1").log.clone();
+    until("it says why", || fs::read_to_string(&log).unwrap().contains("a parent whose certificate is revoked"));
 
     network.await_ready("d1");
+    let thief = tiertrack::client::Client::new(&network.node("d1").http, "the thief's");
+    assert!(thief.stream("/api/v1/readings").is_err());
     let logged_at = network.log("d1", "t1", 2.0);
-    network.restart("h2");
+    ["h2", "d2", "d3"].into_iter().for_each(|node| network.restart(node));
     assert_eq!(network.await_value("total", logged_at), Some(2.0));
 }
 
