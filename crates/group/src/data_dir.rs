@@ -82,7 +82,7 @@ pub async fn restore(name: &str, data: &Path, rollback_marker: &Path, state: &[u
     // Somebody is waiting at a terminal, so a full disk is an error.
     let room = Room::default();
     room.give_up();
-    let rollback_marker = RollbackMarker::new(rollback_marker.into(), Arc::new(AtomicBool::new(true)));
+    let rollback_marker = RollbackMarker::for_restore(rollback_marker.into());
     let mut log = Log::open(&folder.join(LOG), rollback_marker, room.clone(), Health::default())?;
     let id = log.id();
     let vote = Vote::new(1, id);

@@ -8,7 +8,8 @@
 //! take a reboot, so agreement is believed only from a note written since the machine last booted.
 //!
 //! A file system's snapshot can be put back with no reboot. So each note has a **twin** in memory, under `/dev/shm`, and is believed only
-//! while that is there.
+//! while that is there. A restore's note asks for none, since another user or container may be the one to run the member. Once that has
+//! run, its own twin is ahead of that note.
 //!
 //! A member with no others to ask syncs every note. Each run writes a new file, which names itself, so a note that has been
 //! put back from a copy is not believed either.
@@ -132,6 +133,7 @@ pub(crate) struct RollbackMarker {
     /// With its identity.
     file: Option<(File, String)>,
     twin: Option<File>,
+    needs_twin: bool,
     is_synced: bool,
     boot: Option<String>,
     /// Until this is set, notes name no boot, so a restart leaves an unproven disk unproven.
@@ -143,12 +145,19 @@ impl RollbackMarker {
         let complain = |error: &io::Error| tracing::warn!(%error, "cannot write to /dev/shm, so each restart will count as a reboot");
         Self {
             twin: make_twin(&path).inspect_err(complain).ok(),
+            needs_twin: true,
             path,
             file: None,
             is_synced: false,
             boot: boot(),
             proven,
         }
+    }
+
+    /// For data that a restore makes, and that some other process will run on.
+    pub fn for_restore(path: PathBuf) -> Self {
+        let proven = Arc::new(AtomicBool::new(true));
+        Self { path, file: None, twin: None, needs_twin: false, is_synced: false, boot: boot(), proven }
     }
 
     /// Whether every note is to outlast a power cut.
@@ -158,7 +167,8 @@ impl RollbackMarker {
 
     pub fn note(&mut self, id: Id, writes: u64) -> io::Result<()> {
         let boot = self.boot.as_deref().filter(|_| self.proven.load(Ordering::Acquire)).unwrap_or("-");
-        let line = |file: &str| with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36} {file} {TWINNED}"));
+        let twinned = if self.needs_twin { TWINNED } else { "-" };
+        let line = |file: &str| with_checksum(&format!("{VERSION} {id:020} {writes:020} {boot:36} {file} {twinned}"));
         if self.twin.as_ref().is_some_and(|twin| twin.write_all_at(line("").as_bytes(), 0).is_err()) {
             self.twin.take().iter().try_for_each(|twin| twin.set_len(0))?;
         }
@@ -198,6 +208,24 @@ mod tests {
         assert_eq!((judged(7, 5), judged(7, 6)), (agreed, agreed));
         assert_eq!((judged(7, 4), judged(7, 0), judged(8, 9)), (Disk::Old, Disk::Old, Disk::Old));
         assert_eq!(judged(8, 0), Disk::Wiped);
+    }
+
+    /// The superuser restores, and the member's own user has another folder of twins.
+    #[tokio::test]
+    async fn a_restored_disk_needs_no_twin_but_is_doubted_if_it_is_put_back_after_a_run() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("witness");
+        crate::restore("r1", &dir.path().join("data"), &path, b"state").await.unwrap();
+        fs::remove_file(twin_of(&path).unwrap()).ok();
+        let note = fs::read_to_string(&path).unwrap();
+        let [id, writes] = [1, 2].map(|at| note.split(' ').nth(at).unwrap().parse().unwrap());
+        assert_eq!(judge(&path, id, writes).unwrap(), Disk::Intact);
+
+        let kept = dir.path().join("kept");
+        fs::rename(&path, &kept).unwrap();
+        RollbackMarker::new(path.clone(), Arc::default()).note(id, writes + 1).unwrap();
+        fs::rename(&kept, &path).unwrap();
+        assert_eq!(judge(&path, id, writes).unwrap(), Disk::Unproven);
     }
 
     /// A device that takes writes and cannot sync shows whether a sync is asked for.
