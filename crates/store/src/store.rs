@@ -110,6 +110,9 @@ impl Store {
             }
             store.upkeep.garbage.push(name);
         }
+        // A file's last frame may be the one in which its run wrote those of the earlier files again.
+        let mut seen = BTreeSet::new();
+        store.unproven.retain(|item| seen.insert(postcard::to_stdvec(item).expect("records can be serialised")));
         store.tables.sort_by_key(|table| table.ages);
         let ages = store.tables.iter().map(|table| table.ages).chain(store.journal.ages);
         store.opened_at = ages.map(|ages| ages.1).max().unwrap_or_default();

@@ -224,3 +224,14 @@ fn a_read_that_may_work_next_time_fails_and_shows_no_lack() {
     assert_eq!(read(), Reply::Failed);
     assert!(matches!(read(), Reply::Read(trace) if trace.lacks.is_empty()));
 }
+
+#[test]
+fn a_start_writes_no_more_than_the_last_did_if_nothing_came_in_between() {
+    let (disk, mut log) = (MemoryDisk::default(), Log::new("a"));
+    assert_eq!(open(&disk, LIMITS).write(vec![log.grow(&mut Rng::with_seed(0), 4)]), [true]);
+    let once = disk.used();
+    for starts in 1..12 {
+        log.assert_whole(&mut open(&disk, LIMITS));
+        assert!(disk.used() <= (starts + 1) * once, "{} bytes after {starts} starts, from {once}", disk.used());
+    }
+}
