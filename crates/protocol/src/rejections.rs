@@ -28,7 +28,6 @@ pub enum Reason {
     /// Before 2000, or in the future.
     WrongClock,
     /// Its sensor has another value at that time.
-    #[serde(alias = "out_of_order")]
     Conflict,
     BatchTooWide,
     /// Another client seems to take turns at the depot's MQTT session, and so takes some of its messages.

@@ -65,19 +65,6 @@ impl Root {
         change: Change,
         only_if: Precondition,
     ) -> Result<Outcome, ApiError> {
-        match change {
-            Change::RevokeToken { .. }
-            | Change::RevokeCertificate { .. }
-            | Change::RevokeAgain(_)
-            | Change::CallItARestore
-            | Change::GiveUpOnHubs(_)
-            | Change::AcceptClock { .. }
-            | Change::SettlePending { .. }
-            | Change::Maintenance(_)
-            | Change::Acknowledge { .. } => {}
-            Change::CreateToken { .. } => self.keep_pace(&self.turns.paced[1]).await,
-            _ => self.keep_pace(&self.turns.paced[0]).await,
-        }
         let limit = match change {
             // These compile nothing, and a revocation must not wait for the thief's own changes.
             Change::CreateToken { .. }
@@ -89,13 +76,19 @@ impl Root {
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
             | Change::Maintenance(_)
-            | Change::Acknowledge { .. } => return self.commit(who.asks(self.dated(who, change).await?, None)).await,
+            | Change::Acknowledge { .. } => {
+                if matches!(change, Change::CreateToken { .. }) {
+                    self.keep_pace(&self.turns.paced[1]).await;
+                }
+                return self.commit(who.asks(self.dated(who, change).await?, None)).await;
+            }
             // Whatever was only just quick enough to add can be deleted again.
             Change::DeleteQuery { .. } | Change::DeleteRule { .. } => 2 * LONGEST_CHANGE,
             Change::PutQuery { .. } | Change::PutRule { .. } | Change::ApplyFleet(_) | Change::PatchFleet(_) => {
                 LONGEST_CHANGE
             }
         };
+        self.keep_pace(&self.turns.paced[0]).await;
         let _turn = self.turns.change.lock().await;
         for _ in 0..ATTEMPTS {
             self.be_sure().await?;
