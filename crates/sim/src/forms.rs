@@ -88,8 +88,10 @@ fn on_a_steady_clock(time: Time, every: Millis, offset: Millis) -> Range<Time> {
         return start..start + every;
     }
     let february = |year: i64| 28 + i64::from(year % 4 == 0 && (year % 100 != 0 || year % 400 == 0));
-    let days = (1969..).flat_map(|year| [31, february(year), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31]);
-    let mut months = days.scan(-365 * DAY - offset, |end, days| Some(std::mem::replace(end, *end + days * DAY)..*end));
+    // Each four years up to 2100 are as long as any others.
+    let fours = (time / (1461 * DAY)).clamp(0, 32);
+    let days = (1969 + 4 * fours..).flat_map(|year| [31, february(year), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31]);
+    let mut months = days.scan((1461 * fours - 365) * DAY - offset, |end, days| Some(std::mem::replace(end, *end + days * DAY)..*end));
     months.find(|month| time < month.end).expect("months go on for ever")
 }
 

@@ -235,7 +235,7 @@ impl State {
     }
 
     fn filed(&self) -> &Files {
-        debug_assert!(self.depots.files.touched.is_empty(), "depots are filed before they are counted");
+        assert!(self.depots.files.touched.is_empty(), "depots are filed before they are counted");
         &self.depots.files
     }
 
