@@ -4,6 +4,7 @@
 //! several requests, so coverage is read before and after it: what the first had reached must be in the list, and what
 //! the second had not must not.
 
+mod explanations;
 mod runs;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -13,6 +14,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use self::explanations::Spells;
+pub use self::explanations::Unless;
 use self::runs::{Covered, Runs};
 use super::faults::{Faults, clear_of};
 use super::fleet::Fleet;
@@ -27,7 +30,7 @@ pub struct Rule {
     pub when: String,
     pub held_for: Ms,
     #[serde(default)]
-    pub has_unless: bool,
+    pub unless: Option<Unless>,
 }
 
 impl Rule {
@@ -38,7 +41,7 @@ impl Rule {
             let text =
                 |key| table.get(key).and_then(toml::Value::as_str).with_context(|| format!("{name} has no {key}"));
             let (when, held_for) = (text("when")?.into(), super::questions::duration(text("for")?)?);
-            Ok(Rule { name, when, held_for, has_unless: table.contains_key("unless") })
+            Ok(Rule { name, when, held_for, unless: table.get("unless").map(Unless::parse).transpose()? })
         };
         toml::from_str::<BTreeMap<String, toml::Table>>(&text)?.into_iter().map(define).collect()
     }
@@ -162,11 +165,7 @@ impl Excursions {
     }
 
     fn has_unless(&self, listed: &Listed) -> bool {
-        self.rules.iter().any(|rule| rule.name == listed.rule && rule.has_unless)
-    }
-
-    fn may_be_explained(&self, listed: &Listed) -> bool {
-        listed.explained && self.has_unless(listed)
+        self.rules.iter().any(|rule| rule.name == listed.rule && rule.unless.is_some())
     }
 
     /// What needs no depot's readings. `end` is when the load ended.
@@ -208,13 +207,23 @@ impl Excursions {
             if place + 1 == self.listings.len() {
                 outcome.checked = shown.len();
                 let wrong_clocks = faults.wrong_clocks(Some(depot));
+                // The roots' own clock ends the explanation of one that is open.
+                let open_until = before.filter(|_| wrong_clocks.is_empty()).map(|to| to - GRACE);
+                for rule in &self.rules {
+                    let spells = Spells::find(fleet, depot, history, rule, covered)?;
+                    for listed in shown.values().filter(|it| it.explained && it.rule == rule.name) {
+                        if !spells.explain(listed, listed.end.or(open_until).unwrap_or(listed.start)) {
+                            found.add(Kind::Excursion, listing.at, || format!("no spell explains {listed:?}"));
+                        }
+                    }
+                }
                 for listed in shown.values() {
                     let run = runs.get(&(&*listed.rule, &*listed.sensor)).and_then(|it| it.exact.get(&listed.start));
                     let confirmed_at = run.map(|run| run.confirmed_at);
                     // The time to an alert counts on the same terms as lag does.
                     let counts = |from, at| faults.has_path(depot, from, at) && clear_of(&wrong_clocks, from, at);
                     match (self.alerts.as_ref().map(|alerts| alerts.get(&listed.id)), confirmed_at) {
-                        (Some(None), _) if confirmed_at <= before && !self.may_be_explained(listed) => {
+                        (Some(None), _) if confirmed_at <= before && !listed.explained => {
                             found.add(Kind::Alarm, listed.start, || format!("no alert came for {listed:?}"));
                         }
                         (Some(Some(&at)), Some(confirmed_at))

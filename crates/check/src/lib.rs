@@ -119,7 +119,7 @@ pub fn judge(
         excursions.lock().expect("no thread panicked").merge(of_depot);
         let of_depot = archive::check(fleet, depot, &histories, sent.archived.as_ref(), watched, &mut found);
         archived.lock().expect("no thread panicked").merge(of_depot);
-        let of_depot = copies::check(fleet, depot, &watched.depots[depot].sightings, faults, &mut found);
+        let of_depot = copies::check(fleet, depot, watched, faults, &mut found);
         copied.lock().expect("no thread panicked").merge(of_depot);
         let backlogs = throttling::backlogs(history, &watched.depots[depot]);
         sources::check(fleet, depot, (&histories, sent), watched, faults, (ingress, &backlogs), &mut found);

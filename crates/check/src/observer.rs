@@ -112,7 +112,9 @@ pub struct Observer {
 
 impl Observer {
     pub fn new(fleet: Arc<Fleet>, definitions: Vec<Definition>) -> Result<Observer> {
-        let names = definitions.iter().zip(0..).map(|(query, id)| (query.name.clone(), Standing::Query(id))).collect();
+        let definitions = Vec::from_iter(definitions.into_iter().flat_map(Definition::by_aggregate));
+        let firsts = definitions.iter().zip(0..).filter(|it| it.0.judged == 0);
+        let names = firsts.map(|(query, id)| (query.name.clone(), Standing::Query(id))).collect();
         let depots = fleet.depots.iter().map(|_| Timeline::default()).collect();
         Ok(Observer {
             questions: Question::compile_all(&fleet, &definitions)?,
@@ -171,9 +173,10 @@ impl Observer {
             Event::Put { definition, at } => {
                 self.names.insert(definition.name.clone(), Standing::Query(self.questions.len() as u32));
                 self.record.uptakes.push(Uptake::new(self.questions.len() as u32, at));
-                self.questions.extend(Question::compile_all(&self.fleet, std::slice::from_ref(&definition))?);
-                self.put_at.push(Some(at));
-                self.record.definitions.push(definition);
+                let definitions = Vec::from_iter(definition.by_aggregate());
+                self.questions.extend(Question::compile_all(&self.fleet, &definitions)?);
+                self.put_at.resize(self.questions.len(), Some(at));
+                self.record.definitions.extend(definitions);
             }
             Event::Deleted { name } => drop(self.names.remove(&name)),
             Event::BackingUp => self.backup = (self.names.clone(), self.newest.clone()),

@@ -5,7 +5,7 @@
 //! with constants, so if it can hold for any value, it holds for one of those. The least and greatest of all values are
 //! tried too, which does the same for a limit in a label.
 //!
-//! Of several aggregates it judges the last. The first is the row's own, as in any other query.
+//! A query with several aggregates makes one question for each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -33,6 +33,9 @@ pub struct Definition {
     /// Only [`ZONE`].
     pub zone: Option<String>,
     pub from: Option<Ms>,
+    /// Which of its aggregates is judged, counting back from the last.
+    #[serde(default)]
+    pub judged: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,11 +70,18 @@ impl Definition {
                 every: text("every"),
                 over: text("over"),
                 zone: text("zone"),
-                from: None,
                 name,
+                ..Definition::default()
             })
         };
         tables.into_iter().map(define).collect()
+    }
+
+    /// One for each of its aggregates.
+    pub(super) fn by_aggregate(self) -> impl Iterator<Item = Definition> {
+        let list = self.sql.split_once(" FROM ").unwrap_or_default().0;
+        let count = items(list).filter(|item| item.contains('(')).count();
+        (0..count.max(1)).map(move |judged| Definition { judged, ..self.clone() })
     }
 
     /// The query as the API takes it, which is also its table in `queries.toml`.
@@ -130,8 +140,8 @@ pub struct Question {
     /// Its SQL without `ORDER BY` and `LIMIT`, which gives every group, and without the `mkt` that SQLite lacks.
     pub unranked: String,
     pub aggregate: Aggregate,
-    /// Its alias, if it is one of several.
-    pub alias: Option<String>,
+    /// If it is one of several: its alias, and that of the first, whose numbers are the row's own.
+    pub aliases: Option<[String; 2]>,
     /// What the aggregate is of, such as `*` or `value > 8`.
     pub argument: String,
     /// Where the aggregate stands among the selected columns.
@@ -180,13 +190,8 @@ impl Question {
         use Aggregate::*;
         let (sql, ranking) = Ranking::split(&definition.sql)?;
         let (list, rest) = sql.trim_start()["SELECT".len()..].split_once(" FROM ").context("there is no FROM")?;
-        let (mut aggregate, mut group_columns, mut selected, mut alias) = (None, Vec::new(), Vec::new(), None);
-        let mut depth = 0;
-        let items = list.split(|it| {
-            depth += i32::from(it == '(') - i32::from(it == ')');
-            it == ',' && depth == 0
-        });
-        for (place, item) in items.map(str::trim).enumerate() {
+        let (mut aggregates, mut group_columns, mut selected) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, item) in items(list).enumerate() {
             let (name, named) = item.split_once(" AS ").map_or((item, None), |(name, alias)| (name, Some(alias)));
             let Some((function, arguments)) = name.strip_suffix(')').and_then(|call| call.split_once('(')) else {
                 group_columns.push((name.to_owned(), place));
@@ -209,8 +214,7 @@ impl Question {
                 _ => bail!("{name} is not one of the contract's aggregates"),
             };
             selected.push(if kind == Kinetic { "count(*)" } else { name });
-            alias = named.filter(|_| aggregate.is_some()).map(String::from);
-            aggregate = Some((kind, argument.to_owned(), place));
+            aggregates.push((kind, argument, place, named.unwrap_or(name)));
         }
         let sql = &*format!("SELECT {} FROM {rest}", selected.join(", "));
         anyhow::ensure!(
@@ -219,8 +223,8 @@ impl Question {
             ZONE.0
         );
         group_columns.sort();
-        let (aggregate, argument, aggregate_column) =
-            aggregate.context("no aggregate is selected under its own name")?;
+        let &(aggregate, argument, aggregate_column, alias) =
+            aggregates.iter().nth_back(definition.judged).context("no aggregate is selected under its own name")?;
         let mut question = Question {
             definition: definition.clone(),
             every: definition.every.as_deref().map(duration).transpose()?,
@@ -228,8 +232,8 @@ impl Question {
             ranking,
             unranked: sql.to_owned(),
             aggregate,
-            argument,
-            alias,
+            argument: argument.to_owned(),
+            aliases: (aggregates.len() > 1).then(|| [alias, aggregates[0].3].map(String::from)),
             aggregate_column,
             group_columns,
             groups: Vec::new(),
@@ -291,6 +295,16 @@ impl Question {
         let window = window.map(|start| format!(" window {start}")).unwrap_or_default();
         format!("{} {:?}{window}", self.definition.name, self.groups[group as usize].labels)
     }
+}
+
+/// What a list has between its outermost commas.
+fn items(list: &str) -> impl Iterator<Item = &str> {
+    let mut depth = 0;
+    let is_between = move |it| {
+        depth += i32::from(it == '(') - i32::from(it == ')');
+        it == ',' && depth == 0
+    };
+    list.split(is_between).map(str::trim)
 }
 
 /// The query's own text with one more column selected first.

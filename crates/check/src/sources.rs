@@ -169,9 +169,11 @@ impl Case<'_> {
         let ahead = age.is_some_and(|age| age < 0);
         // A root that has restarted has no proof of an earlier confirmation, until a hub repeats that.
         let restarts = |it: &Outage| it.fault.kills() && it.from <= *from && Some(it.to + GRACE) > source.covered_to;
-        let least = MAY_BE_STALE_AFTER + if self.faults.of(Node::Root).any(restarts) { 0 } else { self.leeway() };
+        // Nor is it known to the second how far ahead a quiet depot's log still is, once a clock has been wrong.
+        let is_unsure = self.faults.of(Node::Root).any(restarts) || may_be_mistimed(&self.wrong_clocks, *from, true);
+        let least = MAY_BE_STALE_AFTER + if is_unsure { 0 } else { self.leeway() };
         if age.is_some_and(|age| age + self.lead(source.covered_to, *from) < least - LOG_TIME_SLACK)
-            && !may_be_mistimed(&self.wrong_clocks, *from, ahead || self.leeway() > 0)
+            && !may_be_mistimed(&self.wrong_clocks, *from, ahead)
         {
             found.add(Kind::WronglyStale, *from, || format!("{name} is stale too soon: {source:?}"));
         }

@@ -1,6 +1,7 @@
 //! The picture that one client has of the answers, and every check that needs nothing else.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::api::{self, Frame};
 use super::fleet::{Depot, Fleet};
@@ -13,6 +14,7 @@ use super::{Ms, STALE_AFTER};
 /// What a name in `answers` stands for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
+    /// The first of its questions.
     Query(u32),
     /// It is being put or deleted, so an answer may be to either form.
     Changing,
@@ -60,7 +62,9 @@ impl View {
         }
         for answer in &frame.answers {
             match cx.names.get(&answer.query) {
-                Some(Standing::Query(query)) => self.apply_answer(*query, answer, cx, found),
+                Some(Standing::Query(first)) => {
+                    cx.aggregates(*first).for_each(|query| self.apply_answer(query, answer, cx, found))
+                }
                 Some(Standing::Changing) => {}
                 None => found.add(Kind::Coverage, self.moment, || format!("{} is no standing query", answer.query)),
             }
@@ -105,7 +109,12 @@ impl View {
             let api::Row { value, low, high, settled, superseded, certain, covered_to, stale_sources, window, .. } =
                 *row;
             let of_alias = |alias: &String| ["value", "low", "high"].map(|end| *row.values.get(alias)?.get(end)?);
-            let [value, low, high] = question.alias.as_ref().map_or([value, low, high], of_alias);
+            let own = [value, low, high];
+            let [[value, low, high], first] =
+                question.aliases.as_ref().map_or([own; 2], |it| it.each_ref().map(of_alias));
+            if first != own && question.definition.judged == 0 {
+                found.add(Kind::Bound, self.moment, || format!("{} is not its first aggregate: {row:?}", answer.query));
+            }
             let row = Row {
                 value,
                 low,
@@ -250,10 +259,17 @@ impl View {
 
 impl Context<'_> {
     fn queries(&self) -> impl Iterator<Item = u32> {
-        self.names.values().filter_map(|standing| match standing {
-            Standing::Query(query) => Some(*query),
+        let firsts = self.names.values().filter_map(|standing| match standing {
+            Standing::Query(first) => Some(*first),
             Standing::Changing => None,
-        })
+        });
+        firsts.flat_map(|first| self.aggregates(first))
+    }
+
+    /// All of one query's questions.
+    fn aggregates(&self, first: u32) -> Range<u32> {
+        let others = self.questions[first as usize + 1..].iter().take_while(|it| it.definition.judged > 0);
+        first..first + 1 + others.count() as u32
     }
 }
 
@@ -305,4 +321,27 @@ fn a_window_that_has_yet_to_begin_leaves_the_view_only_when_the_root_says_so() {
     assert_eq!(show(21_000, json!([row]), json!([])), 1);
     assert_eq!(show(19_000, json!([]), json!([])), 1);
     assert_eq!(show(19_100, json!([]), json!([20_000])), 0);
+}
+
+#[test]
+fn each_of_several_aggregates_is_kept_and_the_rows_own_numbers_must_be_the_firsts() {
+    use serde_json::{from_value, json};
+
+    let fleet = Fleet::parse("depot,hub\nd1,h1\n", "sensor,depot\nt1,d1\n").unwrap();
+    let sql = "SELECT min(value) AS least, max(value) AS most FROM latest".into();
+    let query = super::questions::Definition { name: "n".into(), sql, ..Default::default() };
+    let questions = Question::compile_all(&fleet, &Vec::from_iter(query.by_aggregate())).unwrap();
+    let cx = Context { fleet: &fleet, questions: &questions, names: &[("n".to_owned(), Standing::Query(0))].into() };
+    let show = |own: f64| {
+        let values = json!({"least": {"value": 1.0}, "most": {"value": 2.0}});
+        let row =
+            json!({"group": {}, "value": own, "values": values, "settled": false, "stale_sources": 0, "coverage": {}});
+        let frame = from_value(json!({"version": 1, "time": 0, "answers": [{"query": "n", "rows": [row]}]})).unwrap();
+        let (mut view, mut found) =
+            (View { sources: vec![Source::default()], ..View::default() }, Violations::default());
+        view.apply(&frame, 0, &cx, &mut found);
+        (Vec::from_iter(view.rows.values().filter_map(|row| row.value)), found.total())
+    };
+    assert_eq!(show(1.0), (vec![2.0, 1.0], 0));
+    assert_eq!(show(2.0).1, 1);
 }

@@ -1,10 +1,10 @@
 //! The runs in a depot's history: those that must be listed just as they are, and those that late readings leave less sure.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
-use rusqlite::Statement;
+use rusqlite::{Connection, Statement};
 
 use super::{Listed, Rule};
 use crate::Ms;
@@ -134,7 +134,13 @@ struct Finder<'a> {
     holds: HashMap<(usize, u64, Option<u64>), bool>,
 }
 
-impl Finder<'_> {
+impl<'a> Finder<'a> {
+    fn new(db: &'a Connection, fleet: &'a Fleet, history: &'a History, rule: &'a Rule) -> Result<Self> {
+        let reading = "SELECT *, CAST(?2 AS REAL) AS value, CAST(?3 AS REAL) AS previous FROM sensors WHERE _id = ?1";
+        let select = db.prepare(&format!("SELECT 1 FROM ({reading}) WHERE {}", rule.when))?;
+        Ok(Finder { fleet, history, rule, select, holds: HashMap::new() })
+    }
+
     /// The step in which a sensor leaves its depot, or is given another label that the rule reads.
     fn cut_in(&self, sensor: usize) -> Step {
         let (old, read) = (&self.fleet.sensors[sensor], Vec::from_iter(words(&self.rule.when)));
@@ -226,13 +232,8 @@ impl Finder<'_> {
     }
 }
 
-/// A depot's runs, by rule and sensor.
-pub fn find<'a>(
-    fleet: &'a Fleet,
-    depot: usize,
-    history: &History,
-    rules: &'a [Rule],
-) -> Result<BTreeMap<(&'a str, &'a str), Runs>> {
+/// By sensor, in order of time.
+fn stays<'a>(fleet: &'a Fleet, history: &History) -> BTreeMap<&'a str, Vec<Point>> {
     let mut stays = BTreeMap::<&str, Vec<Point>>::new();
     for (logged_at, reading, is_newest) in history.arrivals(fleet) {
         let (sensor, time, value) = (reading.sensor, reading.time, reading.value);
@@ -240,16 +241,49 @@ pub fn find<'a>(
         stays.entry(fleet.sensors[sensor].name()).or_default().push(point);
     }
     stays.values_mut().for_each(|points| points.sort_by_key(|it| it.time));
+    stays
+}
 
+/// A depot's runs, by rule and sensor.
+pub fn find<'a>(
+    fleet: &'a Fleet,
+    depot: usize,
+    history: &History,
+    rules: &'a [Rule],
+) -> Result<BTreeMap<(&'a str, &'a str), Runs>> {
+    let stays = stays(fleet, history);
     let (db, mut found) = (sensor_table(fleet, fleet.depots[depot].sensors.iter().copied())?, BTreeMap::new());
     for rule in rules {
-        let reading = "SELECT *, CAST(?2 AS REAL) AS value, CAST(?3 AS REAL) AS previous FROM sensors WHERE _id = ?1";
-        let select = db.prepare(&format!("SELECT 1 FROM ({reading}) WHERE {}", rule.when))?;
-        let mut finder = Finder { fleet, history, rule, select, holds: HashMap::new() };
+        let mut finder = Finder::new(&db, fleet, history, rule)?;
         for (&name, points) in &stays {
             let runs = finder.of_stay(points)?;
             found.extend((!runs.exact.is_empty() || !runs.loose.is_empty()).then_some(((&*rule.name, name), runs)));
         }
+    }
+    Ok(found)
+}
+
+/// Each stretch in which a sensor's covered readings satisfy a rule, however briefly, up to its next that does not.
+pub fn stretches(
+    fleet: &Fleet,
+    depot: usize,
+    history: &History,
+    rule: &Rule,
+    covered_to: Option<Ms>,
+) -> Result<Vec<(usize, Range<Ms>)>> {
+    let db = sensor_table(fleet, fleet.depots[depot].sensors.iter().copied())?;
+    let (mut finder, mut found) = (Finder::new(&db, fleet, history, rule)?, Vec::new());
+    for mut points in stays(fleet, history).into_values() {
+        points.retain(|it| Some(it.logged_at) <= covered_to);
+        let mut first = None;
+        for (point, holds) in points.iter().zip(finder.holds(&points)?) {
+            if holds {
+                first.get_or_insert(point);
+            } else {
+                found.extend(first.take().map(|it| (it.sensor, it.time..point.time)));
+            }
+        }
+        found.extend(first.map(|it| (it.sensor, it.time..Ms::MAX)));
     }
     Ok(found)
 }

@@ -2,7 +2,7 @@
 //! The sensor that has late readings is left to `late`.
 
 use tiertrack_check::Ms;
-use tiertrack_check::excursions::{Acknowledged, Excursions, Listed, Listing, Rule};
+use tiertrack_check::excursions::{Acknowledged, Excursions, Listed, Listing, Rule, Unless};
 use tiertrack_check::sent::Reading;
 use tiertrack_check::violation::Kind::{self, *};
 
@@ -61,7 +61,7 @@ fn list(run: &Run, second: Ms) -> Vec<Listed> {
 /// A list every ten seconds, each of which `doctor` may change. Every excursion had its alert 2.5 s after `for`.
 fn record(run: &Run, doctor: impl Fn(Ms, &mut Vec<Listed>)) -> Excursions {
     let rules = RULES.map(|(name, when, _, held_for)| Rule {
-        has_unless: false,
+        unless: None,
         name: name.into(),
         when: format!("sensor <> 't2' AND {when}"),
         held_for,
@@ -133,6 +133,23 @@ fn rejects_a_list_that_lags_its_coverage_a_lost_acknowledgement_and_a_missing_al
         run.excursions.alerts.as_mut().unwrap().remove(&list(&HONEST, 150)[0].id);
     };
     assert_eq!(found(unpaged), [Alarm]);
+}
+
+/// Each warm spell explains its own excursion, if it may last for long enough.
+#[test]
+fn rejects_an_explanation_that_no_spell_bears_out() {
+    let found_with = |cause: Option<(&str, Ms, Ms)>| {
+        found(|run| {
+            run.excursions = record(run, |_, list| list.iter_mut().for_each(|it| it.explained = it.rule == "warm"));
+            run.excursions.rules[0].unless =
+                cause.map(|(when, at_most, grace)| Unless { when: when.into(), same: "sensor".into(), grace, at_most });
+        })
+    };
+    assert_eq!(found_with(Some(("value > 2", 3_600_000, 0))), []);
+    assert_eq!(found_with(Some(("value > 2", 4000, 3_600_000))), []);
+    assert_eq!(found_with(Some(("value > 2", 4000, 0))), [Excursion]);
+    assert_eq!(found_with(Some(("value <= 2", 3_600_000, 0))), [Excursion]);
+    assert_eq!(found_with(None), [Excursion]);
 }
 
 /// Gives the oldest excursion these notes.

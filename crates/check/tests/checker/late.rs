@@ -23,7 +23,7 @@ fn listed_from(second: Ms) -> Listed {
 }
 
 fn under(when: &str) -> Excursions {
-    Excursions::of(vec![Rule { name: "warm".into(), when: when.into(), held_for: 5000, has_unless: false }])
+    Excursions::of(vec![Rule { name: "warm".into(), when: when.into(), held_for: 5000, unless: None }])
 }
 
 fn observe(excursions: &mut Excursions, second: Ms, list: Vec<Listed>) {

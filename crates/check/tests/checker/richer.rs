@@ -20,6 +20,7 @@ const QUERIES: [(&str, &str, &str, &str, Option<Ms>); 4] = [
 
 pub fn definitions() -> impl Iterator<Item = Definition> {
     QUERIES.into_iter().map(|(name, selected, table, rest, windows)| Definition {
+        judged: 0,
         name: name.into(),
         sql: format!("SELECT {selected} FROM {table} WHERE kind = 'temperature' {rest}"),
         within: Within::Absolute(0.1),

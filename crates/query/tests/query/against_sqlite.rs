@@ -32,6 +32,9 @@ pub fn database(fleet: &Fleet, histories: &[History], floor: Floor, time: Time) 
         db.create_scalar_function(name, 1, Default::default(), move |it| Ok(it.get::<Option<f64>>(0)?.map(function)))?;
     }
     db.create_scalar_function("round", 2, Default::default(), |it| Ok(it.get::<Option<f64>>(0)?.map(round)))?;
+    db.create_scalar_function("size", 2, Default::default(), |it| {
+        Ok(it.get::<Option<f64>>(1)?.map(|term| term.abs().min(it.get(0).unwrap())))
+    })?;
     db.execute_batch(
         "CREATE TABLE log (sensor TEXT, depot TEXT, region TEXT, kind TEXT, line TEXT, time INT, value REAL,
                            previous REAL, elapsed REAL, local_hour REAL, local_weekday REAL)",
@@ -130,18 +133,18 @@ fn readouts(cells: &Cells, catalog: &Catalog, id: QueryId, times: Option<Range<T
     rows.map(|row| shape.read(row, &Vec::from_iter(shape.cells(row).map(span)))).collect()
 }
 
-fn agrees(ours: Option<Estimate>, truth: Option<f64>, asked: &Asked, is_superseded: bool) -> bool {
+/// `size` is what the truth would be if no terms of a sum of arithmetic cancelled.
+fn agrees(ours: Option<Estimate>, [truth, size]: [Option<f64>; 2], asked: &Asked, is_superseded: bool) -> bool {
     let Some(Estimate { low, value, high }) = ours else { return truth.is_none() };
     // A superseded term is at the row's extreme. The truth may then be anything that is no further out.
     let is_in_doubt = is_superseded && (high - low).is_infinite();
     truth.map_or(is_in_doubt, |truth| {
         // Rounding in SQLite's own sums grows with their terms, and in a mean kinetic temperature, with its square.
-        let (is_kinetic, has_arithmetic) = (asked.text.sql.contains("mkt"), asked.unranked.contains("(max(-"));
-        let slack = 1e-6 + 1e-15 * truth.abs() + if is_kinetic { 1e-18 * truth * truth } else { 0.0 };
-        let slack = slack + if has_arithmetic && truth.abs() > 1e8 { 1e-2 } else { 0.0 };
+        let is_kinetic = asked.text.sql.contains("mkt");
+        let slack = 1e-6 + 1e-15 * size.unwrap().abs() + if is_kinetic { 1e-18 * truth * truth } else { 0.0 };
         let bound = asked.bound.max(if is_kinetic { 0.01 } else { 0.0 });
-        (low - slack..=high + slack).contains(&truth)
-            && (is_in_doubt || (value - low).max(high - value) <= bound + slack)
+        let to_proved_end = if is_in_doubt { f64::min } else { f64::max }(value - low, high - value);
+        (low - slack..=high + slack).contains(&truth) && to_proved_end <= bound + slack
     })
 }
 
@@ -181,14 +184,18 @@ pub fn compare(catalog: &Catalog, asked: &[Asked], db: &Connection, cells: &Cell
         let ungrouped = format!("{} WHERE 0", asked.unranked.split(" WHERE ").next().unwrap());
         let over_nothing = truth(db, &Asked { unranked: ungrouped, ..asked.clone() }, query.rule.every.map(|_| 0..0))?;
         let over_nothing = over_nothing.into_values().next().unwrap();
+        let of_sizes = |sql: String, sum| sql.replace(&format!("{sum}(max(-"), &format!("{sum}(size("));
+        let of_sizes =
+            Asked { unranked: ["total", "avg"].into_iter().fold(asked.unranked.clone(), of_sizes), ..asked.clone() };
         for times in query.rule.every.map_or(Ok(vec![None]), |every| stretches(db, cells, every.length()))? {
+            let sizes = truth(db, &of_sizes, times.clone())?;
             let (readouts, truth) = (readouts(cells, catalog, id, times.clone()), truth(db, asked, times.clone())?);
             prop_assert!(truth.keys().all(|group| query.groups.contains(group)), "{:?}", query.text());
             for (group, ours) in query.groups.iter().zip(&readouts) {
-                let truth = truth.get(group).unwrap_or(&over_nothing);
+                let [truth, sizes] = [&truth, &sizes].map(|rows| rows.get(group).unwrap_or(&over_nothing));
                 let all = Vec::from_iter([ours.estimate].into_iter().chain(ours.values.iter().skip(1).copied()));
                 let agree = all.len() == truth.len()
-                    && all.iter().zip(truth).all(|it| agrees(*it.0, *it.1, asked, ours.is_superseded));
+                    && (0..all.len()).all(|at| agrees(all[at], [truth[at], sizes[at]], asked, ours.is_superseded));
                 prop_assert!(agree, "{:?}, {group:?} in {times:?}: ours {ours:?}, SQLite's {truth:?}", query.text());
             }
 
