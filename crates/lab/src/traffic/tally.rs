@@ -14,6 +14,9 @@ use super::control_room::ControlRoom;
 use super::node::START;
 use crate::bench::excursions::FAILED_FROM;
 
+/// A root's daemon waits so long for an excursion that it has been told of, before it raises the alarm `unlisted`.
+const UNLISTED_ALARM_AFTER: Millis = 5000;
+
 /// How a depot was shown in one second.
 struct Sighting {
     at: Millis,
@@ -31,14 +34,16 @@ pub struct Tally<'a> {
     sightings: Vec<Sighting>,
     /// By kind of message, their number and what the roots charged for them.
     costs: BTreeMap<String, (u64, i64)>,
-    /// When each depot's first failed unit was confirmed, and when the root heard of it.
+    /// When each depot's first failed unit was confirmed, and when the root listed it.
+    first_listings: BTreeMap<DepotId, (Millis, Millis)>,
+    /// The same, until it paged: by that listing, or by the alarm that one is on its way.
     first_alerts: BTreeMap<DepotId, (Millis, Millis)>,
 }
 
 impl<'a> Tally<'a> {
     pub fn new(fleet: &'a Fleet, is_traced: bool) -> Self {
-        let (sightings, costs, first_alerts) = Default::default();
-        Tally { fleet, is_traced, ingress: vec![0], sightings, costs, first_alerts }
+        let (sightings, costs, first_listings, first_alerts) = Default::default();
+        Tally { fleet, is_traced, ingress: vec![0], sightings, costs, first_listings, first_alerts }
     }
 
     /// Call after every step.
@@ -75,7 +80,7 @@ impl<'a> Tally<'a> {
             LinkEvent::Heard { message: message @ HubToRoot::Unlisted(depots), .. } => {
                 depots
                     .iter()
-                    .for_each(|&(depot, time)| _ = self.first_alerts.entry(depot).or_insert((time - START, at)));
+                    .for_each(|&(depot, time)| self.note_alert(depot, time - START, at + UNLISTED_ALARM_AFTER));
                 format!("{message:?}")
             }
             LinkEvent::Heard { message: HubToRoot::Presence(it), .. } => format!("Presence {} {it:?}", it.len()),
@@ -97,8 +102,14 @@ impl<'a> Tally<'a> {
     fn time_alerts(&mut self, at: Millis, member: &MemberReport) {
         let failures = member.excursions.iter().filter(|it| it.extremes.is_some_and(|it| it.max >= FAILED_FROM * 100));
         if let Some(first) = failures.filter(|it| matches!(it.stage, Stage::Confirmed(_))).map(|it| it.at).min() {
-            self.first_alerts.entry(member.depot).or_insert((first - START, at));
+            self.first_listings.entry(member.depot).or_insert((first - START, at));
+            self.note_alert(member.depot, first - START, at);
         }
+    }
+
+    fn note_alert(&mut self, depot: DepotId, confirmed_at: Millis, at: Millis) {
+        let first = self.first_alerts.entry(depot).or_insert((confirmed_at, at));
+        first.1 = first.1.min(at);
     }
 
     /// A Markdown table, and then one line of JSON. Ingress is given as a part of the limit.
@@ -115,15 +126,18 @@ impl<'a> Tally<'a> {
         let fraction =
             |test: fn(&Sighting) -> bool| round(owed.iter().filter(|it| test(it)).count() as f64 / owed.len() as f64);
         let worst_minute = self.ingress.windows(61).map(|minute| minute[60] - minute[0]).max().unwrap_or(0);
-        let alerts =
-            self.first_alerts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
+        let delay = |firsts: &BTreeMap<DepotId, (Millis, Millis)>| {
+            let with_path = firsts.iter().filter(|&(&depot, &(from, to))| faults.has_path(depot as usize, from, to));
+            p99(with_path.map(|(_, (from, to))| to - from).collect())
+        };
         let figures = json!({
             "ingress_mean": round(self.ingress[seconds] as f64 / limit / seconds as f64),
             "ingress_worst_60s": round(worst_minute as f64 / limit / 60.0),
             "waived_fraction": fraction(|it| it.is_waived),
             "stale_fraction": fraction(|it| it.is_stale),
             "coverage_age_p99_ms": p99(owed.iter().map(|it| it.age).collect()),
-            "first_alert_p99_ms": p99(alerts.map(|(_, (from, to))| to - from).collect()),
+            "first_alert_p99_ms": delay(&self.first_alerts),
+            "first_listing_p99_ms": delay(&self.first_listings),
         });
         println!("{figures}");
     }
