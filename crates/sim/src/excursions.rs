@@ -246,6 +246,16 @@ impl Excursions {
         twins
     }
 
+    /// How far a depot was covered when it first reported under a rule that the network was not founded with.
+    pub fn start_of_rule(&self, rule: RuleId, depot: usize) -> Option<Time> {
+        self.rulings.get(rule as usize).filter(|it| it.shown_since.is_some())?.trails.get(depot)?.heard_at
+    }
+
+    /// Where a rule has ended in a depot's log.
+    pub fn end_of_rule(&self, rule: RuleId, depot: usize) -> Option<Time> {
+        self.rulings.get(rule as usize)?.trails.get(depot)?.until
+    }
+
     pub fn outcomes(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let total = |at: usize| self.tallies.iter().map(|tally| tally[at]).sum();
         ["excursions_checked", "excursions_cut", "excursions_excused", "excursions_out_of_order"]

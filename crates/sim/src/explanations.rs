@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Millis, RuleText, Time, UnlessText};
+use tiertrack_query::{Millis, Profile, RuleText, Time, UnlessText};
 
 use crate::excursions::Rule;
 use crate::pick;
 use crate::plan::Plan;
 use crate::question::Condition;
 use crate::roster::{Depot, Labels};
-use crate::truth::{DepotTruth, Logged};
+use crate::truth::{DepotTruth, Logged, Stay};
 use crate::world::World;
 
 /// Without a period, a sensor is silent after this long.
@@ -37,16 +37,25 @@ impl Unless {
         Unless { condition: Condition::random(rng, 1), is_by_kind: rng.u32(0..3) == 0, grace, at_most }
     }
 
-    /// Each spell's start and end, among the sensors of the unit that has these labels.
-    fn spells(&self, unit: &Labels, entry: &Depot, truth: &DepotTruth) -> Vec<(Time, Time)> {
-        let (mut stays, mut spells) = (BTreeMap::<usize, Vec<Logged>>::new(), Vec::<(Time, Time)>::new());
-        for fact in &truth.facts {
-            stays.entry(entry.first_of_stay(fact.logged.reading.sensor.into())).or_default().push(fact.logged);
-        }
-        for mut readings in stays.into_values() {
-            readings.sort_by_key(|it| it.reading.time);
+    /// Each spell's start and end, among the sensors of the unit that has these labels, over what was logged by that time.
+    ///
+    /// "A change of `period` leaves earlier explanations as they are", so these are the spells under any that a sensor has had.
+    fn spells(&self, unit: &Labels, entry: &Depot, truth: &DepotTruth, logged_by: Time) -> Vec<(Time, Time)> {
+        let mut spells = Vec::<(Time, Time)>::new();
+        let profiles = |stay: &Stay| {
+            let numbers = entry.sensors.iter().enumerate().filter(|it| entry.first_of_stay(it.0) == stay.first_number);
+            let mut all = Vec::<Profile>::new();
+            numbers.for_each(|(_, it)| {
+                all.extend(it.profiles.iter().map(|it| it.1).chain([it.profile_in(it.added.unwrap_or(0))]))
+            });
+            all.dedup();
+            all
+        };
+        for (stay, profile) in truth.stays.iter().flat_map(|stay| std::iter::repeat(stay).zip(profiles(stay))) {
+            let readings = stay.by_time.iter().map(|&index| truth.facts[index].logged);
+            let readings = Vec::from_iter(readings.filter(|it| it.logged_at <= logged_by));
             let mut goes_on = false;
-            for (place, &Logged { reading, logged_at, fleet, .. }) in readings.iter().enumerate() {
+            for (place, &Logged { reading, logged_at, .. }) in readings.iter().enumerate() {
                 let (sensor, next) = (&entry.sensors[usize::from(reading.sensor)], readings.get(place + 1));
                 let previous = place.checked_sub(1).map(|place| readings[place].reading.value);
                 let holds = self.condition.holds(&sensor.labels, reading.value, previous) == Some(true);
@@ -54,9 +63,8 @@ impl Unless {
                     goes_on = false;
                     continue;
                 }
-                let profile = sensor.profile_in(fleet);
                 let wait = SILENT_AFTER + 2 * profile.period.unwrap_or(0) + profile.uploads_every.unwrap_or(0);
-                let was_unheard = next.map_or(truth.covered_to, |it| it.logged_at) > logged_at + wait;
+                let was_unheard = next.map_or(logged_by, |it| it.logged_at) > logged_at + wait;
                 let is_silent = next.map_or(was_unheard, |next| {
                     next.reading.time > reading.time + wait && (was_unheard || profile.period.is_some())
                 });
@@ -103,20 +111,31 @@ impl World {
             ensure!(it.is_explained || !is_within, "an excursion is not explained: {id:?}, {it:?}");
             ensure!(it.is_explained == record.notice(id).is_none(), "the wrong excursion pages: {id:?}, {it:?}");
 
+            if truth.covered_to != state.cursor(id.depot).time {
+                continue;
+            }
+            let labels = &entry.sensors[usize::from(id.sensor)].labels;
+            let mut due_by = |logged_by| {
+                let spells = known.entry((id.depot, labels.kind, logged_by));
+                let spells = spells.or_insert_with(|| unless.spells(labels, entry, truth, logged_by));
+                let ends = spells.iter().filter(|spell| spell.0 <= start).map(|spell| spell.1 + unless.grace);
+                ends.max().filter(|&end| start <= end)
+            };
+            // Nothing is said of an excursion again once its rule or its stay has ended.
+            let broke_at = truth.breaks.iter().map(|it| it.0).filter(|&at| it.end.is_some() && at >= start);
+            let ended_at = self.oracle.excursions.end_of_rule(id.rule, id.depot as usize);
+            let due = due_by(truth.covered_to);
+            let most = broke_at.chain(ended_at).map(due_by).fold(due, Option::max);
+            ensure!(
+                !it.is_explained || most >= Some(lasted_to),
+                "no spell explains an excursion: {id:?}, {it:?}, but only until {most:?}"
+            );
+
             // What a depot has said is not said again when a period changes, and it can explain only by the log that it has.
             let has_whole_log =
                 truth.breaks.is_empty() && truth.events.trimmed_to.is_none() && truth.events.damage.is_empty();
             let is_in_force = state.catalog().rules.get(id.rule).is_some_and(|rule| rule.is_in_force());
-            if has_whole_log
-                && is_in_force
-                && entry.sensors.iter().all(|it| it.profiles.is_empty())
-                && truth.covered_to == state.cursor(id.depot).time
-            {
-                let labels = &entry.sensors[usize::from(id.sensor)].labels;
-                let spells =
-                    known.entry((id.depot, labels.kind)).or_insert_with(|| unless.spells(labels, entry, truth));
-                let ends = spells.iter().filter(|spell| spell.0 <= start).map(|spell| spell.1 + unless.grace);
-                let due = ends.max().filter(|&end| start <= end);
+            if has_whole_log && is_in_force && entry.sensors.iter().all(|it| it.profiles.is_empty()) {
                 ensure!(until == due, "an excursion is explained wrongly: {id:?} until {until:?}, not {due:?}");
             }
         }

@@ -91,7 +91,8 @@ fn on_a_steady_clock(time: Time, every: Millis, offset: Millis) -> Range<Time> {
     // Each four years up to 2100 are as long as any others.
     let fours = (time / (1461 * DAY)).clamp(0, 32);
     let days = (1969 + 4 * fours..).flat_map(|year| [31, february(year), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31]);
-    let mut months = days.scan((1461 * fours - 365) * DAY - offset, |end, days| Some(std::mem::replace(end, *end + days * DAY)..*end));
+    let mut months = days
+        .scan((1461 * fours - 365) * DAY - offset, |end, days| Some(std::mem::replace(end, *end + days * DAY)..*end));
     months.find(|month| time < month.end).expect("months go on for ever")
 }
 

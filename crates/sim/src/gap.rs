@@ -13,6 +13,12 @@ pub enum Gap {
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
+    /// A late reading split a run, and the later part is dated after the cut that ends its excursion, so nothing listed overlaps that part:
+    /// `a_cut_excuses_only_what_a_late_reading_has_split_off_its_own_run`
+    SplitOffAfterCut,
+    /// A current depot's `copied_to` trailed, because the hub with the second copy is far away or their link is poor:
+    /// `known_issue_copied_to_trails_between_hubs_that_are_far_apart`
+    CopiedToTrails,
     /// A row with a `for` was not current while a depot, which the plan had slowed, looked back for a rule:
     /// `known_issue_a_new_querys_for_waits_for_a_rules_look_back`
     RowAwaitsLookBack,

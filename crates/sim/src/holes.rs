@@ -13,7 +13,7 @@ use tiertrack_query::{Log, Mark, Millis, Time};
 use super::clock::{Instant, NEVER};
 use super::net::Host;
 use super::roster::Node;
-use super::truth::Written;
+use super::truth::{Events, Written};
 use super::world::World;
 
 /// As in promise 6.
@@ -25,8 +25,8 @@ const CLOSED_WITHIN: Millis = 120_000;
 pub struct Reach {
     /// By node and hub, until when either was last away or their link had trouble.
     hidden_until: BTreeMap<(Node, usize), Instant>,
-    /// By depot, when it last reported a hole that nobody in reach could have filled.
-    true_hole_at: BTreeMap<usize, Instant>,
+    /// By depot and range, when it last reported that hole while nobody in reach could have filled it.
+    true_hole_at: BTreeMap<(usize, (Time, Time)), Instant>,
 }
 
 impl World {
@@ -127,11 +127,13 @@ impl World {
     pub fn note_fetch(&mut self, node: Node) -> Result<()> {
         let depot = node.depot().expect("only a depot fetches");
         let to = self.site(node).log().gaps().last().map(|gap| gap.to);
+        let Events { unreadable_to, filled_at, .. } = self.oracle.truths[depot].events;
         if self.is_judged()
-            && to > self.oracle.truths[depot].events.unreadable_to
+            && (to > unreadable_to || to.and(filled_at).is_some())
             && (self.site(node).log().full || self.may_have_a_hole(node, (0, to.unwrap_or(0)), 0)?)
         {
-            self.oracle.truths[depot].events.unreadable_to = to;
+            let events = &mut self.oracle.truths[depot].events;
+            (events.unreadable_to, events.filled_at) = (to.max(unreadable_to), None);
         }
         Ok(())
     }
@@ -150,7 +152,13 @@ impl World {
         if let Some(hole) = cursor.hole.filter(|_| self.is_judged())
             && self.may_have_a_hole(node, hole, 0)?
         {
-            self.reach.true_hole_at.extend(node.depot().map(|depot| (depot, self.now)));
+            self.reach.true_hole_at.extend(node.depot().map(|depot| ((depot, hole), self.now)));
+        }
+        if let Node::Depot(depot) = node {
+            let (events, gaps) = (&mut self.oracle.truths[depot].events, self.sites[depot].log().gaps());
+            if !events.was_cloned && gaps.iter().all(|gap| Some(gap.after) >= events.unreadable_to) {
+                events.filled_at.get_or_insert(cursor.time);
+            }
         }
         Ok(())
     }
@@ -173,7 +181,9 @@ impl World {
                 nodes().try_fold(false, |may, it| anyhow::Ok(may || self.may_have_a_hole(it, times, within)?))
             };
             if let Some(hole) = cursor.hole.filter(|_| self.shown.1.fresh >> depot & 1 == 1) {
-                let was_true = self.reach.true_hole_at.get(&depot).is_some_and(|at| self.now - at < CLOSED_WITHIN);
+                let was_true = self.reach.true_hole_at.iter().any(|(&(of, (from, to)), at)| {
+                    of == depot && from <= hole.0 && hole.1 <= to && self.now - at < CLOSED_WITHIN
+                });
                 ensure!(
                     was_true || may(hole, CLOSED_WITHIN)?,
                     "a hole is shown for log that is in reach: d{depot} {hole:?}"

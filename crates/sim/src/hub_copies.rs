@@ -13,12 +13,13 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use tiertrack_protocol::Cursor;
-use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::answers::{Answers, Source};
 use tiertrack_query::{Batch, DepotId, Log, Mark, Millis, Reading, Record, Time};
 use tiertrack_series::Ranges;
 use tiertrack_store::{Query, Store, Write};
 
 use super::clock::Instant;
+use super::gap::Gap;
 use super::net::{Host, Weather};
 use super::oracle::Demands;
 use super::roster::Node;
@@ -32,6 +33,9 @@ const BACKLOG: (Millis, u64) = (10_000, 125);
 
 /// Hubs that are no further apart than this, one way, and that lose no packets, always answer in time for a report.
 const WIRED: Millis = 20;
+
+/// A hub waits no longer for a second copy.
+const LONGEST_WAIT: Millis = 5000;
 
 /// A record, by its boot and count.
 pub type Line = ((u64, u64), Time, Result<Reading, Record>);
@@ -52,6 +56,10 @@ struct Reported {
     backlog_at: Instant,
     /// Each `covered_to` that `copied_to` need not have reached yet, with when it was shown.
     not_due: VecDeque<(Instant, Option<Time>)>,
+    /// The hub that it was last shown under, when that last changed, and when a link that its records take last had trouble.
+    hub: Option<usize>,
+    moved_at: Option<Instant>,
+    troubled_at: Option<Instant>,
 }
 
 /// One write that a hub's disk took: the depot, the boot, the counts, whether the plan has spared it, and any hub that passed it on.
@@ -229,7 +237,6 @@ impl World {
         let disks_well_at = self.relays.iter().map(|relay| relay.disk.faulty_until).max();
         let is_well =
             self.now.saturating_sub(CAUGHT_UP_WITHIN) > disks_well_at.max(self.faulted_at).unwrap_or(0).max(0);
-        let Weather { latency, loss_percent, .. } = self.plan.weather;
         let is_up = |hub: usize| self.net.host(Node::Hub(hub)) == Host::Up && self.oracle.roster.hubs[hub];
         let is_watched = |hub: usize| is_up(hub) && self.relays.iter().any(|relay| relay.watched.contains(&hub));
         let (is_clear, are_watched) = (self.net.troubles.is_empty(), (0..self.relays.len()).all(is_watched));
@@ -238,14 +245,10 @@ impl World {
             *at = if is_well { *at } else { Some(self.now) };
             at.is_none_or(|at| self.now - at > CAUGHT_UP_WITHIN)
         });
-        let has_watchers = loss_percent == 0 && is_clear && are_watched;
-        // A round trip and two lost packets take 1.5 s, and a hub waits 5 s at most. If the depot moves meanwhile, its new hub takes as long again.
-        let leeway = match is_clear {
-            true if latency <= WIRED && loss_percent == 0 => 0,
-            _ => 2 * (if is_clear { 1500 } else { 5000 } + 2 * self.plan.tuning.beat.as_millis()),
-        };
+        let has_watchers = self.plan.weather.loss_percent == 0 && is_clear && are_watched;
         for source in answers.sources.iter().filter(|_| self.judges_copies()).collect::<Vec<_>>() {
             let (depot, copied_to): (usize, _) = (source.depot[1..].parse()?, source.copied_to);
+            let leeway = self.leeway_to_copy(depot, source);
             let reported = self.hub_copies.depots.entry(depot).or_default();
             let (covered_to, readings) = std::mem::replace(&mut reported.covered, (source.covered_to, source.readings));
             if source.stale
@@ -263,6 +266,7 @@ impl World {
             let due = std::iter::from_fn(|| reported.not_due.pop_front_if(|it| it.0 <= self.now - leeway)).last();
             ensure!(copied_to <= source.covered_to, "copied_to has passed covered_to: {source:?}");
             ensure!(!is_current || copied_to >= due.and_then(|it| it.1), "copied_to is behind: {source:?}");
+            self.oracle.gaps.extend((is_current && copied_to < source.covered_to).then_some(Gap::CopiedToTrails));
             let checked_to =
                 std::mem::replace(&mut self.hub_copies.depots.entry(depot).or_default().copied_to, copied_to);
             ensure!(copied_to >= checked_to, "copied_to moved backward: from {checked_to:?}, {source:?}");
@@ -274,6 +278,27 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// How long a source's `copied_to` may take to follow. If the depot moves meanwhile, its new hub takes as long again.
+    fn leeway_to_copy(&mut self, depot: usize, source: &Source) -> Millis {
+        let hub = (0..self.relays.len()).find(|&hub| source.hub == &Node::Hub(hub).name());
+        let is_troubled = hub.filter(|_| !self.net.troubles.is_empty()).is_some_and(|hub| {
+            let watchers = (0..self.relays.len()).filter(|&other| self.relays[other].watched.contains(&hub));
+            let others =
+                watchers.map(Node::Hub).chain((0..self.plan.roots).map(Node::Root)).chain([Node::Depot(depot)]);
+            self.net.troubles_between(hub, &Vec::from_iter(others)).next().is_some()
+        });
+        let (now, reported) = (self.now, self.hub_copies.depots.entry(depot).or_default());
+        reported.moved_at =
+            if std::mem::replace(&mut reported.hub, hub) == hub { reported.moved_at } else { Some(now) };
+        reported.troubled_at = if is_troubled { Some(now) } else { reported.troubled_at };
+        let Weather { latency, loss_percent, .. } = self.plan.weather;
+        if latency <= WIRED && loss_percent == 0 && reported.troubled_at < Some(now - CAUGHT_UP_WITHIN) {
+            return 0;
+        }
+        let once = LONGEST_WAIT + self.plan.tuning.beat.as_millis();
+        if reported.moved_at > Some(now - 2 * once) { 2 * once } else { once }
     }
 
     pub fn check_copied_twice(&self, depot: usize, after: Time, to: Time) -> Result<()> {
@@ -288,21 +313,22 @@ impl World {
     }
 
     fn check_copied(&mut self, depot: usize, after: Time, to: Time) -> Result<()> {
-        let Some(mark) = self.cursor_of(depot).and_then(|cursor| cursor.mark) else { return Ok(()) };
+        let Some(Cursor { mark: Some(mark), broke_at, hole, .. }) = self.cursor_of(depot) else { return Ok(()) };
+        // A second machine that has had to break cannot give what only the first has. The source must show that as a hole.
+        let hole = hole.filter(|_| self.copies.contains_key(&depot));
+        let is_in_hole = |time| Some(time) <= broke_at && hole.is_some_and(|(from, to)| (from..=to).contains(&time));
         let HubCopies { depots, ever_taken, counts: totals, .. } = &mut self.hub_copies;
         let mut uncopied = Vec::new();
         for (parent, batch) in depots[&depot].back_from(mark).take_while(|it| it.1.logged_at > after) {
             let taken = ever_taken.get(&(depot, batch.boot));
             let is_copied = taken.is_some_and(|taken| counts(*parent, batch).without(taken).is_empty());
             totals[usize::from(!is_copied)] += if batch.logged_at <= to { batch.len() as u64 } else { 0 };
-            uncopied.extend((!is_copied && batch.logged_at <= to).then_some((batch.boot, parent.count)));
+            let is_owed = !is_copied && batch.logged_at <= to && !is_in_hole(batch.logged_at);
+            uncopied.extend(is_owed.then_some((batch.boot, parent.count)));
         }
         if uncopied.is_empty() {
             return Ok(());
         }
-        // A second machine that has had to break cannot give what only the first has. The source shows that as a hole.
-        let broke_at = self.cursor_of(depot).and_then(|it| it.broke_at).filter(|_| self.copies.contains_key(&depot));
-        let after = after.max(broke_at.unwrap_or(after));
         // The disk that the hub asked may have been another than has the name now.
         let (on_disk, has_had_others) = (self.on_disk(depot, after)?, self.has_had_other_disks(depot));
         let kept = uncopied.iter().find(|batch| on_disk.contains(batch) && !has_had_others);

@@ -177,6 +177,14 @@ impl Net {
         troubles.any(|trouble| trouble.applies(a, b) || trouble.applies(b, a))
     }
 
+    /// Those of the links from a hub to these nodes, either way, however slight.
+    pub fn troubles_between(&self, hub: usize, others: &[Node]) -> impl Iterator<Item = &Trouble> {
+        let hub = Node::Hub(hub);
+        self.troubles
+            .iter()
+            .filter(move |it| others.iter().any(|&other| it.applies(hub, other) || it.applies(other, hub)))
+    }
+
     /// Whether `node` thinks that it has a connection to `other`, or is dialling one.
     pub fn is_linked(&self, node: Node, other: Node) -> bool {
         self.sides_of(node).iter().any(|&(link, side)| self.links[&link][1 - side].node == other)

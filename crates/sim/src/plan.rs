@@ -183,8 +183,8 @@ impl Plan {
         Question { aggregate, every, over, held_for, ranking, condition, group_by, bound, forms: Default::default() }
     }
 
-    pub fn has_poor_links(&self) -> bool {
-        self.slows_a_link() || self.weather.latency >= 100 || self.weather.loss_percent > 0
+    pub fn has_poor_weather(&self) -> bool {
+        self.weather.latency >= 100 || self.weather.loss_percent > 0
     }
 
     pub fn slows_a_link(&self) -> bool {

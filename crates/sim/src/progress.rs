@@ -45,6 +45,8 @@ pub struct Progress {
     holders: BTreeMap<usize, ProcessId>,
     /// By depot, when that last changed while a clone was running.
     changed_hands_at: BTreeMap<usize, Instant>,
+    /// By depot, until when the way to the roots was last slowed, for it or its clone.
+    slowed_until: BTreeMap<usize, Instant>,
     /// Bits by depot: those that have been looking back ever since they had a rule to do that for.
     looking_back: u64,
     /// By depot, the one that it is held to and the one that is shown.
@@ -166,6 +168,15 @@ impl World {
                 self.progress.changed_hands_at.insert(depot, self.now);
             }
         }
+        for &depot in self.copies.keys() {
+            let machines = [Node::Depot(depot), Node::Copy(depot)];
+            let ends = Vec::from_iter(machines.into_iter().chain((0..self.plan.roots).map(Node::Root)));
+            let is_slow = |hub| {
+                self.net.troubles_between(hub, &ends).any(|it| it.delay.is_some())
+                    && machines.iter().any(|&it| self.net.is_linked(it, Node::Hub(hub)))
+            };
+            self.progress.slowed_until.extend((0..self.relays.len()).any(is_slow).then_some((depot, self.now)));
+        }
         for depot in 0..self.sites.len() {
             // One that is shortened holds once the depot has heard of that.
             let heard = self.sites[depot].process.as_ref().and_then(|it| it.config()).map(|it| it.layout.stale_after);
@@ -210,7 +221,8 @@ impl World {
         self.oracle.gaps.extend((fresh & stale & has_waited != 0).then_some(Gap::BreakAwaitsNeighbour));
         let is_brief =
             |depot| source(depot).is_some_and(|it| it.covered_to > Some(answers.time - LONGEST_AT_CHANGE_OF_HANDS));
-        let may_lag = bits(&|depot| self.plan.has_poor_links() && is_brief(depot));
+        let may_lag =
+            bits(&is_brief) & if self.plan.has_poor_weather() { working } else { lately(&self.progress.slowed_until) };
         let has_changed_hands = fresh & may_lag & lately(&self.progress.changed_hands_at);
         self.oracle.gaps.extend((fresh & stale & has_changed_hands != 0).then_some(Gap::StaleAtChangeOfHands));
         fresh &= !was_stuck & !has_waited & !has_changed_hands;

@@ -75,6 +75,13 @@ struct Acknowledged {
     spare: Option<String>,
 }
 
+#[derive(Clone)]
+struct Backup {
+    snapshot: Vec<u8>,
+    /// The fleets that its history has.
+    versions: Vec<(Version, Fleet)>,
+}
+
 pub struct Rewinds {
     pub world: World,
     rng: Rng,
@@ -83,8 +90,7 @@ pub struct Rewinds {
     applied: Fleet,
     /// Every fleet that any roots have had.
     versions: Vec<(Version, Fleet)>,
-    /// Each with its fleet's version.
-    backups: Vec<(Version, Vec<u8>)>,
+    backups: Vec<Backup>,
     values: [i64; NAMES.len()],
     /// By depot, name and the first number of a spell with one kind.
     readings: BTreeMap<(usize, &'static str, SensorNo), Vec<Acknowledged>>,
@@ -177,7 +183,8 @@ impl Rewinds {
         let (fleet, mut world) = (plan.roster.fleet(), World::new(plan, trace)?);
         (world.feeding, world.has_own_checker) = (false, true);
         let (applied, versions) = (fleet.clone(), vec![(0, fleet.clone())]);
-        let (backups, readings) = (vec![(0, world.control.state.snapshot())], BTreeMap::new());
+        let (backups, readings) =
+            (vec![Backup { snapshot: world.control.state.snapshot(), versions: versions.clone() }], BTreeMap::new());
         let values = [1000; NAMES.len()];
         Ok(Rewinds {
             founding: world.control.state.history().head().first,
@@ -207,10 +214,14 @@ impl Rewinds {
         match step {
             Step::Backup => {
                 let state = &self.world.control.state;
-                self.backups.push((state.catalog().fleet_version, state.snapshot()))
+                let versions = self.versions.iter().filter(|it| it.0 <= state.catalog().fleet_version);
+                self.backups.push(Backup { snapshot: state.snapshot(), versions: versions.cloned().collect() })
             }
             Step::Restore(age) => {
-                self.restore(self.backups[self.backups.len().saturating_sub(age + 1)].1.clone(), true)?
+                let Backup { snapshot, versions } = self.backups[self.backups.len().saturating_sub(age + 1)].clone();
+                // It brings back any change that only it has.
+                self.versions.extend(versions.into_iter().skip(self.versions.len()));
+                self.restore(snapshot, true)?
             }
             Step::StartAnew => {
                 let plan = &self.world.plan;
@@ -241,9 +252,11 @@ impl Rewinds {
         let has_all = self.is_first_founding() && self.world.control.takes_changes();
         let version = self.world.control.state.catalog().fleet_version;
         self.versions.retain(|it| !has_all || it.0 <= version);
-        // One that has a lost change would bring it back, and so lead to other answers.
-        self.backups.retain(|it| !has_all || it.0 <= version);
         has_all
+    }
+
+    fn drop_backups_with_lost_changes(&mut self) {
+        self.backups.retain(|it| it.versions.len() <= self.versions.len());
     }
 
     /// Waits a while for the roots to have all changes that they can get, and says whether they have.
@@ -300,6 +313,8 @@ impl Rewinds {
         while !self.world.control.takes_changes() {
             self.run_for(50)?;
         }
+        // This change takes a lost one's version, and these worlds know fleets by their versions alone.
+        self.drop_backups_with_lost_changes();
         let command = Command::Admin { who: "operator".to_owned(), time: self.time(), change };
         self.world.control.administer(self.world.now, command, None);
         while !self.world.control.takes_changes() {
@@ -424,6 +439,7 @@ impl Rewinds {
     pub fn come_to_rest(&mut self) -> Result<()> {
         self.check_the_end()?;
         let before = self.lasting()?;
+        self.drop_backups_with_lost_changes();
         let step = pick(&mut self.rng, &[Step::Restore(0), Step::Restore(99), Step::StartAnew]);
         self.after(step, 0).and_then(|()| self.heal())?;
         let after = self.lasting()?;

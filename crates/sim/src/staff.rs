@@ -8,7 +8,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use tiertrack_depot::{FOLLOW_EVERY, Listing, LocalExcursions, NoteError, SideFiles};
-use tiertrack_query::{DepotId, Extent};
+use tiertrack_query::{DepotId, Extent, SensorNo, Time};
 use tiertrack_root::{Acknowledgement, Excursion};
 
 use crate::clock::{EPOCH, Instant};
@@ -31,7 +31,18 @@ pub fn is_staffs(note: &Acknowledgement) -> bool {
 pub struct Files {
     contents: BTreeMap<String, Vec<u8>>,
     is_full: bool,
-    promised: BTreeSet<(String, String, String)>,
+    promised: BTreeSet<Promised>,
+}
+
+/// A note, and the excursion that it was written on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Promised {
+    id: String,
+    sensor: SensorNo,
+    rule: String,
+    start: Time,
+    by: String,
+    words: String,
 }
 
 impl SideFiles for Files {
@@ -79,7 +90,10 @@ impl Site {
         let (list, process) = self.staff.list.as_mut().zip(self.process.as_mut()).expect("it is running");
         let files = &mut process.log_mut().side_files;
         let kept = list.acknowledge(&[id.into()], given, files)?;
-        files.promised.insert((id.into(), given.by.clone(), given.note.clone()));
+        let noted = list.listing().and_then(|all| all.excursions().find(|it| it.id == id)).expect("it took the note");
+        let (sensor, rule, start) = (noted.sensor, noted.rule.name.clone(), noted.extent.start);
+        let (by, words) = (given.by.clone(), given.note.clone());
+        files.promised.insert(Promised { id: id.into(), sensor, rule, start, by, words });
         Ok(kept)
     }
 }
@@ -130,11 +144,28 @@ impl World {
 
         // What a siren sounds for.
         let ours = listing.excursions().filter(|it| it.extent.end.is_none());
-        let mut ours = Vec::from_iter(ours.map(|it| (name_of(it.sensor), &it.rule.name)));
+        let mut ours = Vec::from_iter(ours.map(|it| (name_of(it.sensor), &it.rule.name, it.is_explained)));
         let theirs = at_root.values().filter(|it| it.1.end.is_none());
-        let mut theirs = Vec::from_iter(theirs.map(|(id, _)| (name_of(id.sensor), &record.rule(id.rule).name)));
+        let mut theirs =
+            Vec::from_iter(theirs.map(|(id, it)| (name_of(id.sensor), &record.rule(id.rule).name, it.is_explained)));
         [&mut ours, &mut theirs].into_iter().for_each(|all| all.sort());
         ensure!(ours == theirs, "a depot and the roots differ on what is open: {ours:?}, not {theirs:?}");
+        for (text, (id, it)) in at_root.iter().filter(|(_, it)| it.1.end.is_none()) {
+            // docs/on-site.md promises no one id to a run from before its rule.
+            let is_older = Some(it.start(*id)) <= self.oracle.excursions.start_of_rule(id.rule, depot);
+            let is_ours = listing.excursions().any(|it| it.id == *text && it.extent.end.is_none());
+            ensure!(is_ours || is_older, "an open excursion has another id at its depot: {text}");
+        }
+        for ours in listing.excursions().filter(|it| it.is_explained && !it.extent.is_cut) {
+            let is_alike =
+                |(id, it): &&(_, &Excursion)| (it.start(*id), it.end) == (ours.extent.start, ours.extent.end);
+            let theirs = at_root.get(&ours.id).filter(is_alike).map(|it| it.1);
+            ensure!(
+                theirs.is_none_or(|it| it.is_explained),
+                "only its depot explains an excursion: {:?}, {theirs:?}",
+                ours.extent
+            );
+        }
 
         if self.has_seen_it_all(depot) {
             // What a rule's end cuts depends on which of its changes the depot had reported under.
@@ -149,12 +180,22 @@ impl World {
                 bail!("a depot's list is not the roots': {id} is {:?}, not {:?}", ours.get(id), theirs.get(id));
             }
         }
-        for (id, by, words) in &site.log().side_files.promised {
+        for Promised { id, sensor, rule, start, by, words } in &site.log().side_files.promised {
             let is_it = |it: &&Acknowledgement| (&it.by, &it.note) == (by, words);
             let copies = at_root.get(id).map(|it| it.1.notes().filter(is_it).count());
             ensure!(
                 copies.is_none_or(|it| it == 1),
                 "a depot's note is not at the roots once: on {id}, {copies:?} times"
+            );
+            // The roots may have the run under another id, or not at all if it was of readings that have not counted so.
+            let is_its_run = |(id, it): &&(tiertrack_root::ExcursionId, &Excursion)| {
+                (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
+                    && (it.start(*id)..it.end.unwrap_or(Time::MAX)).contains(start)
+            };
+            let others = Vec::from_iter(at_root.values().filter(is_its_run).filter(|_| copies.is_none()));
+            ensure!(
+                others.is_empty() || others.iter().any(|it| it.1.notes().any(|it| is_it(&it))),
+                "a depot's note is not on its run at the roots: {id}, {others:?}"
             );
             let is_kept = listing.notes_on(id).any(|it| is_it(&it)) || listing.excursions().all(|it| it.id != *id);
             ensure!(is_kept, "a depot has lost a note: on {id}");

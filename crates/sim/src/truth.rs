@@ -65,6 +65,8 @@ pub struct Events {
     pub trimmed_to: Option<Time>,
     /// The same, of what it may have been unable to fetch again.
     pub unreadable_to: Option<Time>,
+    /// The log time from which it has had all of that again.
+    pub filled_at: Option<Time>,
     /// Of the last reading that its present disk has acknowledged.
     pub last_logged_at: Option<Time>,
     pub roots_were_restored: bool,

@@ -19,13 +19,31 @@ fn lag(world: &World) -> i64 {
 }
 
 /// Its reports come 200 to 400 ms into a gathering of 500, and a watcher takes as long again to answer.
+fn far_network() -> World {
+    let mut plan = Plan { commit_delay: 300, ..calm(2, 6) };
+    (plan.tuning.beat, plan.weather.latency) = (tiertrack_protocol::time::Duration::from_secs(1), 200);
+    let mut world = World::new(plan, false).unwrap();
+    world.run_for(40_000).unwrap();
+    world
+}
+
+#[test]
+#[should_panic(expected = "copied_to trails")]
+fn known_issue_copied_to_trails_between_hubs_that_are_far_apart() {
+    assert_copied_to_keeps_up(far_network());
+}
+
+fn assert_copied_to_keeps_up(mut world: World) {
+    for _ in 0..120 {
+        world.run_for(1000).unwrap();
+        assert_eq!(lag(&world), 0, "copied_to trails");
+    }
+}
+
 #[test]
 fn waiting_for_disks_makes_no_far_depot_miss_its_beat() {
     for fault in [DiskFault::Well, DiskFault::Slow] {
-        let mut plan = Plan { commit_delay: 300, ..calm(2, 6) };
-        (plan.tuning.beat, plan.weather.latency) = (tiertrack_protocol::time::Duration::from_secs(1), 200);
-        let mut world = World::new(plan, false).unwrap();
-        world.run_for(40_000).unwrap();
+        let mut world = far_network();
         hit_all(&mut world, fault);
         for _ in 0..120 {
             world.run_for(1000).unwrap();
@@ -118,10 +136,7 @@ fn copied_to_waits_for_a_second_disk_that_is_slow_and_not_for_one_that_is_out_of
 fn known_issue_copied_to_trails_by_a_beat_while_the_second_disk_is_slow() {
     let mut world = network(2, 2);
     after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Slow }, 0);
-    for _ in 0..60 {
-        world.run_for(1000).unwrap();
-        assert_eq!(lag(&world), 0, "copied_to trails");
-    }
+    assert_copied_to_keeps_up(world);
 }
 
 #[test]

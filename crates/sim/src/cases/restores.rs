@@ -27,6 +27,17 @@ fn readings_of_sensors_that_a_restore_forgot_count_under_their_own_labels() {
 }
 
 #[test]
+fn a_backup_brings_back_a_change_that_no_hub_had_and_that_an_older_backup_lost() {
+    let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
+    let change = RelabelDepot { depot: 0, region: 2 };
+    let mut rewinds = play(&[first, second, change, Backup, Restore(1), Fault(Action::Heal), Fault(Action::Heal)]);
+    assert_eq!(rewinds.world.control.state.catalog().fleet_version, 0);
+    rewinds.after(Restore(0), 25_000).unwrap();
+    rewinds.come_to_rest().unwrap();
+    assert_eq!(rewinds.fleet.depots[0].labels[0], REGIONS[2]);
+}
+
+#[test]
 fn two_relabels_that_are_applied_again_as_one_are_kept_apart() {
     let [first, second] = HUBS.map(|node| Fault(Action::Kill { node }));
     play(&[Backup, relabel(1), relabel(2), first, second, Restore(0), ApplyAgain]).come_to_rest().unwrap();

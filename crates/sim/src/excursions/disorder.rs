@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tiertrack_query::{Extremes, Reading, Time};
 
 use super::Rule;
+use crate::gap::{Gap, Gaps};
 use crate::roster::Sensor;
 use crate::truth::{Fact, Logged};
 
@@ -88,7 +89,7 @@ impl Runs<'_> {
     }
 
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
-    pub fn check(&self, listed: &Listing, before: &Listing, twins: &[Shown]) -> Result<()> {
+    pub fn check(&self, listed: &Listing, before: &Listing, twins: &[Shown], gaps: &mut Gaps) -> Result<()> {
         let readings = Vec::from_iter(self.facts.iter().map(|it| it.1.logged.reading));
         let mut uncut = Vec::from_iter(listed.values().copied().filter(|it| !it.is_cut));
         uncut.sort_by_key(|it| it.start);
@@ -98,9 +99,15 @@ impl Runs<'_> {
         let runs = self.runs(&readings);
         for run in runs.iter().filter(|run| self.is_due(run)) {
             let (first, last) = (readings[run.start].time, readings[run.end - 1].time);
-            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last))
+            let is_listed = listed.values().chain(twins).any(|it| it.overlaps(first, last));
+            let is_after_a_cut =
                 || listed.iter().any(|(id, it)| it.is_cut && self.is_over && self.was_followed(id.1, first));
-            ensure!(is_listed, "a true run is not listed: from {:?} to {last}, among {listed:?}", readings[run.start]);
+            gaps.extend((!is_listed).then_some(Gap::SplitOffAfterCut));
+            ensure!(
+                is_listed || is_after_a_cut(),
+                "a true run is not listed: from {:?} to {last}, among {listed:?}",
+                readings[run.start]
+            );
             let over_it = uncut.iter().filter(|it| it.overlaps(first, last)).count();
             ensure!(over_it <= 1, "a true run is listed twice: from {first} to {last}, among {listed:?}");
         }
@@ -209,7 +216,7 @@ mod tests {
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);
         let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over };
-        let verdict = runs.check(&listed, &Listing::new(), &[]);
+        let verdict = runs.check(&listed, &Listing::new(), &[], &mut Gaps::new());
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 

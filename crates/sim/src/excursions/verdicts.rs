@@ -25,7 +25,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, twins, scene)?;
+        let disordered = self.judge_disorder(depot, &mut listed, twins, scene, gaps)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -95,6 +95,7 @@ impl Ruling {
         listed: &mut Listing,
         twins: &Twins,
         scene: &Scene,
+        gaps: &mut Gaps,
     ) -> Result<Vec<(usize, usize)>> {
         let (trail, truth, entry) = (&mut self.trails[depot], &scene.truths[depot], &scene.roster.depots[depot]);
         trail.listings.resize_with(truth.stays.len(), Default::default);
@@ -128,7 +129,7 @@ impl Ruling {
                     let runs =
                         Runs { rule: &self.rule, sensors: &entry.sensors, facts: facts.collect(), since, is_over };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
-                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()))?;
+                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()), gaps)?;
                 }
             }
             *before = own;
@@ -153,8 +154,9 @@ impl Ruling {
             return Ok(());
         }
         // A new rule looks back only as far as the log can be had.
-        let is_trimmed =
-            self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(truth.events.unreadable_to);
+        let unreadable_to =
+            truth.events.unreadable_to.filter(|_| truth.events.filled_at.is_none_or(|at| Some(at) > self.since));
+        let is_trimmed = self.since.is_some() && Some(first.logged_at) <= trail.heard_at.min(unreadable_to);
         // Nor need it look back for more than a day.
         let last_before = run.readings.iter().rfind(|it| Some(it.logged_at) <= self.since);
         let a_day_back = last_before.map(|it| it.reading.time - DAY);
@@ -182,7 +184,7 @@ impl Ruling {
             if twins.iter().any(|&twin| agrees(twin)) {
                 return Ok(());
             }
-            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= truth.events.unreadable_to);
+            let last_trimmed = run.readings.iter().rfind(|it| Some(it.logged_at) <= unreadable_to);
             let kept = run.readings.iter().find(|it| it.reading.time > last_trimmed.map_or(0, |it| it.reading.time));
             let length = kept.map_or(0, |it| run.readings[run.readings.len() - 1].reading.time - it.reading.time);
             let is_due = verdict.is_some() && !run.was_previewed && !(is_trimmed && length < self.rule.held_for);
