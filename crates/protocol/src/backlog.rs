@@ -44,7 +44,7 @@ pub fn late_excursions(report: &DepotReport, (since, by): (Time, Duration)) -> u
     let is_late = |event: &&ExcursionEvent| match event.stage {
         Stage::Ended(end) | Stage::Cut(end) => end < since - by,
         Stage::Found { end, .. } => end.time().is_some_and(|end| end < since - by),
-        Stage::Explained { to, .. } => to < since - by,
+        Stage::Explained { to, .. } | Stage::ExplainedAtMost { to, .. } => to < since - by,
         _ => false,
     };
     EXCURSION_WEIGHT * report.excursions.iter().filter(is_late).count()

@@ -135,12 +135,12 @@ impl Record {
             stay.iter().any(|no| last(no) >= Some(at)) && !matches!(stage, Stage::Cut(_))
         };
         let (start, end) = match stage {
-            Stage::Explained { from, to, until } => {
+            Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. } => {
                 let mut keys = self.overlapping(depot, (sensor, rule, from), to + 1);
                 keys.retain(|key| from <= self.0[key].extent.start);
                 return keys
                     .into_iter()
-                    .for_each(|key| _ = self.0.entry(key).and_modify(|it| it.extent.explain(until)));
+                    .for_each(|key| _ = self.0.entry(key).and_modify(|it| it.extent.explain(stage)));
             }
             _ if rule_end || retirement && !has_read() => return,
             Stage::Confirmed(start) => (start, RunEnd::Open),

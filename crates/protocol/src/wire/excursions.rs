@@ -37,6 +37,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Found { start, end: RunEnd::Cut(_) } => (6, start),
             Stage::Found { start, end: RunEnd::After(_) } => (7, start),
             Stage::Explained { from, .. } => (8, from),
+            Stage::ExplainedAtMost { from, .. } => (9, from),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -46,13 +47,13 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
         }
         let (mut end, mut until) = match *stage {
             Stage::Found { end, .. } => (end.time().unwrap_or(0), 0),
-            Stage::Explained { to, until, .. } => (to, until),
+            Stage::Explained { to, until, .. } | Stage::ExplainedAtMost { to, until, .. } => (to, until),
             _ => (0, 0),
         };
         if kind >= 5 {
             coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
         }
-        if kind == 8 {
+        if kind >= 8 {
             coder.int(Field::Excursion, &of_kind(10), end.into(), &mut until);
         }
         *stage = match kind {
@@ -64,6 +65,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             6 => Stage::Found { start: when, end: RunEnd::Cut(end) },
             7 => Stage::Found { start: when, end: RunEnd::After(end) },
             8 => Stage::Explained { from: when, to: end, until },
+            9 => Stage::ExplainedAtMost { from: when, to: end, until },
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

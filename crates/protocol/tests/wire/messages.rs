@@ -123,6 +123,11 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
+        any::<[u32; 3]>().prop_map(|it| it.map(i64::from)).prop_map(|[from, to, until]| Stage::ExplainedAtMost {
+            from,
+            to,
+            until
+        }),
         any::<[u32; 3]>().prop_map(|it| Stage::Explained { from: it[0].into(), to: it[1].into(), until: it[2].into() }),
         (number!(i64), number!(i64), 0..4_usize).prop_map(|(start, end, kind)| {
             use tiertrack_query::RunEnd::{After, At, Cut, Open};

@@ -83,6 +83,20 @@ pub enum Stage {
     Found { start: Time, end: RunEnd },
     /// Any excursion that starts in this range, ends included, is [explained](explain) for as long as it has not outlasted `until`.
     Explained { from: Time, to: Time, until: Time },
+    /// None that starts in this range is explained beyond `until`. A spell has ended whose start is no longer in the log.
+    ExplainedAtMost { from: Time, to: Time, until: Time },
+}
+
+impl Stage {
+    /// Until when an excursion with this start is explained after this event, given until when it `was`.
+    pub fn explains(self, start: Time, was: Option<Time>) -> Option<Time> {
+        match self {
+            Stage::Explained { from, to, until } if (from..=to).contains(&start) => Some(until),
+            Stage::ExplainedAtMost { from, to, until } if (from..=to).contains(&start) => was.min(Some(until)),
+            _ => return was,
+        }
+        .filter(|&until| start <= until)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,10 +27,8 @@ impl Repeat {
         Repeat { start, extremes, widened_to: None, explained_until: None }
     }
 
-    pub fn explain(&mut self, starts: std::ops::RangeInclusive<Time>, until: Time) {
-        if let Some(start) = self.widened_to.or(Some(self.start)).filter(|start| starts.contains(start)) {
-            self.explained_until = (start <= until).then_some(until);
-        }
+    pub fn explain(&mut self, news: Stage) {
+        self.explained_until = news.explains(self.widened_to.unwrap_or(self.start), self.explained_until);
     }
 
     pub fn place(self, id: ExcursionId) -> ExcursionId {

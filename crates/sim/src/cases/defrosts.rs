@@ -51,7 +51,7 @@ impl Story {
         [reading(0, self.warm.contains(&second), WARM)].into_iter().chain(defrost).collect()
     }
 
-    /// Plays 90 s of it. Returns the first second at which the depot's siren sounded, and that at which the roots paged.
+    /// Plays at least 90 s of it. Returns the first second at which the depot's siren sounded, and that at which the roots paged.
     fn play(&self, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
         self.play_in(fridge(), faults)
     }
@@ -59,7 +59,7 @@ impl Story {
     fn play_in(&self, mut world: World, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
         let mut firsts = [None; 2];
         let began_at = now(&world);
-        for second in 0..90 {
+        for second in 0..self.warm.end.max(90) {
             world.send(1, &self.readings(began_at, second)).unwrap();
             faults.iter().filter(|it| it.0 == second).for_each(|it| world.act(it.1).unwrap());
             world.run_for(1000).unwrap();
@@ -121,6 +121,16 @@ fn a_quiet_depot_pages_for_those_without_waiting_for_its_next_report() {
         let [siren, page] = Story { warm: 10..90, heard_until, ..DEFROST }.play_in(hushed(plan), &[]);
         assert_alarms_at([siren; 2], second);
         assert!(page.is_some_and(|it| (second..=second + 12).contains(&it)), "{page:?} for {second}");
+    }
+}
+
+#[test]
+fn a_unit_that_stays_warm_pages_though_the_start_of_its_defrost_has_left_the_log() {
+    for heard_until in [200, 141] {
+        let mut plan = Plan { retention: 0, ..fridge_plan() };
+        plan.unless.as_mut().unwrap().at_most = 3_600_000;
+        let story = Story { warm: 10..200, defrost: 5..150, heard_until };
+        assert_alarms_at(story.play_in(hushed(plan), &[]), 160);
     }
 }
 

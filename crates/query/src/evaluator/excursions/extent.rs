@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Extremes, RunEnd};
+use super::{Extremes, RunEnd, Stage};
 use crate::Time;
 
 /// How far an excursion reaches, in time and in value.
@@ -47,8 +47,8 @@ impl Extent {
         self.explained_until.is_some_and(|until| self.end.unwrap_or(now) <= until)
     }
 
-    pub fn explain(&mut self, until: Time) {
-        self.explained_until = (self.start <= until).then_some(until);
+    pub fn explain(&mut self, news: Stage) {
+        self.explained_until = news.explains(self.start, self.explained_until);
     }
 
     /// Takes in the start and the extremes of another.

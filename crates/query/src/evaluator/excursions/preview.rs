@@ -111,7 +111,7 @@ pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&Excurs
             }
             Stage::Ended(time) => Some(RunEnd::At(time)),
             Stage::Cut(time) => Some(RunEnd::Cut(time)),
-            Stage::Continuing | Stage::Found { .. } | Stage::Explained { .. } => None,
+            Stage::Continuing | Stage::Found { .. } | Stage::Explained { .. } | Stage::ExplainedAtMost { .. } => None,
         };
         if let Some(&place) = places.first().filter(|_| is_continuing || end.is_some()) {
             list[place].extremes =

@@ -8,6 +8,8 @@
 //! as of that step's log.** A step therefore tells of each start that it lists, and of each range of starts whose time it has changed.
 //! Nothing is carried from one step to the next. A spell that is still going on counts as lasting its `at_most`, so one that is never
 //! heard of again still ends.
+//!
+//! A spell whose start has left the log explains nothing new. But it may have explained something before, so its end is still told, as a limit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -20,6 +22,8 @@ use crate::{Layout, Log, Logged, Millis, Profile, Record, Relabels, Replayed, Se
 
 /// A sensor is silent after this long without a reading, beyond what its profile allows.
 const SILENT_AFTER: Millis = 10_000;
+/// Stands for the start of a spell, if the log no longer has that.
+const LONG_AGO: Time = Time::MIN / 2;
 
 /// The events that must follow `events`, which are those of the step over `after < logged_at <= to`.
 pub fn explain(
@@ -47,13 +51,17 @@ pub fn explain(
         let last_listed = newest - layout.monitors.iter().find(|it| it.rule == rule).map_or(0, |it| it.terms.held_for);
         let ranges = turns.iter().map(|time| (time - at_most, last_listed.min(time + group.unless.reach())));
         for range in joined(ranges.filter(|range| range.0 <= range.1), 0) {
-            for stage in group.cover(range, to)?.changes_from(&group.cover(range, after)?, range) {
+            let (new, old) = (group.covers(range, to)?, group.covers(range, after)?);
+            let changes = new.sure.changes_from(&old.sure, range);
+            let limits = new.possible.changes_from(&old.possible, range).into_iter().filter(|it| !changes.contains(it));
+            let limits = limits.map(|(from, to, until)| Stage::ExplainedAtMost { from, to, until });
+            for stage in limits.chain(changes.iter().map(|&(from, to, until)| Stage::Explained { from, to, until })) {
                 sensors.iter().for_each(|&sensor| tell(sensor, stage));
             }
         }
         for (&sensor, starts) in sensors.iter().filter_map(|no| Some((no, starts.get(&(rule, *no))?))) {
             for (first, last) in joined(starts.iter().map(|&start| (start, start)), group.unless.reach()) {
-                let cover = group.cover((first, last), to)?;
+                let cover = group.covers((first, last), to)?.sure;
                 for &start in starts.range(first..=last).filter(|&&start| cover.explains(start).is_some()) {
                     tell(sensor, Stage::Explained { from: start, to: start, until: cover.until(start) });
                 }
@@ -159,17 +167,18 @@ impl<'a> Group<'a> {
         }
     }
 
-    /// It is right for the starts in this range, over what was logged by that time.
-    fn cover(&self, (from, to): (Time, Time), logged_by: Time) -> io::Result<Cover> {
-        let (&Unless { grace, at_most, .. }, mut spells) = (self.unless, Vec::new());
+    /// They are right for the starts in this range, over what was logged by that time.
+    fn covers(&self, (from, to): (Time, Time), logged_by: Time) -> io::Result<Covers> {
+        let (&Unless { grace, at_most, .. }, mut sure, mut possible) = (self.unless, Vec::new(), Vec::new());
         for stay in self.stays() {
             let (readings, is_from_first) =
                 around(&Series::new(self.log, stay, logged_by), (from - self.unless.reach(), to + at_most))?;
-            // A spell that was going on at the first of these may be any age, and so explains nothing.
-            let mut spell = (!is_from_first).then_some(Time::MIN / 2);
+            // A spell that was going on at the first of these may be any age.
+            let mut spell = (!is_from_first).then_some(LONG_AGO);
             for (place, &reading) in readings.iter().enumerate() {
                 let previous = place.checked_sub(1).map(|place| readings[place].logged);
-                let end = if !self.holds(reading, previous) {
+                let is_in_doubt = place == 0 && !is_from_first && self.reads_previous(reading.sensor);
+                let end = if !self.holds(reading, previous) && !is_in_doubt {
                     Some(reading.time)
                 } else {
                     spell = spell.or(Some(reading.time));
@@ -179,11 +188,13 @@ impl<'a> Group<'a> {
                     end.or(next.is_none().then_some(Time::MAX))
                 };
                 if let Some((end, start)) = end.and_then(|end| Some((end, spell.take()?))) {
-                    spells.push((start, end.min(start + at_most) + grace));
+                    sure.push((start, end.min(start + at_most) + grace));
+                    let until = end.min(start.max(readings[0].time) + at_most) + grace;
+                    possible.extend((start > LONG_AGO || from <= until).then_some((start, until)));
                 }
             }
         }
-        Ok(Cover::of(spells))
+        Ok(Covers { sure: Cover::of(sure), possible: Cover::of(possible) })
     }
 }
 
@@ -205,6 +216,12 @@ fn around(series: &Series, (from, to): (Time, Time)) -> io::Result<(Vec<Numbered
     Ok((readings, is_from_first))
 }
 
+/// They differ only if a spell began in log that is gone.
+struct Covers {
+    sure: Cover,
+    possible: Cover,
+}
+
 /// The starts of spells, each with the end of its grace. Both rise.
 struct Cover(Vec<(Time, Time)>);
 
@@ -224,7 +241,8 @@ impl Cover {
         Some(self.until(start)).filter(|&until| start <= until)
     }
 
-    fn changes_from(&self, old: &Cover, (first, last): (Time, Time)) -> Vec<Stage> {
+    /// The first and last of each range of starts whose time has changed, and that time.
+    fn changes_from(&self, old: &Cover, (first, last): (Time, Time)) -> Vec<(Time, Time, Time)> {
         let edges = self.0.iter().chain(&old.0).flat_map(|&(start, until)| [start, until + 1]);
         let edges = edges.filter(|edge| (first..=last).contains(edge)).chain([first, last + 1]);
         let (edges, mut changes) = (Vec::from_iter(BTreeSet::from_iter(edges)), Vec::<(Time, Time, Time)>::new());
@@ -235,6 +253,6 @@ impl Cover {
                 None => changes.push((from, to, until)),
             }
         }
-        changes.into_iter().map(|(from, to, until)| Stage::Explained { from, to, until }).collect()
+        changes
     }
 }

@@ -16,7 +16,7 @@ impl State {
         let event = ExcursionEvent { extremes: event.extremes.filter(|_| !is_retold), ..event };
         let ExcursionEvent { rule: rule_id, sensor, at, stage, extremes } = event;
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
-        if let Stage::Explained { .. } = stage {
+        if let Stage::Explained { .. } | Stage::ExplainedAtMost { .. } = stage {
             return self.take_explanation(report, event, ended_repeats);
         }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.

@@ -13,22 +13,22 @@ use crate::state::overlaps::EndedRepeat;
 
 impl State {
     pub(super) fn take_explanation(&mut self, report: Report, event: ExcursionEvent, ended: &mut [EndedRepeat]) {
-        let (ExcursionEvent { rule, sensor, .. }, depot) = (event, report.depot);
-        let Stage::Explained { from, to, until } = event.stage else { return };
+        let (ExcursionEvent { rule, sensor, stage, .. }, depot) = (event, report.depot);
+        let (Stage::Explained { from, to, .. } | Stage::ExplainedAtMost { from, to, .. }) = stage else { return };
         let id = ExcursionId { start: from, depot, sensor, rule };
         let (numbers, broke_at) = (self.run_numbers(&id, report.relabels), self.cursor(depot).broke_at);
         let run = Run { id, numbers, end: RunEnd::Open, extremes: Extremes::default(), broke_at };
         let record = &mut *self.excursions;
         for id in record.overlapping(run, to + 1) {
             if let Some(mut extent) = record.get(id).map(|it| it.extent(id)).filter(|it| from <= it.start) {
-                extent.explain(until);
+                extent.explain(stage);
                 record.reshape(id, extent);
             }
         }
         for &sensor in numbers {
             let is_own = |it: &&mut EndedRepeat| (it.0.sensor, it.0.rule) == (sensor, rule);
             let ended = ended.iter_mut().filter(is_own).map(|it| &mut it.1);
-            ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(from..=to, until));
+            ended.chain(record.repeats.get_mut(&(depot, sensor, rule))).for_each(|it| it.explain(stage));
         }
     }
 
