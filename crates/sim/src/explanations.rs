@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tiertrack_query::{Millis, Profile, RuleText, Time, UnlessText};
+use tiertrack_query::{Extent, Millis, Profile, RuleText, SensorNo, Time, UnlessText};
 
 use crate::excursions::Rule;
 use crate::pick;
@@ -35,6 +35,12 @@ impl Unless {
     pub fn random(rng: &mut Rng) -> Unless {
         let (grace, at_most) = (pick(rng, &[0, 4000, 15_000]), pick(rng, &[8000, 40_000, 3_600_000]));
         Unless { condition: Condition::random(rng, 1), is_by_kind: rng.u32(0..3) == 0, grace, at_most }
+    }
+
+    /// Until when these spells explain an excursion with this start.
+    fn until(&self, spells: &[(Time, Time)], start: Time) -> Option<Time> {
+        let ends = spells.iter().filter(|spell| spell.0 <= start).map(|spell| spell.1 + self.grace);
+        ends.max().filter(|&end| start <= end)
     }
 
     /// Each spell's start and end, among the sensors of the unit that has these labels, over what was logged by that time.
@@ -91,6 +97,15 @@ impl Plan {
 }
 
 impl World {
+    /// Whether the covered readings explain all of an excursion.
+    pub fn is_truly_explained(&self, depot: usize, sensor: SensorNo, Extent { start, end, .. }: Extent) -> bool {
+        let (entry, truth) = (&self.oracle.roster.depots[depot], &self.oracle.truths[depot]);
+        self.plan.unless.as_ref().is_some_and(|unless| {
+            let spells = unless.spells(&entry.sensors[usize::from(sensor)].labels, entry, truth, truth.covered_to);
+            unless.until(&spells, start) >= end.or(Some(truth.covered_to))
+        })
+    }
+
     /// Call once the oracle has followed the last command.
     pub fn check_explanations(&self) -> Result<()> {
         let (state, Some(unless)) = (&self.control.state, self.plan.unless.as_ref().filter(|_| self.is_judged()))
@@ -118,8 +133,7 @@ impl World {
             let mut due_by = |logged_by| {
                 let spells = known.entry((id.depot, labels.kind, logged_by));
                 let spells = spells.or_insert_with(|| unless.spells(labels, entry, truth, logged_by));
-                let ends = spells.iter().filter(|spell| spell.0 <= start).map(|spell| spell.1 + unless.grace);
-                ends.max().filter(|&end| start <= end)
+                unless.until(spells, start)
             };
             // Nothing is said of an excursion again once its rule or its stay has ended.
             let broke_at = truth.breaks.iter().map(|it| it.0).filter(|&at| it.end.is_some() && at >= start);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use tiertrack_depot::{FOLLOW_EVERY, Listing, LocalExcursions, NoteError, SideFiles};
 use tiertrack_query::{DepotId, Extent, SensorNo, Time};
-use tiertrack_root::{Acknowledgement, Excursion};
+use tiertrack_root::{Acknowledgement, Excursion, ExcursionId};
 
 use crate::clock::{EPOCH, Instant};
 use crate::explanations::Unless;
@@ -144,25 +144,32 @@ impl World {
 
         // What a siren sounds for.
         let ours = listing.excursions().filter(|it| it.extent.end.is_none());
-        let mut ours = Vec::from_iter(ours.map(|it| (name_of(it.sensor), &it.rule.name, it.is_explained)));
+        let mut ours = Vec::from_iter(ours.map(|it| (name_of(it.sensor), &it.rule.name)));
         let theirs = at_root.values().filter(|it| it.1.end.is_none());
-        let mut theirs =
-            Vec::from_iter(theirs.map(|(id, it)| (name_of(id.sensor), &record.rule(id.rule).name, it.is_explained)));
+        let mut theirs = Vec::from_iter(theirs.map(|(id, _)| (name_of(id.sensor), &record.rule(id.rule).name)));
         [&mut ours, &mut theirs].into_iter().for_each(|all| all.sort());
         ensure!(ours == theirs, "a depot and the roots differ on what is open: {ours:?}, not {theirs:?}");
         for (text, (id, it)) in at_root.iter().filter(|(_, it)| it.1.end.is_none()) {
-            // docs/on-site.md promises no one id to a run from before its rule.
+            // See `known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id`.
             let is_older = Some(it.start(*id)) <= self.oracle.excursions.start_of_rule(id.rule, depot);
             let is_ours = listing.excursions().any(|it| it.id == *text && it.extent.end.is_none());
             ensure!(is_ours || is_older, "an open excursion has another id at its depot: {text}");
         }
-        for ours in listing.excursions().filter(|it| it.is_explained && !it.extent.is_cut) {
-            let is_alike =
-                |(id, it): &&(_, &Excursion)| (it.start(*id), it.end) == (ours.extent.start, ours.extent.end);
-            let theirs = at_root.get(&ours.id).filter(is_alike).map(|it| it.1);
+        let events = &self.oracle.truths[depot].events;
+        for ours in listing.excursions().filter(|it| !it.extent.is_cut) {
+            let is_alike = |(id, it): &&(ExcursionId, &Excursion)| {
+                (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(ours.sensor), &ours.rule.name)
+                    && (it.start(*id), it.end) == (ours.extent.start, ours.extent.end)
+            };
+            let Some((_, theirs)) = at_root.values().find(is_alike).filter(|it| it.1.is_explained != ours.is_explained)
+            else {
+                continue;
+            };
+            // Log that was lacking may have cost either of them an explanation, and can have given neither a false one.
+            let has_lacked_log = events.trimmed_to.is_some() || events.disk_faults > 0;
             ensure!(
-                theirs.is_none_or(|it| it.is_explained),
-                "only its depot explains an excursion: {:?}, {theirs:?}",
+                has_lacked_log && (theirs.is_explained || self.is_truly_explained(depot, ours.sensor, ours.extent)),
+                "a depot and the roots differ on what is explained: {:?}, {theirs:?}",
                 ours.extent
             );
         }
@@ -188,7 +195,7 @@ impl World {
                 "a depot's note is not at the roots once: on {id}, {copies:?} times"
             );
             // The roots may have the run under another id, or not at all if it was of readings that have not counted so.
-            let is_its_run = |(id, it): &&(tiertrack_root::ExcursionId, &Excursion)| {
+            let is_its_run = |(id, it): &&(ExcursionId, &Excursion)| {
                 (name_of(id.sensor), &record.rule(id.rule).name) == (name_of(*sensor), rule)
                     && (it.start(*id)..it.end.unwrap_or(Time::MAX)).contains(start)
             };

@@ -1,0 +1,3 @@
+# Planted bugs, before release 0.4.0
+
+The run is under way.
