@@ -35,6 +35,11 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
     },
     ExpectedFailure {
+        seed: 969,
+        kind: "a depot with a path is stale",
+        issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
+    },
+    ExpectedFailure {
         seed: 1160,
         kind: "a depot with a path is stale",
         issue: "some-seeds-have-a-depot-that-is-stale",

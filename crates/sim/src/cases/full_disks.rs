@@ -5,7 +5,7 @@ use tiertrack_query::Log;
 use super::after;
 use super::fixtures::{
     BACKUP, COLD, CUT, MEND, RESTORE, START, all_rows, count, hushed, now, plan, play, put_query, put_rule, read,
-    running, source,
+    running, source, wipe,
 };
 use crate::action::Action;
 use crate::clock::{EPOCH, HOUR};
@@ -36,6 +36,18 @@ fn a_dead_sensor_does_not_keep_a_disk_that_is_short_of_room_from_being_trimmed()
         world.run_for(20_000).unwrap();
         assert_eq!((all_rows(&mut world, 1)[0].value, source(&mut world).reset_at), (Some(expected), None));
     }
+}
+
+/// A hub's copy would give them back, and so hides their loss from most worlds. Here every copy is lost too.
+#[test]
+fn a_depot_keeps_the_readings_of_its_open_windows_however_short_its_retention() {
+    let mut world = running(Plan { retention: 0, questions: [("q0".into(), count(600_000))].into(), ..plan() });
+    let is_trimmed = |world: &mut World| world.sites[1].disk().gaps().iter().any(|gap| gap.newest >= EPOCH);
+    world.run_for(400_000).unwrap();
+    assert!(!is_trimmed(&mut world), "an open window's readings are trimmed");
+    wipe(&mut world, 0, true);
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 0), (Action::Heal, 400_000)]);
+    assert_eq!((source(&mut world).broke_at, is_trimmed(&mut world)), (None, true));
 }
 
 #[test]
