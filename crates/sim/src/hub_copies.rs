@@ -282,7 +282,7 @@ impl World {
 
     /// How long a source's `copied_to` may take to follow. If the depot moves meanwhile, its new hub takes as long again.
     fn leeway_to_copy(&mut self, depot: usize, source: &Source) -> Millis {
-        let hub = (0..self.relays.len()).find(|&hub| source.hub == &Node::Hub(hub).name());
+        let hub = (0..self.relays.len()).find(|&hub| source.hub == Node::Hub(hub).name());
         let is_troubled = hub.filter(|_| !self.net.troubles.is_empty()).is_some_and(|hub| {
             let watchers = (0..self.relays.len()).filter(|&other| self.relays[other].watched.contains(&hub));
             let others =
