@@ -36,6 +36,7 @@ Longer searches then failed one seed in 120:
 - A note's retries backed off while the traffic limit kept its hub from passing it on, so it came minutes after the throttle had ended.
 - A depot heard of a rule's end, and was then welcomed by a hub that had not. It followed the rule on, and saw a run end that the roots cut (seed 1108). It now cuts what the roots had not covered when it hears again.
 - A run ended in an outage, and went on under a quicker rule of the same name. The roots heard of that one first, so the two ids were swapped (seed 350530, which we had wrongly put down to a restore). The depot now takes the roots' order.
+- That order is the other way round if the quicker rule's run goes as a preview, which the depot cannot know when it first lists it (seed 510220). Waiting to know would silence the siren, so it keeps the displaced excursion, and puts that back once such a report is confirmed.
 
 Rules' names and units in every amendment took the test of 1,000 rules to 29,068 bytes, against its limit of 28,800. Only those that have changed are sent.
 

@@ -1,12 +1,12 @@
 # Ten seeds in which a depot was stale, or a row was late
 
-**How they showed.** Five of the first 2,000 seeds, and five new ones, at 5365d4bb. Each was shrunk and traced. No answer was wrong in any.
+**How they showed.** Five of the first 2,000 seeds, and five of 2,000 new ones, at 5365d4bb. Each was shrunk and traced. No answer was wrong in any.
 
 | Seeds | Cause | Now |
 |---|---|---|
 | 1160, 501878, 501911 | A damaged or rebuilt depot asked its hubs one at a time for each of several missing parts, and waited 12 s for one that nobody had. A round for totals that nobody had took up to 5 s | See [holes](../holes.md) |
 | 501332 | A current depot got back part of an old hole, and then waited for the rest as for a new one | The same |
-| 1924, 500795 | A backlog of a few pieces waited 10 s for each | Fixed, below |
+| 1924, 500795 | A backlog of a few pieces waited 10 s for each | Fixed for short ones, below. One of 1924's worlds still fails, and longer ones are listed |
 | 1737 | A clone was given its turn, and was switched off before its first report. It kept the place for 10 s | Listed |
 | 1300 | A hub failed just as it was told to change its depot for the clone. The move took 2.6 s, and the fetch of a log that only that hub had took 5 s more | Listed |
 | 71 | A hub failed on a lossy network, with its last report. The root gave up on it after 2.4 s, and the standby's welcome came 3 s after that | Listed |

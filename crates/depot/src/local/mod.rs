@@ -39,7 +39,7 @@ const SLICE: u64 = 100_000;
 /// It is saved after this much log time, or this many readings, so that a restart is up to date in a few slices.
 const SAVE_AFTER: (Millis, u64) = (3_600_000, 3 * SLICE);
 /// A list of another format is made afresh. Raise this whenever [`Progress`] changes.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 const LIST_FILE: &str = "excursions";
 
 /// Small files beside the log.

@@ -44,6 +44,8 @@ pub struct LocalExcursion {
     naming: Naming,
     /// Of the roots that its depot had when it was listed.
     pub(super) restore_id: u64,
+    /// Its twin under the rule that its own replaced, as that was before this took its id.
+    displaced: Option<Box<(Key, LocalExcursion)>>,
 }
 
 impl LocalExcursion {
@@ -208,6 +210,7 @@ impl Record {
             is_interrupted: false,
             naming: Naming::Own,
             restore_id: depot.restore_id(),
+            displaced: None,
         })
     }
 
@@ -215,12 +218,18 @@ impl Record {
     pub fn name_as_previewed<L: Log>(&mut self, (name, depot): (&str, &Depot<L>), sent: Sent) -> bool {
         let keys = self.overlapping(depot, (sent.sensor, sent.rule, sent.start), sent.start + 1);
         let found = keys.into_iter().find(|key| self.0[key].naming != Naming::Confirmed);
-        let Some((old_key, old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return false };
+        let Some((old_key, mut old)) = found.and_then(|key| self.0.remove_entry(&key)) else { return false };
         let key = (sent.sensor, sent.rule, if sent.is_lost { old.extent.start } else { sent.start });
-        let is_renamed = key.2 > old_key.2 || key != old_key && old.naming == Naming::Previewed;
+        let naming = if sent.time < depot.confirmed && !sent.is_lost { Naming::Confirmed } else { Naming::Previewed };
+        // The roots take a report's previews after its other events, so they have heard of the twin first after all.
+        let twin = old.displaced.take_if(|twin| naming == Naming::Confirmed && twin.1.listed_at <= sent.time);
+        if let Some((key, twin)) = twin.as_deref() {
+            let listed = self.0.entry(*key).or_insert_with(|| twin.clone());
+            (listed.ordinal, listed.id) = (twin.ordinal, twin.id.clone());
+        }
+        let is_renamed = twin.is_some() || key.2 > old_key.2 || key != old_key && old.naming == Naming::Previewed;
         let new = self.new_excursion((name, depot), key, old.extent, old.listed_at).filter(|_| is_renamed);
         let (key, id, ordinal) = new.map_or((old_key, old.id.clone(), old.ordinal), |it| (key, it.id, it.ordinal));
-        let naming = if sent.time < depot.confirmed && !sent.is_lost { Naming::Confirmed } else { Naming::Previewed };
         let is_news = (key, naming) != (old_key, old.naming);
         self.0.insert(key, LocalExcursion { id, ordinal, naming, ..old });
         is_news
@@ -301,7 +310,7 @@ impl Record {
             Some((_, old)) if (old.extent.end, old.extent.is_cut) == (new.extent.end, new.extent.is_cut) => return,
             Some((&other, old)) if old.extent.is_cut && old.listed_at > depot.rules_came_at.max(new.listed_at) => {
                 (new.ordinal, new.id) = (old.ordinal, old.id.clone()).min((new.ordinal, new.id));
-                self.0.remove(&other);
+                new.displaced = self.0.remove_entry(&other).map(Box::new);
             }
             // They end apart, so both are listed, and the roots number them in the order in which they hear of them.
             Some((&other, old))
@@ -309,7 +318,7 @@ impl Record {
             {
                 let renamed = LocalExcursion { ordinal: new.ordinal, id: new.id, ..old.clone() };
                 (new.ordinal, new.id) = (old.ordinal, old.id.clone());
-                self.0.insert(other, renamed);
+                new.displaced = self.0.insert(other, renamed).map(|old| Box::new((other, old)));
             }
             _ => {}
         }

@@ -157,6 +157,24 @@ fn a_run_has_the_roots_ids_when_its_rule_is_changed_with_or_without_an_uplink() 
     }
 }
 
+/// The roots then hear of it first under the old rule, though the new one confirms it sooner.
+#[test]
+fn a_run_has_the_roots_ids_when_a_quicker_rule_of_its_outage_is_previewed() {
+    for seconds in [12, 20, 60] {
+        let look_back = Pace { slice: 2, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
+        let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+        put_rule(&mut world, 10_000);
+        (0..30).for_each(|_| read(&mut world, 0, COLD, 1000));
+        play(&mut world, &[(CUT, 1000)]);
+        (0..seconds).for_each(|_| read(&mut world, 0, WARM, 1000));
+        let id = write(&mut world, "a");
+        put_rule(&mut world, 5000);
+        play(&mut world, &[(MEND, 60_000)]);
+        let at_root = at_root(world);
+        assert_eq!((at_root.len(), at_root.last()), (2, Some(&(id, "a".into()))), "{seconds}");
+    }
+}
+
 #[test]
 fn a_run_that_ends_in_an_outage_and_goes_on_under_a_quicker_rule_has_the_roots_ids() {
     let mut world = hushed(Plan { has_staff: true, ..plan() });
