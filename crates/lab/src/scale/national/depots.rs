@@ -15,8 +15,8 @@ use super::links::{Endpoint, Network, Packet};
 use super::mailbox::Mailbox;
 use super::meter::Meter;
 
-/// Real depots have cores of their own. When all are busy at once here, hubs and roots must not wait for them.
-const NICENESS: i32 = 10;
+/// Real depots have cores of their own. When all are busy at once here, hubs and roots should wait least.
+const NICENESS: i32 = 3;
 
 pub enum Input {
     Packet(Packet),
