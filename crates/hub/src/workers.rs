@@ -19,9 +19,9 @@ static WORKERS: LazyLock<ThreadPool> = LazyLock::new(|| {
         .expect("the machine allows a thread for each core")
 });
 
-/// Whether a hub with so many members or links is worth any threads.
+/// Whether a hub with so many members or links is worth any threads. Each spends a while looking for more work.
 pub(crate) fn is_large(count: usize) -> bool {
-    count > 5 * LEAST_IN_A_PART
+    count > 12 * LEAST_IN_A_PART
 }
 
 pub(crate) fn in_parts<T: Send, R: Send>(items: &mut [T], work: impl Fn(&mut [T]) -> R + Sync) -> Vec<R> {

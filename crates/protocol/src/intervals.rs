@@ -128,6 +128,11 @@ impl<I: Ord + Copy> Intervals<I> {
         self.0.len()
     }
 
+    /// Whether one is a copy of the other, and neither has been changed since.
+    pub fn is_shared_with(&self, other: &Self) -> bool {
+        self.0.is_shared_with(&other.0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }

@@ -17,7 +17,6 @@ use foldhash::HashMap;
 use tiertrack_query::{Cell, Measure, MeasureNo, Span};
 
 use crate::cohort::member::Member;
-use crate::workers::in_parts;
 use tiertrack_protocol::depot_config::by_cell;
 use tiertrack_protocol::{Changes, Covered, Split, Tuning};
 
@@ -26,15 +25,8 @@ use tiertrack_protocol::{Changes, Covered, Split, Tuning};
 pub(crate) struct Leaders(HashMap<Cell, [Option<i128>; 2]>);
 
 impl Leaders {
-    pub fn among<'a>(members: impl Iterator<Item = &'a Member>, tuning: Tuning) -> Leaders {
-        let parts = in_parts(&mut Vec::from_iter(members), |part| Leaders::of_part(part.iter().copied(), tuning));
-        let join = |mut all: Leaders, part: Leaders| {
-            part.0
-                .into_iter()
-                .for_each(|(cell, highs)| highs.into_iter().flatten().for_each(|high| all.add(cell, high)));
-            all
-        };
-        parts.into_iter().reduce(join).unwrap_or_default()
+    pub fn append(&mut self, other: &Leaders) {
+        other.0.iter().for_each(|(&cell, highs)| highs.iter().flatten().for_each(|&high| self.add(cell, high)));
     }
 
     fn add(&mut self, cell: Cell, high: i128) {
@@ -43,16 +35,12 @@ impl Leaders {
         *first = (*first).max(Some(high));
     }
 
-    fn of_part<'a>(members: impl Iterator<Item = &'a Member>, tuning: Tuning) -> Leaders {
-        let mut leaders = Leaders::default();
-        for member in members.filter(|_| tuning.split == Split::Adaptive) {
+    pub fn add_member(&mut self, member: &Member, tuning: Tuning) {
+        if tuning.split == Split::Adaptive {
             let parts = by_cell(&member.config().layout, member.cursor().covered(), member.spans(tuning, true));
             // A new member has the root's ceilings until its first report.
-            for (key, _, span) in parts.filter(|part| !part.2.is_ceiling()) {
-                leaders.add(key.id, span.high);
-            }
+            parts.filter(|part| !part.2.is_ceiling()).for_each(|(key, _, span)| self.add(key.id, span.high));
         }
-        leaders
     }
 
     /// The changes that bring what the root has been told of a member's maxima up to date.

@@ -12,12 +12,11 @@ pub mod planning;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, QueryId, Rule};
+use tiertrack_query::{Allowance, Cell, DepotId, Layout, Measure, MeasureNo, QueryId, Rule, Shared};
 
 use self::planning::Planner;
 use super::cohort::member::Member;
 use crate::depots::index::Members;
-use crate::workers::in_parts;
 use tiertrack_protocol::Tuning;
 use tiertrack_protocol::rebalance::Motion;
 use tiertrack_protocol::time::Mono;
@@ -28,14 +27,18 @@ pub(crate) struct Loan {
     pub number: u32,
     slices: Vec<Allowance>,
     /// The most that it may still be using.
-    reserves: Vec<Allowance>,
+    reserves: Shared<Vec<Allowance>>,
     motions: Vec<Motion>,
 }
 
 impl Loan {
     pub fn none(layout: &Layout, tuning: Tuning) -> Loan {
         let slices: Vec<_> = layout.measures.iter().map(|measure| tuning.own_slice(measure)).collect();
-        Loan { number: 0, reserves: slices.clone(), motions: vec![Motion::default(); slices.len()], slices }
+        Loan { number: 0, reserves: slices.clone().into(), motions: vec![Motion::default(); slices.len()], slices }
+    }
+
+    pub fn reserves(&self) -> &Shared<Vec<Allowance>> {
+        &self.reserves
     }
 
     pub fn reserve(&self, measure: MeasureNo) -> Allowance {
@@ -56,8 +59,8 @@ impl Loan {
     }
 
     pub fn confirm(&mut self, number: u32) {
-        if number == self.number {
-            self.reserves.clone_from(&self.slices);
+        if number == self.number && *self.reserves != self.slices {
+            self.reserves = self.slices.clone().into();
         }
     }
 
@@ -66,12 +69,13 @@ impl Loan {
         Loan {
             number: self.number,
             slices: reserves.clone(),
-            reserves,
+            reserves: reserves.into(),
             motions: vec![Motion::default(); ancestors.len()],
         }
     }
 }
 
+#[derive(Clone, Copy)]
 struct Account {
     rule: Rule,
     /// How many members have a part in it, and are not quiet.
@@ -91,20 +95,26 @@ impl Account {
     }
 }
 
-fn accounts_of(members: &[&Member], tuning: Tuning) -> HashMap<Cell, Account> {
-    let mut accounts = HashMap::default();
-    for member in members {
+/// Of the cells that some members have a part in.
+#[derive(Default)]
+pub(crate) struct Accounts(HashMap<Cell, Account>);
+
+impl Accounts {
+    pub fn add(&mut self, member: &Member, tuning: Tuning) {
         let borrowers = u64::from(!member.is_quiet());
-        for (measure, &lent) in member.config().layout.measures.iter().zip(&member.loan.reserves) {
+        for (measure, &lent) in member.config().layout.measures.iter().zip(member.loan.reserves.iter()) {
             for feed in measure.feeds.iter().filter(|_| !tuning.is_per_depot(measure.rule)) {
-                Account { rule: measure.rule, borrowers, lent }.add_to(&mut accounts, feed.cell);
+                Account { rule: measure.rule, borrowers, lent }.add_to(&mut self.0, feed.cell);
             }
         }
     }
-    accounts
+
+    pub fn append(&mut self, other: &Accounts) {
+        other.0.iter().for_each(|(&cell, account)| account.add_to(&mut self.0, cell));
+    }
 }
 
-/// The hub's grants, and what it has lent of them. Every report looks up every cell of every member here.
+/// The hub's grants, and what it has lent of them.
 #[derive(Default)]
 pub(crate) struct Allowances {
     grants: HashMap<Cell, Allowance>,
@@ -172,12 +182,9 @@ impl Allowances {
         }
     }
 
-    /// Adds up what is lent, and confirms the latest grant if that is within it.
-    pub fn tally(&mut self, members: &Members, tuning: Tuning) {
-        let mut adopted = Vec::from_iter(members.values().filter(|member| member.is_adopted()));
-        let mut parts = in_parts(&mut adopted, |part| accounts_of(part, tuning)).into_iter();
-        self.accounts = parts.next().unwrap_or_default();
-        parts.flatten().for_each(|(cell, account)| account.add_to(&mut self.accounts, cell));
+    /// Takes what is lent, and confirms the latest grant if that is within it.
+    pub fn tally(&mut self, accounts: Accounts) {
+        self.accounts = accounts.0;
         if self.accounts.iter().all(|(&cell, account)| account.lent <= self.grant(cell)) {
             self.honoured = self.granted;
         }

@@ -172,6 +172,10 @@ impl Member {
         self.cursor
     }
 
+    pub fn intervals(&self) -> &Intervals<MeasureNo> {
+        &self.intervals
+    }
+
     pub fn interval(&self, key: Key<MeasureNo>) -> Option<Span> {
         self.intervals.get(key)
     }

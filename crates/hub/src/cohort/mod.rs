@@ -4,4 +4,5 @@ pub mod adoption;
 pub mod backlog;
 pub mod member;
 pub mod report;
+pub mod subtotals;
 mod sums;

@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use tiertrack_query::{Cell, DepotId, ExcursionEvent, Spans, Time};
 
 use super::member::Member;
+use super::subtotals::Totals;
 use super::sums::{Summing, Sums};
 use crate::Hub;
-use crate::allowance::ceilings::Leaders;
 
 use tiertrack_protocol::Intervals;
 use tiertrack_protocol::message::{BacklogId, HubReport, Staging};
@@ -92,7 +92,6 @@ impl ReportStream {
 impl Hub {
     /// The next report, unless it would say nothing.
     pub(crate) fn compose(&mut self, beats: u32) -> Option<HubReport> {
-        self.allowances.tally(&self.members, self.tuning);
         // Members that all went together will most likely come back together. They can then resume without the root, but
         // one that has been parked costs it a whole move. So parking waits until some have been back for a while.
         if self
@@ -102,13 +101,14 @@ impl Hub {
         {
             self.parked_at = self.clock;
         }
+        let leavers = BTreeSet::from_iter(self.leavers());
+        let Totals { accounts, leaders, merged } = self.subtotals.totals(&self.members, &leavers, self.tuning);
+        self.allowances.tally(accounts);
         let (root_clock, allowances, tuning) = (self.uplink.root_clock()?, &self.allowances, self.tuning);
-        let (stream, leavers) = (self.stream.as_ref()?, BTreeSet::from_iter(self.leavers()));
+        let stream = self.stream.as_ref()?;
 
-        let staying = self.members.iter().filter(|(depot, member)| member.is_adopted() && !leavers.contains(depot));
-        let leaders = Leaders::among(staying.map(|(_, member)| member), tuning);
         let summing = Summing { allowances, tuning, clock: self.clock, leaders, leavers };
-        let Sums { members, parked, merged, entries, set_aside } = summing.of_all(&self.members);
+        let Sums { members, parked, entries, set_aside } = summing.of_all(&self.members);
         let (merged, entries) = (merged.into_spans(), entries.into_spans());
 
         let beats = if members.is_empty() { 0 } else { beats };

@@ -1,4 +1,4 @@
-//! Adds up what a hub's members have said, for one report. A large hub does that in parts, side by side.
+//! Gathers each member's own news, for one report. A large hub does that in parts, side by side.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,23 +27,21 @@ pub(super) struct Summing<'a> {
 pub(super) struct Sums {
     pub members: Vec<MemberReport>,
     pub parked: Vec<(DepotId, Spans<MeasureNo>)>,
-    /// Of those that stay.
-    pub merged: Merged,
     pub entries: Merged,
     /// A parked depot takes with it the allowance that its intervals use. The root does the same sum.
     pub set_aside: BTreeMap<Cell, Allowance>,
 }
 
 #[derive(Default)]
-pub(super) struct Merged(HashMap<Key<Cell>, (Fold, Span)>);
+pub(crate) struct Merged(HashMap<Key<Cell>, (Fold, Span)>);
 
 impl Merged {
-    fn add(&mut self, key: Key<Cell>, fold: Fold, span: Span) {
+    pub fn add(&mut self, key: Key<Cell>, fold: Fold, span: Span) {
         self.0.entry(key).and_modify(|old| old.1 = fold.merge(old.1, span)).or_insert((fold, span));
     }
 
-    fn append(&mut self, other: Merged) {
-        other.0.into_iter().for_each(|(key, (fold, span))| self.add(key, fold, span));
+    pub fn append(&mut self, other: &Merged) {
+        other.0.iter().for_each(|(&key, &(fold, span))| self.add(key, fold, span));
     }
 
     pub fn into_spans(self) -> Spans<Cell> {
@@ -55,8 +53,7 @@ impl Sums {
     fn join(mut self, later: Sums) -> Sums {
         self.members.extend(later.members);
         self.parked.extend(later.parked);
-        self.merged.append(later.merged);
-        self.entries.append(later.entries);
+        self.entries.append(&later.entries);
         later.set_aside.into_iter().for_each(|(cell, used)| *self.set_aside.entry(cell).or_default() += used);
         self
     }
@@ -78,8 +75,8 @@ impl Summing<'_> {
             self.allowances.rule(key.id).into_iter().for_each(|rule| sums.entries.add(key, rule.fold, span));
         }
         let (layout, spans) = (&member.config().layout, || member.spans(self.tuning, false));
-        let parts = member.parts_at(member.cursor(), spans());
         let per_depot = if self.leavers.contains(&depot) {
+            let parts = member.parts_at(member.cursor(), spans());
             let mut used: BTreeMap<Cell, i128> = BTreeMap::new();
             for (key, _, span) in parts.filter(|(_, rule, _)| rule.is_shared()) {
                 used.entry(key.id).and_modify(|used| *used = span.width().max(*used)).or_insert(span.width());
@@ -91,7 +88,6 @@ impl Summing<'_> {
             // Nobody could lower a parked depot's ceilings, so it is given none.
             Leaders::default().changes(member, self.tuning)
         } else {
-            parts.for_each(|(key, rule, span)| sums.merged.add(key, rule.fold, span));
             self.leaders.changes(member, self.tuning)
         };
         sums.members.extend(member.news(depot, per_depot, self.clock));

@@ -52,6 +52,20 @@ fn a_large_hub_welcomes_its_depots_a_few_at_a_time_after_a_change_and_none_falls
 }
 
 #[test]
+fn a_report_adds_up_few_of_the_quiet_members_that_have_said_nothing() {
+    let mut plan = calm(1, 64);
+    plan.roster.depots[1..].iter_mut().for_each(|depot| depot.stale_after = 300_000.try_into().unwrap());
+    plan.tuning.limit_ppm = 1_000_000;
+    let mut world = World::new(plan, false).unwrap();
+    let [before, after] = [120_000, 100_000].map(|millis| {
+        world.run_for(millis).unwrap();
+        world.relays[0].process.as_ref().unwrap().members_added_up()
+    });
+    assert!(after - before < 50 * 64 / 3, "{before}, {after}");
+    assert_all_fresh_through(&world, HOME);
+}
+
+#[test]
 fn the_hub_that_depots_would_move_to_is_given_their_configs_beforehand() {
     let mut world = network(3, 20);
     let prepared = |world: &World, hub: usize| world.relays[hub].process.as_ref().unwrap().standbys_with_configs();
