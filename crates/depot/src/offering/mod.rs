@@ -260,8 +260,10 @@ impl<L: Log> Depot<L> {
         let renewed = |record: &Record| match record {
             Record::Heard(_) => hears_news.then(|| record.clone()),
             // A second would undo what the line has heard from these roots.
-            &Record::NewRoots { id, .. } => {
-                (hears_news && (id != facts.roots || last.is_none())).then(|| record.clone())
+            &Record::NewRoots { id, shared } => {
+                // It says what those roots share with its own line's, and this line may have had others since.
+                let shared = if last.is_some() { layout.shared_with(facts.roots) } else { shared };
+                (hears_news && (id != facts.roots || last.is_none())).then_some(Record::NewRoots { id, shared })
             }
             Record::Inherited(_) => (hears_news && last.is_none() && facts.broke.is_none()).then(|| record.clone()),
             // Each is a change from what its own line had.

@@ -549,3 +549,28 @@ fn a_log_keeps_its_relabels_when_roots_that_cover_nothing_undo_its_break() {
     assert_eq!(world.sites[1].log().tip().facts.fleet_at(relabelled), Some(cursor.fleet));
     come_to_rest(&mut world).unwrap();
 }
+
+/// The new disk logs how its roots follow the backup's, and only then takes back the log that other roots had counted in between.
+#[test]
+fn a_reading_that_a_new_disk_takes_before_its_sequel_changes_no_earlier_readings_fleet() {
+    let mut world = hushed(plan());
+    read(&mut world, 0, COLD, 5000);
+    play(&mut world, &[(Action::BackupRoots, 0)]);
+    restore_roots(&mut world);
+    play(&mut world, &[(RELABEL, 10_000)]);
+    read(&mut world, 0, COLD, 5000);
+    let logged_by = EPOCH + world.now;
+    let fleet_then = |world: &mut World| world.sites[1].disk().tip().facts.fleet_at(logged_by);
+    let fleet = fleet_then(&mut world);
+    assert!(fleet > Some(0));
+
+    play(&mut world, &[(WIPE, 0)]);
+    restore_roots(&mut world);
+    play(&mut world, &[(RELABEL, 10_000), (START, 0)]);
+    let has_no_log = |world: &mut World| world.run_for(1).map(|()| world.sites[1].disk().last_time().is_none());
+    assert!((0..60_000).any(|_| !has_no_log(&mut world).unwrap()));
+    world.run_for(1).unwrap();
+    read(&mut world, 0, COLD, 30_000);
+    assert_eq!(fleet_then(&mut world), fleet);
+    come_to_rest(&mut world).unwrap();
+}
