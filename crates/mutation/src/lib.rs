@@ -8,12 +8,7 @@ pub use self::values::{Choices, mutate};
 
 /// The choices for each of the first `count` seeds. `HOSTILE_SEEDS=FIRST..END` runs others. A test that fails has printed its seed last.
 pub fn seeds(count: u64) -> impl Iterator<Item = Choices> {
-    seed_range(count).map(|seed| {
-        println!("seed {seed}");
-        let mut input = [0; 1001];
-        fastrand::Rng::with_seed(seed).fill(&mut input);
-        Choices::new(&input)
-    })
+    seed_range(count).inspect(|seed| println!("seed {seed}")).map(Choices::of_seed)
 }
 
 pub fn seed_range(count: u64) -> Range<u64> {

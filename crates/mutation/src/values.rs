@@ -14,11 +14,18 @@ const WIDTHS: [u32; 9] = [1, 7, 16, 32, 49, 63, 64, 101, 128];
 const TRIES: usize = 4;
 
 /// A fuzzer's input, read as a series of choices. It starts again when it runs out.
+#[derive(Clone)]
 pub struct Choices(std::iter::Cycle<std::vec::IntoIter<u8>>);
 
 impl Choices {
     pub fn new(input: &[u8]) -> Choices {
         Choices(Vec::from(input).into_iter().cycle())
+    }
+
+    pub fn of_seed(seed: u64) -> Choices {
+        let mut input = [0; 1001];
+        fastrand::Rng::with_seed(seed).fill(&mut input);
+        Choices::new(&input)
     }
 
     pub fn below(&mut self, limit: usize) -> usize {

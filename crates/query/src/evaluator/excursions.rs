@@ -240,6 +240,10 @@ impl ExcursionFinder {
         Ok(search.finish())
     }
 
+    pub(super) fn fits(&self, sensors: usize) -> bool {
+        self.tracks.iter().all(|track| track.monitor < self.monitors.len() && usize::from(track.number()) < sensors)
+    }
+
     pub(super) fn with_relabels(self, relabels: &Relabels) -> ExcursionFinder {
         ExcursionFinder { relabels: relabels.clone(), ..self }
     }

@@ -134,6 +134,10 @@ impl Latest {
         search.finish()
     }
 
+    pub fn fits(&self, plan: &Plan) -> bool {
+        self.previous.len() == plan.layout.sensors.len() && self.runs.len() == plan.watches.len()
+    }
+
     /// The run of one of `new`'s watches, if `plan` has the same watch.
     fn run(&self, plan: &Plan, new: &Plan, watch: &Watch) -> Option<Option<Time>> {
         let is_same = |old: &Watch| {

@@ -25,10 +25,14 @@ impl Evaluator {
         SavedEvaluator { layout: plan.layout.clone(), floor, time, latest, windows, finder }
     }
 
+    /// An empty disk gets these from a hub, so nothing is indexed before it is checked.
     pub fn load(
         SavedEvaluator { layout, floor, time, latest, windows, finder }: SavedEvaluator,
     ) -> io::Result<Evaluator> {
         let plan = Arc::new(Plan::new(layout)?);
+        if !(latest.fits(&plan) && windows.fits(&plan) && finder.fits(plan.layout.sensors.len())) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the saved totals do not fit their layout"));
+        }
         let finder = finder.with_relabels(&plan.relabels);
         Ok(Evaluator { plan, floor, time, latest, windows, finder })
     }

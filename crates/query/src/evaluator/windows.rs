@@ -66,6 +66,14 @@ impl Windows {
         Windows(vec![BTreeMap::new(); plan.rhythms.len()])
     }
 
+    pub fn fits(&self, plan: &Plan) -> bool {
+        let fits = |(open, rhythm): (&Open, &Rhythm)| open.values().all(|totals| totals.len() == rhythm.measures.len());
+        let can_grow = |it: &Total| it.value.unsigned_abs() < 1 << 126 && it.readings.unsigned_abs() < 1 << 62;
+        self.0.iter().flat_map(Open::values).flatten().all(can_grow)
+            && self.0.len() == plan.rhythms.len()
+            && self.0.iter().zip(&plan.rhythms).all(fits)
+    }
+
     /// For each rhythm of `new`, its windows at `time` if they can all be had from those that are `known`. Two totals are equal
     /// if they fold the same readings alike, and a sensor that has not been `heard` is in neither.
     pub fn carried(

@@ -10,6 +10,8 @@
 mod attacks;
 #[cfg(test)]
 mod every_kind;
+#[cfg(test)]
+mod false_totals;
 mod forger;
 #[cfg(test)]
 mod invention;
