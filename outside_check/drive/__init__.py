@@ -51,7 +51,7 @@ def _load_and_break(network: Network, seed: int, seconds: float, faults: Sequenc
             ]
             until(lambda: all(screen.source(depot)["covered_to"] for depot in DEPOTS))
             screen.wait_for_a_hub_to_hear()
-            saboteurs = [pool.submit(Saboteur(gateways, tier, seed).run, faults, enough) for tier in KINDS_BY_TIER]
+            saboteurs = [pool.submit(Saboteur(gateways, tier, seed, enough).run, faults) for tier in KINDS_BY_TIER]
             wait(clients + saboteurs, seconds, FIRST_EXCEPTION)
             enough.set()
             for saboteur in saboteurs:

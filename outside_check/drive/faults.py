@@ -4,6 +4,7 @@ They stay within what the promises allow for. Only one hub ever loses its disk, 
 a hole. A root that has lost its disk has rejoined before another fails.
 """
 
+import math
 import random
 import shutil
 import signal
@@ -13,11 +14,13 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from ..fleet import CUSTOMER, DEPOTS, HUBS, QUERIES, ROOTS, SENSORS
 from ..record import Fault, now
 from .gateways import Gateways
+from .network import until
 
 KINDS_BY_TIER = {
     "depots": ("kill", "pause", "cut", "wipe", "image", "clone"),
@@ -30,16 +33,16 @@ VICTIMS = {"depots": ("d1", "d1", "d2", "d3"), "hubs": HUBS, "roots": ROOTS}
 
 
 class Saboteur:
-    def __init__(self, gateways: Gateways, tier: str, seed: int) -> None:
+    def __init__(self, gateways: Gateways, tier: str, seed: int, enough: threading.Event) -> None:
         self._gateways, self._network, self._screen = gateways, gateways.network, gateways.screen
-        self._tier = tier
+        self._tier, self._enough = tier, enough
         self._dice = random.Random(f"{seed} {tier}")
         # Each is changed at most once, so that a stay is a sensor and a depot.
         self._unchanged = [name for name, sensor in SENSORS.items() if not sensor.unit]
         self._dice.shuffle(self._unchanged)
         self._unasked = [name for name, query in QUERIES.items() if query.looks_back]
 
-    def run(self, kinds: Sequence[str], enough: threading.Event) -> None:
+    def run(self, kinds: Sequence[str]) -> None:
         """Goes through its tier's faults again and again, in a new order each time."""
         acts: dict[str, Callable[[str], None]] = {
             "kill": self._kill,
@@ -57,7 +60,7 @@ class Saboteur:
         while deck:
             self._dice.shuffle(deck)
             for kind in deck:
-                if enough.wait(self._dice.choice((0.3, 2, 6))):
+                if self._enough.wait(self._dice.choice((0.3, 2, 6))):
                     return
                 acts[kind](self._dice.choice(VICTIMS[self._tier]))
 
@@ -144,8 +147,13 @@ class Saboteur:
             # A turn ends after 10 s with no reading, so each has one while only it is sent any.
             for node in (clone, depot):
                 gateway.nodes = [node]
-                gateway.wait_until_counted_through(node)
+                self._outwait_faults(partial(gateway.has_counted_through, node, now()))
             self._network.kill(clone)
+
+    def _outwait_faults(self, holds: Callable[[], bool]) -> None:
+        """Patience runs out only once the other tiers' faults have stopped."""
+        until(lambda: holds() or self._enough.is_set(), math.inf)
+        until(holds)
 
     def _restore(self, root: str) -> None:
         backup, node = str(self._network.folder / "backup"), self._network.nodes[root]

@@ -7,7 +7,7 @@ from queue import SimpleQueue
 
 from ..fleet import DEPOTS, SENSORS
 from ..record import Call, Reading, now
-from .network import Network, until
+from .network import Network
 from .people import Screen
 from .sensors import Logger
 
@@ -59,10 +59,8 @@ class Gateway:
             self.is_idle = is_last and not self._unconfirmed
             time.sleep(self._dice.choice((0.05, 0.2, 0.8)))
 
-    def wait_until_counted_through(self, node: str) -> None:
-        """Returns once a batch that is yet to be sent to this node has counted, or patience runs out."""
-        began = now()
-        until(lambda: self._last_confirmed.get(node, 0) > began)
+    def has_counted_through(self, node: str, sent_after: int) -> bool:
+        return self._last_confirmed.get(node, 0) > sent_after
 
     def _review_receipts(self) -> list[Reading]:
         """Forgets what has counted, and gives what must be sent again because the source has another `log`."""

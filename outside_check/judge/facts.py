@@ -81,19 +81,17 @@ class Facts:
         return bisect.bisect_right(self.log_times[source["depot"]], source["covered_to"] or 0)
 
     def was_undone(self, snapshot: Call) -> bool:
-        """Whether a restore took this coverage back while a clone ran, which then filled it with other readings.
+        """Whether a restore took this coverage back, and a clone or a move then had that time logged otherwise.
 
         The archive is then no truth for the snapshot.
         """
-        restores_before = self.record.restores_before
+        rebases = [(fault.node, fault.ended) for fault in self.record.faults if fault.kind == "clone"]
+        rebases += [(SENSORS[name].depot, move.asked_at) for name, move in self.moves.items()]
         return any(
-            clone.kind == "clone"
-            and clone.node == source["depot"]
-            and clone.began < snapshot.received
-            and restores_before(snapshot.sent) < restores_before(clone.ended)
-            and source["readings"] != self.count(source)
-            for clone in self.record.faults
+            depot == source["depot"] and self.record.restores_before(snapshot.sent) < self.record.restores_before(by)
             for source in snapshot.reply["sources"]
+            if source["readings"] != self.count(source)
+            for depot, by in rebases
         )
 
     def lost_disks(self, node: str) -> list[Fault]:

@@ -1,8 +1,9 @@
 """Promise 1: what counted is what was acknowledged, once each, when and where the receipts said."""
 
+import re
 from collections import Counter
 
-from ..record import Reading, csv_rows
+from ..record import Reading, csv_rows, millis
 from .facts import Counted, Facts
 from .receipts import Receipt, receipts
 from .verdict import Promise, Verdict
@@ -77,8 +78,15 @@ def _judge_losses(facts: Facts, receipt: Receipt, missing: list[Reading], verdic
         for snapshot, source in facts.sources()
         if source["depot"] == receipt.depot and snapshot.received > call.sent and source["reset_at"] is not None
     )
-    is_shown = not missing or any(reset_at <= call.reply["through"] for reset_at in resets)
+    is_shown = not missing or (any(resets) and all(_is_named_lost(facts, it, receipt) for it in missing))
     verdict.check(Promise.LOSS_SHOWN, is_shown, call.node, missing, call.reply)
+
+
+def _is_named_lost(facts: Facts, reading: Reading, receipt: Receipt) -> bool:
+    """A source shows only its last reset, so the archive must name each stretch."""
+    (printed,) = (command for command in facts.record.commands if command.words[:2] == ["record", reading.sensor])
+    stretches = re.findall(rf"What {receipt.depot} logged from (\S+) to (\S+) was lost", printed.stderr)
+    return any(millis(first) <= receipt.call.reply["through"] <= millis(last) for first, last in stretches)
 
 
 def _judge_placing(receipt: Receipt, counted: list[Counted], verdict: Verdict) -> None:

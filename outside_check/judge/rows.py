@@ -122,11 +122,16 @@ def _ranks_fairly(query: Query, rows: list[Json], truth: Answer) -> bool:
 
 
 def _judge_since(facts: Facts, verdict: Verdict) -> None:
+    for put in facts.record.answered("query"):
+        query, first = QUERIES[put.path.removeprefix("queries/")], put.body["from"]
+        # A sliding row has no use for what has slid out of it already.
+        latest = max(first, put.received - query.over) if query.over else first
+        is_right = window_of(first, query.every, query.zone) <= put.reply["since"] <= latest
+        verdict.check(Promise.SINCE, is_right, put)
     for call in facts.snapshots:
         expected: dict[str, int | None] = {name: None for name, query in QUERIES.items() if not query.looks_back}
         for put in facts.record.answered("query"):
             if put.received < call.sent:
-                since = window_of(put.body["from"], put.body["every"], put.body["zone"])
-                expected[put.path.removeprefix("queries/")] = since
+                expected[put.path.removeprefix("queries/")] = put.reply["since"]
         shown = {answer["query"]: answer["since"] for answer in call.reply["answers"]}
         verdict.check(Promise.SINCE, expected.items() <= shown.items(), call.sent, expected.items() - shown.items())

@@ -4,7 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
-from ..fleet import DEPOTS, GRACE, SENSORS
+from ..fleet import DEPOTS, FOR, GRACE, SENSORS
 from ..record import Json
 from .facts import Counted, Facts
 from .verdict import Promise, Verdict
@@ -57,9 +57,19 @@ def _judge_explanation(facts: Facts, excursion: Json, verdict: Verdict) -> None:
 def _judge_notes(facts: Facts, verdict: Verdict) -> None:
     record = facts.record
     kept = Counter(note["note"] for excursion in facts.excursions for note in excursion["acknowledgements"])
+    # A depot that has yet to hear of a move lists runs that will never count there.
+    after_a_move = {
+        excursion["id"]
+        for call in record.answered("browsing")
+        for excursion in call.reply["excursions"]
+        if (move := facts.moves.get(excursion["sensor"]))
+        and excursion["depot"] != move.depot
+        and excursion["start"] + FOR > move.asked_at
+    }
     for call in record.answered("note"):
         if call.node in DEPOTS:
-            may_be_gone = any(loss.ended > call.sent for loss in facts.lost_disks(call.node))
+            is_lost = any(loss.ended > call.sent for loss in facts.lost_disks(call.node))
+            may_be_gone = is_lost or call.path.split("/")[1] in after_a_move
         else:
             may_be_gone = record.restores_before(call.sent) != record.restores_before(record.calls[-1].sent)
         times = kept[call.body["note"]]

@@ -11,7 +11,7 @@ class Promise(Enum):
     NOT_LOST = "An acknowledged reading counts, unless the only disk that held it was lost"
     NOT_DOUBLED = "No reading counts twice, at one depot or at two"
     NOT_INVENTED = "Only what was sent counts, and the first value stands"
-    LOSS_SHOWN = "`reset_at` marks where a lost disk took readings with it"
+    LOSS_SHOWN = "If a lost disk takes readings with it, the source has `reset_at`, and `record` names the stretch"
     NOT_REFUSED = "A good reading is rejected only because its sensor has moved, and a request is refused only with 503"
     RECEIPT = "A receipt accounts for its whole batch, which counts by its `through`"
     LOGGED_AT = "`logged_at` lies between the request and its reply"
@@ -40,7 +40,7 @@ class Promise(Enum):
     EXPLAINED = "An excursion is explained only within a defrost and its grace, and then is"
     PAGED = "Every excursion that is not explained pages, and nothing else does"
     SIREN = "A siren is left with what is open and not explained"
-    NOTES = "Every note is kept once, unless a restore or a lost disk took it"
+    NOTES = "Every note is kept once, unless a restore, a lost disk or a move took it"
 
     ASK = "`ask` gives what SQLite does"
     RULES_TEST = "`rules test` gives the true runs"
