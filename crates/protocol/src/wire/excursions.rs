@@ -18,14 +18,20 @@ pub(super) fn code_history(coder: &mut Coder, events: &mut Vec<ExcursionEvent>) 
 
 fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<ExcursionEvent>) {
     let on = |part: u8| context!(Field::Excursion, part + if is_history { 16 } else { 0 });
-    let (mut last_when, mut last_min) = (0, 0);
+    let (mut last_when, mut last_min, mut last_news) = (0, 0, (Stage::Continuing, None));
     let (mut last_rule, mut last_sensor, mut last_at, mut is_first) = (0, 0, time, true);
     coder.list(on(0), events, |coder, ExcursionEvent { rule, sensor, at, stage, extremes }| {
         let after_another = !std::mem::take(&mut is_first);
-        coder.int(Field::Excursion, &[context!(on(1), last_rule)], last_rule.into(), rule);
-        coder.int(Field::Excursion, &[context!(on(2), after_another)], last_sensor.into(), sensor);
-        coder.int(Field::Excursion, &[context!(on(3), after_another)], last_at.into(), at);
+        let is_new_rule = coder.int(Field::Excursion, &[context!(on(1), last_rule)], last_rule.into(), rule) != 0;
+        let is_new_sensor =
+            coder.int(Field::Excursion, &[context!(on(2), after_another)], last_sensor.into(), sensor) != 0;
+        let is_later = coder.int(Field::Excursion, &[context!(on(3), after_another)], last_at.into(), at) != 0;
         (last_rule, last_sensor, last_at) = (*rule, *sensor, *at);
+        // A spell explains each of its group's sensors alike, and one reading often breaks several rules.
+        let on_repeat = context!(on(11), last_news.1.is_some(), is_new_rule, is_new_sensor, is_later);
+        if after_another && coder.is(Field::Flag, &[on_repeat], (*stage, *extremes) == last_news) {
+            return (*stage, *extremes) = last_news;
+        }
 
         let (mut kind, mut when): (u8, _) = match *stage {
             Stage::Continuing => (0, *at),
@@ -74,5 +80,6 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             last_min = (*min).into();
             coder.int(Field::Excursion, &of_kind(8), (*min).into(), max);
         }
+        last_news = (*stage, *extremes);
     });
 }

@@ -67,6 +67,8 @@ pub(super) struct Cursors {
     last: Cursor,
     time: Stride,
     readings: Stride,
+    /// How many readings came in each second, when they last came in whole seconds.
+    per_second: i64,
     /// How many have been coded, up to a few, and whether the last few were as guessed.
     seen: u8,
     history: u8,
@@ -81,7 +83,7 @@ impl Cursors {
     /// For a depot that was at `last`, and has probably moved as far since as `other` just did.
     pub fn beside(last: Cursor, other: &Cursors) -> Cursors {
         let stride = |Stride { last, .. }| Stride { usual: last, last };
-        Cursors { last, time: stride(other.time), readings: stride(other.readings), seen: 4, history: 0 }
+        Cursors { last, time: stride(other.time), readings: stride(other.readings), seen: 4, ..Cursors::default() }
     }
 
     /// Carries on from `cursor`, whatever came last.
@@ -111,6 +113,9 @@ impl Cursors {
             let (time, readings) = (cursor.time.wrapping_sub(last.time), cursor.readings.wrapping_sub(last.readings));
             self.time.learn(time);
             self.readings.learn(readings as i64);
+            if let Some(seconds @ 1..) = self.whole_seconds_to(cursor.newest) {
+                self.per_second = readings as i64 / seconds;
+            }
             if seen == 1 {
                 self.readings.usual = readings as i64;
             }
@@ -154,14 +159,35 @@ impl Cursors {
         if self.last.copied_to == Some(self.last.time) { Some(time) } else { self.last.copied_to }
     }
 
-    fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
-        let Cursor { time, version, fleet, readings, newest, mark, freshness, rejecting, .. } = cursor;
-        let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
-        let on = |part: u8, hint: i64| [context!(part, seen), context!(part, seen, hint), context!(part, depot, hint)];
+    fn whole_seconds_to(&self, newest: Time) -> Option<i64> {
+        Some(newest.wrapping_sub(self.last.newest))
+            .filter(|step| self.last.newest >= 0 && step % 1000 == 0)
+            .map(|step| step / 1000)
+    }
 
+    /// For a step of an unusual length. Returns false unless the readings have moved on by whole seconds.
+    fn spell_by_seconds(&self, coder: &mut Coder, time: Time, newest: &mut Time, readings: &mut u64) -> bool {
+        let (last, given) = (self.last, self.whole_seconds_to(*newest));
+        if !coder.is(Field::Cursor, &[context!(15)], given.is_some()) {
+            return false;
+        }
+        let (mut seconds, passed) = (given.unwrap_or(0), time.wrapping_sub(last.newest));
+        coder.int(
+            Field::Cursor,
+            &[context!(16), context!(16, passed % 1000 / 64)],
+            (passed / 1000).into(),
+            &mut seconds,
+        );
+        *newest = last.newest.wrapping_add(seconds.wrapping_mul(1000));
+        let expected = i128::from(last.readings) + i128::from(seconds) * i128::from(self.per_second);
+        coder.int(Field::Cursor, &[context!(17, self.per_second == 0, seconds == 0)], expected, readings);
+        true
+    }
+
+    fn spell_by_strides(&self, coder: &mut Coder, depot: u32, time: Time, newest: &mut Time, readings: &mut u64) {
+        let (last, usual, on) = (self.last, self.readings.usual, |part, hint| self.contexts(depot, part, hint));
         let guess = self.guess(self.time.usual, usual);
-        let late = coder.int(Field::Cursor, &on(0, peer.time.last_miss()), guess.time.into(), time) as i64;
-
+        let late = time.wrapping_sub(guess.time);
         // A batch that lands on the other side of a seal makes a whole second's difference, to the count and the time.
         let halves =
             |miss: i128| (usual != 0 && miss * 2 % i128::from(usual) == 0).then(|| miss * 2 / i128::from(usual));
@@ -174,12 +200,36 @@ impl Cursors {
         coder.int(Field::Cursor, &on(2, (seconds == 9).into()), expected, readings);
         let expected = match seconds {
             // The first readings of all are most likely fresh.
-            _ if last.newest < 0 && *readings > 0 => i128::from(*time),
+            _ if last.newest < 0 && *readings > 0 => i128::from(time),
             _ if last.newest < 0 => i128::from(last.newest),
             9 => i128::from(guess.newest) + i128::from(late),
             _ => i128::from(guess.newest) + batches * i128::from(self.time.usual) / 2,
         };
         coder.int(Field::Cursor, &on(3, (seconds == 9).into()), expected, newest);
+    }
+
+    fn contexts(&self, depot: u32, part: u8, hint: i64) -> [Context; 3] {
+        [context!(part, self.seen), context!(part, self.seen, hint), context!(part, depot, hint)]
+    }
+
+    fn spell(&self, coder: &mut Coder, depot: u32, peer: &Cursors, cursor: &mut Cursor) {
+        let Cursor { time, version, fleet, readings, newest, mark, freshness, rejecting, .. } = cursor;
+        let (last, seen, usual) = (self.last, self.seen, self.readings.usual);
+        let on = |part, hint| self.contexts(depot, part, hint);
+
+        let guess = self.guess(self.time.usual, usual);
+        // A report that has had to wait covers as much more of every depot.
+        let in_step = last.time.wrapping_add(peer.time.last);
+        let hint = i64::from(peer.time.last % 1000 == 0);
+        if peer.seen > 1 && in_step != guess.time && coder.is(Field::Cursor, &on(14, hint)[..2], *time == in_step) {
+            *time = in_step;
+        } else {
+            coder.int(Field::Cursor, &on(0, peer.time.last_miss()), guess.time.into(), time);
+        }
+        let late = time.wrapping_sub(guess.time);
+        if (late == 0 && seen > 3) || !self.spell_by_seconds(coder, *time, newest, readings) {
+            self.spell_by_strides(coder, depot, *time, newest, readings);
+        }
 
         let guess = self.guess(0, readings.wrapping_sub(last.readings) as i64).mark;
         if coder.is(Field::Cursor, &on(4, 0), *mark == guess) {

@@ -230,9 +230,9 @@ impl FromHub {
         if self.syncs.len() >= MOST_SYNCS {
             self.syncs.pop_front();
         }
-        let Sync { generation, tuning, members, intervals, .. } = sync;
-        let (members, intervals) = (members.clone(), intervals.clone());
-        self.syncs.push_back(Sync { generation: *generation, tuning: *tuning, members, intervals, ..Sync::default() });
+        let (generation, tuning) = (sync.generation, sync.tuning);
+        let (members, gone, intervals) = (sync.members.clone(), sync.gone.clone(), sync.intervals.clone());
+        self.syncs.push_back(Sync { generation, tuning, members, gone, intervals, ..Sync::default() });
     }
 
     /// A generation's first report says how things differ from its sync, so that is the best guess at all of them. It
@@ -242,12 +242,26 @@ impl FromHub {
         if !coder.is(Field::Flag, &[context!(Field::Serial, 1)], place.is_some()) {
             return;
         }
-        let Some(sync) = place.and_then(|place| self.syncs.drain(..=place).next_back()) else { return coder.fail() };
-        self.cells.recall(&sync.intervals);
-        let mut known = std::mem::take(&mut self.members);
+        let Some(place) = place else { return coder.fail() };
+        // One that names only some members builds on those before it. A reader may have had to drop some of them.
+        let mut earlier =
+            self.syncs.range(1..place + 1).rev().take_while(|sync| sync.gone.is_some()).take(MOST_SYNCS / 2).count()
+                as u8;
+        coder.int(Field::Serial, &[context!(Field::Serial, 8)], 0, &mut earlier);
+        let Some(first) = place.checked_sub(earlier.into()) else { return coder.fail() };
+        self.cells.recall(&self.syncs[place].intervals);
+        for sync in Vec::from_iter(self.syncs.drain(..=place).skip(first)) {
+            self.recall_members(&sync);
+        }
+    }
+
+    fn recall_members(&mut self, sync: &Sync) {
+        let is_unchanged =
+            |depot| !sync.members.contains_key(&depot) && sync.gone.as_ref().is_some_and(|gone| !gone.contains(&depot));
+        let mut known = BTreeMap::from_iter(self.members.extract_if(.., |&depot, _| !is_unchanged(depot)));
         // A depot that was never covered is better guessed from its neighbour.
         let covered = sync.members.iter().filter(|(_, member)| member.reported.cursor.covered_to().is_some());
-        for (&depot, Membership { reported, .. }) in covered.take(MOST_MEMBERS) {
+        for (&depot, Membership { reported, .. }) in covered.take(MOST_MEMBERS - self.members.len()) {
             let mut member = known.remove(&depot).unwrap_or_else(|| Member::new(depot, &Cursors::default(), 0));
             member.cursors.recall(reported.cursor, sync.tuning.beat);
             member.per_depot.recall(&reported.per_depot);

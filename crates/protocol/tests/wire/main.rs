@@ -1,5 +1,6 @@
 //! The encoding gives back exactly what it was given, and survives whatever else it is given.
 
+mod costs;
 mod garbled;
 mod messages;
 
