@@ -30,6 +30,9 @@ pub struct Source {
     #[serde(default)]
     pub pending: u64,
     pub stale: bool,
+    /// Not in the contract: it has yet to cover some new query's past.
+    #[serde(default)]
+    pub looking_back: bool,
     /// An earlier release has none.
     #[serde(default)]
     pub stale_after: Option<Ms>,

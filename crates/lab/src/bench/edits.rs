@@ -30,6 +30,8 @@ use tiertrack_check::{self as check, Ms};
 
 /// A query is left alone for this many edits after its last, by when no copy of that request can still be on its way.
 const LEFT_ALONE: usize = 4;
+/// A query that has a past covers the run, and this much before it.
+pub const PAST_BEFORE_RUN: Ms = 60_000;
 /// The pace of the `edits` scenario, and its cycle. A query is changed one cycle after it was added, and deleted in the next.
 const EVERY: Ms = 5000;
 const CYCLE: [Change; 6] = {
@@ -334,7 +336,7 @@ fn invent(name: String, rng: &mut impl Rng) -> Definition {
         within: bounds[rng.random_range(0..bounds.len())],
         every: every.map(String::from),
         // About half of those that have windows also cover the run so far.
-        from: every.filter(|_| limit < -4.0).map(|_| tiertrack::clock::now().wall.to_time() - 60_000),
+        from: every.filter(|_| limit < -4.0).map(|_| tiertrack::clock::now().wall.to_time() - PAST_BEFORE_RUN),
         ..Definition::default()
     }
 }

@@ -9,10 +9,11 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use super::clock::now;
 use super::network::Network;
 use super::plan::Plan;
 use super::schedule::{self, COPY_AGE, LULL_EVERY, Planned, Planner, REST, Target};
-use tiertrack_check::faults::Fault;
+use tiertrack_check::faults::{Fault, Outage};
 use tiertrack_check::fleet::Fleet;
 use tiertrack_check::{GRACE, Ms};
 
@@ -28,6 +29,9 @@ pub const CLOCK_NAMED_WITHIN: Ms = 4 * GRACE;
 const RESTART: Range<Ms> = 1000..3000;
 /// Three roots must all have caught up between a fault that is fitted in and the next of chaos's own.
 const ROOTS_CATCH_UP: Ms = 17_000;
+/// From a depot's start on another disk until it is welcomed, unless the limit delays that. And from then until it has rebased.
+const REBASE_BEGINS_WITHIN: Ms = 15_000;
+pub const REBASE_TAKES: Ms = 800;
 
 /// A depot trims whole segments, of readings over a day old, once a minute. So some depots begin the run by uploading
 /// three days' old history, enough to fill a few segments.
@@ -49,8 +53,9 @@ fn rigged_depots(fleet: &Fleet) -> impl Iterator<Item = usize> {
     (0..fleet.depots.len()).step_by(fleet.depots.len().div_ceil(RIGGED_DEPOTS))
 }
 
-/// Starts again the nodes that need a clock, a disk or a retention of their own.
-pub async fn rig_up(network: &mut Network, fleet: &Fleet, plan: &Plan) -> Result<()> {
+/// Starts again the nodes that need a clock, a disk or a retention of their own. Returns the roots' restarts, which the checker must
+/// know of: they lose their proof that quiet depots have confirmed in.
+pub async fn rig_up(network: &mut Network, fleet: &Fleet, plan: &Plan) -> Result<Vec<Outage>> {
     let (depots, schedule): (Vec<_>, _) = (rigged_depots(fleet).collect(), schedule::draw(fleet, plan));
     let mut rigged = Vec::new();
     for (place, node) in network.nodes.nodes.iter_mut().enumerate() {
@@ -60,7 +65,10 @@ pub async fn rig_up(network: &mut Network, fleet: &Fleet, plan: &Plan) -> Result
         }
         rigged.extend(depot.is_none_or(|depot| depots.contains(&depot)).then_some(place));
     }
-    network.rig_up(&rigged).await
+    let from = now();
+    network.rig_up(&rigged).await?;
+    let restart = |root: &String| Outage { node: root.clone(), fault: Fault::Kill, from, to: now() };
+    Ok(network.nodes.roots.iter().map(restart).collect())
 }
 
 pub fn has_history(schedule: &[Planned], depot: usize) -> bool {
@@ -71,6 +79,14 @@ pub fn has_history(schedule: &[Planned], depot: usize) -> bool {
 /// When the backup is taken for a restore that begins at `restore`.
 pub fn backup_time(restore: Ms) -> Ms {
     if restore < LULL_EVERY { FIRST_BACKUP } else { restore - BACKUP_AGE }
+}
+
+/// The place in the schedule of the power cut that is meant for the rebase which follows this fault.
+pub fn cut_in_rebase_after(schedule: &[Planned], id: usize) -> Option<usize> {
+    let loss = Some(&schedule[id])
+        .filter(|it| matches!((it.target, it.fault), (Target::Depot(_), Fault::Wipe | Fault::OldCopy)))?;
+    let wanted = (loss.target, Fault::PowerLoss, loss.during.end + REBASE_BEGINS_WITHIN);
+    schedule.iter().position(|it| (it.target, it.fault, it.during.start) == wanted)
 }
 
 fn targets(schedule: &[Planned], fault: Fault) -> impl Iterator<Item = Target> {
@@ -91,7 +107,22 @@ impl Planner<'_> {
         self.damaged_depots();
         self.wrong_years(&depots);
         self.lasting_wrong_clocks(&depots);
+        self.power_cuts_in_rebases(&depots);
         self.keep_clock_faults_that_can_show();
+    }
+
+    /// Each is planned for the latest moment, and the injector brings it forward. A hub needs none, since it is always copying.
+    fn power_cuts_in_rebases(&mut self, depots: &[Target]) {
+        for Planned { target, fault, during } in self.planned.clone() {
+            if matches!(fault, Fault::Wipe | Fault::OldCopy) && depots.contains(&target) {
+                let down = self.restart_at(during.end + REBASE_BEGINS_WITHIN);
+                let is_in_the_way =
+                    |it: &Planned| it.target == target && overlap(&it.during, &(during.end..down.end + REST));
+                if down.end <= self.stop_after(during.start) && !self.planned.iter().any(is_in_the_way) {
+                    self.planned.push(Planned { target, fault: Fault::PowerLoss, during: down });
+                }
+            }
+        }
     }
 
     /// Clocks are wrong for a while, often as their node restarts.
@@ -345,7 +376,10 @@ mod tests {
             for fault in [Trim, Damage, Clone, WrongYear, Clock, PowerLoss] {
                 assert!(strikes(fault, |it| matches!(it, Target::Depot(_))), "seed {seed}: no depot has {fault:?}");
             }
-            assert!(strikes(WrongYear, |it| matches!(it, Target::Hub(_))), "seed {seed}");
+            for fault in [WrongYear, PowerLoss] {
+                assert!(strikes(fault, |it| matches!(it, Target::Hub(_))), "seed {seed}: no hub has {fault:?}");
+            }
+            assert!((0..harsh.len()).any(|id| cut_in_rebase_after(&harsh, id).is_some()), "seed {seed}");
         }
     }
 }

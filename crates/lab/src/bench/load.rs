@@ -1,18 +1,19 @@
 //! One machine's part of a run: feeds depots, injects its own nodes' faults, and meters them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 
 use super::client::{Api, Nodes, Role};
 use super::clock::Stopwatch;
 use super::evidence::Evidence;
 use super::feeder::Feeder;
-use super::firewall::Firewall;
+use super::firewall::{Firewall, Flow};
 use super::injector::Injector;
 use super::network::Network;
 use super::traffic::Traffic;
@@ -96,8 +97,8 @@ async fn meter(
         clock.reach(second * 1000).await;
         // On a busy machine a listing can take over a second. Making up each missed one would put off the run's end.
         if clock.elapsed() / 1000 <= second || second == last {
-            let (at, counts) = (clock.start + clock.elapsed(), block_in_place(|| firewall.counts())?);
-            traffic.sample(at..clock.start + clock.elapsed(), counts, &network.nodes.nodes, &workload.fleet);
+            let (during, counts) = count(&*firewall, clock)?;
+            traffic.sample(during, counts, &network.nodes.nodes, &workload.fleet);
         }
         if second % USAGE_EVERY == 0 || second == last {
             let at = clock.start + second * 1000;
@@ -105,6 +106,29 @@ async fn meter(
         }
     }
     Ok((traffic, usage))
+}
+
+/// When the counters were read, and what they said.
+type Listing = (Range<Ms>, Vec<(Flow, u64)>);
+
+fn count(firewall: &dyn Firewall, clock: Stopwatch) -> Result<Listing> {
+    let (at, counts) = (clock.start + clock.elapsed(), block_in_place(|| firewall.counts())?);
+    Ok((at..clock.start + clock.elapsed(), counts))
+}
+
+/// Goes on counting from the load's `end` until `closed`. Answers are judged until then, and what `throttled` excuses depends on ingress.
+pub async fn meter_closing(
+    firewall: Arc<dyn Firewall>,
+    clock: Stopwatch,
+    end: Ms,
+    mut closed: oneshot::Receiver<()>,
+) -> Result<Vec<Listing>> {
+    let mut listings = Vec::new();
+    while closed.try_recv() == Err(oneshot::error::TryRecvError::Empty) {
+        clock.reach((clock.elapsed().max(end) / 1000 + 1) * 1000).await;
+        listings.push(count(&*firewall, clock)?);
+    }
+    Ok(listings)
 }
 
 /// Sums `tiertrack_link_bytes_total` by kind, over the hubs and roots that answer.

@@ -223,14 +223,17 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
             .await?;
     // Until it knows the depots, it counts each pair of addresses. Rigging stops every hub, so every depot dials them all.
     let firewall = Arc::new(Namespace::new(&network.nodes)?);
-    if plan.variant == Some(Variant::Harsh) {
-        harsh::rig_up(&mut network, &fleet, plan).await?;
-    }
+    let restarts = match plan.variant {
+        Some(Variant::Harsh) => harsh::rig_up(&mut network, &fleet, plan).await?,
+        _ => Vec::new(),
+    };
     network.alternate_with(args.upgrade_to.clone());
     let network = Arc::new(network);
     let start = now() + LEAD;
     eprintln!("{} nodes were ready in {} ms; the load starts at {start}", network.nodes.nodes.len(), now() - launched);
 
+    let (closing, closed) = tokio::sync::oneshot::channel();
+    let last_counts = tokio::spawn(load::meter_closing(firewall.clone(), Stopwatch::new(start), plan.length(), closed));
     let load = Load {
         workload: Arc::new(Workload::new(fleet_dir, fleet.clone(), plan.clone(), start)?),
         network: network.clone(),
@@ -253,9 +256,14 @@ async fn measure(args: &Args, dir: &Path, fleet_dir: &Path) -> Result<Evidence> 
     let mut evidence =
         watcher::watch((observer, lister), &[], &network.nodes, editor, args.screens, start, load_done).await?;
     staff.abort();
+    drop(closing);
     let alerts = sink.finish().await;
     evidence.watched.as_mut().context("nothing was watched")?.excursions.alerts = Some(alerts);
     evidence.merge(loaded.context("the load did not end")???)?;
+    evidence.outages.splice(..0, restarts);
+    for (during, counts) in last_counts.await?? {
+        evidence.traffic[0].sample(during, counts, &network.nodes.nodes, &fleet);
+    }
     if let Some(((url, outages), watched)) = archive.zip(evidence.watched.as_mut()) {
         let (outages, unnoticed) = outages.await??;
         evidence.violations.merge(unnoticed);

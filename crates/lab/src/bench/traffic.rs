@@ -87,7 +87,9 @@ impl Traffic {
         for (&depot, before) in &last.uplink {
             sample.add_uplink(depot, before.saturating_sub(sample.of(depot)));
         }
-        self.0.push(sample);
+        if at >= last.at {
+            self.0.push(sample);
+        }
     }
 
     /// Adds up the machines of a run, at the times of the one with the most samples.

@@ -18,7 +18,7 @@ use super::clock::{Stopwatch, now};
 use super::edits::{self, Editor};
 use super::evidence::Evidence;
 use super::excursions::Lister;
-use tiertrack_check::api::Frame;
+use tiertrack_check::api::{Frame, Source};
 use tiertrack_check::observer::{Client, Event};
 use tiertrack_check::record::{Form, Watched};
 use tiertrack_check::{Ms, Observer};
@@ -236,7 +236,7 @@ impl Watcher {
         json
     }
 
-    /// Waits for the last readings to be covered, and then asks every root for every window of the run.
+    /// Waits for the last readings and new queries' past to be covered, and then asks every root for every window of the run.
     /// A log whose time is ahead is covered past the present before its last batch is.
     async fn close(&self, last_logged: &BTreeMap<String, Ms>) {
         let (load_end, waiting_since) = (Some(now()), self.clock.elapsed());
@@ -249,7 +249,8 @@ impl Watcher {
                     patience = CLOSE_THROTTLED_WITHIN;
                 }
                 leeway = frame.sources.iter().filter_map(|it| it.stale_after).max().map_or(0, |it| it - CLOSE_WITHIN);
-                frame.sources.iter().all(|it| it.covered_to >= load_end.max(last_logged.get(&it.depot).copied()))
+                let is_covered = |it: &Source| it.covered_to >= load_end.max(last_logged.get(&it.depot).copied());
+                frame.sources.iter().all(|it| is_covered(it) && !it.looking_back)
             });
             if covered || self.clock.elapsed() - waiting_since > patience + leeway {
                 break;

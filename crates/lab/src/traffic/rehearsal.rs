@@ -21,7 +21,7 @@ use super::control_room::ControlRoom;
 use super::network::{LATENCY, Network};
 use super::node::{Feed, Machine, Node, START, depot_config, now, route};
 use super::tally::Tally;
-use crate::bench::edits::random_edits;
+use crate::bench::edits::{PAST_BEFORE_RUN, random_edits};
 use crate::bench::gateway::Gateway;
 use crate::bench::harsh::backup_time;
 use crate::bench::plan::{Dice, Scenario};
@@ -79,7 +79,10 @@ pub fn run(Args { bench: args, trace }: Args) -> Result<()> {
         let room = &mut *world.room();
         while let Some(edit) = edits.pop_front_if(|edit| edit.at <= at && room.has_leader()) {
             let change = match edit.definition {
-                Some(query) => Change::PutQuery { name: edit.name, text: serde_json::from_value(query.body())? },
+                Some(mut query) => {
+                    query.from = query.from.map(|_| START - PAST_BEFORE_RUN);
+                    Change::PutQuery { name: edit.name, text: serde_json::from_value(query.body())? }
+                }
                 None => Change::DeleteQuery { name: edit.name },
             };
             room.commit(at, Command::Admin { who: "lab".to_owned(), time: START + at, change });

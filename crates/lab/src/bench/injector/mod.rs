@@ -6,6 +6,7 @@ mod alarms;
 mod clone;
 mod files;
 mod proof;
+mod rebases;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -24,6 +26,7 @@ use tokio::task::{JoinSet, block_in_place};
 use self::clone::DepotClone;
 use self::files::Bit;
 use self::proof::{Canary, ClockProbe, Contents, Drops, Process};
+use self::rebases::Rebases;
 use self::restore::Restore;
 use super::client::{Node, Role};
 use super::clock::{Stopwatch, now};
@@ -132,9 +135,13 @@ impl Injector<'_> {
         }
         let mut active: BTreeMap<usize, Active> = BTreeMap::new();
         let (mut outages, mut in_force, mut drops) = (Vec::new(), Cuts::default(), Drops::default());
-        let mut books = Books::default();
-        for (at, steps) in steps {
-            self.clock.reach(at).await;
+        let (mut books, mut rebases) = (Books::default(), Rebases::default());
+        while let Some(&at) = steps.keys().next() {
+            if let Some(cut) = rebases.next(self.clock, at).await {
+                self.bring_forward(cut, &schedule[cut], &mut steps).await;
+                continue;
+            }
+            let steps = steps.remove(&at).unwrap_or_default();
             // Proofs come first, so that the time they take is not charged to the recovery.
             let ending = steps.iter().filter(|(_, step)| matches!(step, Step::End));
             let ending: Vec<_> = ending.filter_map(|(id, _)| Some((&schedule[*id], active.get(id)?))).collect();
@@ -162,11 +169,15 @@ impl Injector<'_> {
                             }
                             continue;
                         };
+                        rebases.forget(id);
                         let begun = self.begin(schedule, id, node, &mut books).await?;
                         active.insert(id, Active { dropped: drops.of(node), ..begun });
                     }
                     Step::End => {
                         let Some(it) = active.remove(&id) else { continue };
+                        if let Some(cut) = harsh::cut_in_rebase_after(schedule, id) {
+                            rebases.expect(cut, &self.network.nodes.nodes[it.node].log);
+                        }
                         self.end(id, (target, fault), &it, &mut books).await?;
                         let node = self.network.nodes.nodes[it.node].name.clone();
                         outages.push(Outage { node, fault, from: it.from.unwrap_or(to), to });
@@ -195,6 +206,19 @@ impl Injector<'_> {
         let Books { mut found, later, .. } = books;
         later.join_all().await.into_iter().for_each(|more| found.merge(more));
         Ok((outages, found))
+    }
+
+    /// Moves a power cut into the rebase that has just begun.
+    async fn bring_forward(&self, id: usize, cut: &Planned, steps: &mut BTreeMap<Ms, Vec<(usize, Step)>>) {
+        let delay = self.plan.dice(Dice::Steps, id).random_range(0..harsh::REBASE_TAKES);
+        let from = self.clock.elapsed() + delay;
+        steps.values_mut().for_each(|steps| steps.retain(|step| step.0 != id));
+        steps.entry(from).or_default().push((id, Step::Begin));
+        steps.entry(from + cut.during.end - cut.during.start).or_default().push((id, Step::End));
+        if let Some(node) = self.node(cut.target).await {
+            let name = &self.network.nodes.nodes[node].name;
+            eprintln!("{:7.1} s  PowerLoss {name}, {delay} ms into its rebase", from as f64 / 1000.0);
+        }
     }
 
     fn require(&self, proof: Result<()>, node: usize, fault: Fault, found: &mut Violations) {
