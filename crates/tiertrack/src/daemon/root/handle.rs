@@ -95,6 +95,7 @@ impl Root {
         name: String,
         group: Group<Replicated>,
         clock: Arc<Mutex<Timekeeper>>,
+        leaders: Arc<Mutex<Leaders>>,
         inquirers: mpsc::Sender<Inquirer>,
         registrar: Registrar,
         history: KeptHistory,
@@ -109,7 +110,7 @@ impl Root {
             kept_time: watch::Sender::default(),
             turns: Arc::default(),
             reader: Arc::default(),
-            leaders: Arc::default(),
+            leaders,
             inquirers,
             registrar: registrar.into(),
             history: history.into(),
@@ -167,8 +168,9 @@ impl Root {
     /// The part of being sure that needs no time. The barrier brings the leader's clocks, which a follower goes by.
     pub(super) async fn pass_barrier(&self) -> Result<Sure, ApiError> {
         let barrier = self.group.barrier(PATIENCE).await.map_err(unavailable)?;
-        let (clock, told): (_, Told) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
+        let (clock, told, earlier): (_, Told, _) = postcard::from_bytes(&barrier.stamp).map_err(ApiError::internal)?;
         self.leaders.lock().hear(clock, barrier.asked, Instant::now());
+        self.leaders.lock().hear_of_earlier(earlier, barrier.asked);
         let (leads, mut keeper) = (self.leads(), self.clock.lock());
         if !leads {
             keeper.follow(clock::now(), told, time::Duration::from_millis(barrier.asked.elapsed().as_millis() as i64));

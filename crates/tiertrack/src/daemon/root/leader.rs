@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Root;
 use super::handle::{LeaderRequest, blocking};
+use super::leaders::Leaders;
 use crate::clock;
 use crate::http::hash_token;
 
@@ -49,18 +50,25 @@ pub(super) struct SharedStatus {
     /// Names this root's links to hubs.
     pub id: AtomicU64,
     pub traffic: Mutex<Traffic>,
+    pub leaders: Arc<Mutex<Leaders>>,
 }
 
 impl SharedStatus {
     pub fn new() -> SharedStatus {
-        SharedStatus { epoch: Mutex::new(0), id: AtomicU64::new(rand::random()), traffic: Mutex::default() }
+        SharedStatus {
+            epoch: Mutex::new(0),
+            id: AtomicU64::new(rand::random()),
+            traffic: Mutex::default(),
+            leaders: Arc::default(),
+        }
     }
 
     /// The leader's clocks, for a read barrier to carry back.
     pub fn stamp(&self, wall: &Mutex<Timekeeper>) -> Vec<u8> {
         let now = clock::now();
         let clock = LeaderClock { epoch: *self.epoch.lock(), mono: now.mono };
-        postcard::to_stdvec(&(clock, wall.lock().told(now))).expect("numbers can be serialised")
+        let earlier = self.leaders.lock().at(std::time::Instant::now());
+        postcard::to_stdvec(&(clock, wall.lock().told(now), earlier)).expect("numbers can be serialised")
     }
 }
 

@@ -32,6 +32,15 @@ impl Leaders {
         self.0.truncate(KEPT);
     }
 
+    /// Notes the leader's own bounds on the clocks before its own, which a root that has restarted lacks.
+    pub fn hear_of_earlier(&mut self, clocks: Vec<LeaderClock>, asked: Instant) {
+        for clock in clocks {
+            if self.0.len() < KEPT && self.0.iter().all(|(known, _)| known.epoch != clock.epoch) {
+                self.0.push_back((clock, asked));
+            }
+        }
+    }
+
     pub fn at(&self, now: Instant) -> Vec<LeaderClock> {
         self.0.iter().map(|&(clock, asked)| advance(clock, now - asked)).collect()
     }
@@ -57,6 +66,17 @@ mod tests {
         leaders.hear(clock(1, 1000), at(1), at(1));
         leaders.hear(clock(2, 70), at(3), at(3));
         assert_eq!(leaders.at(at(5)), [clock(2, 2073), clock(1, 5005)]);
+    }
+
+    #[test]
+    fn a_root_that_has_restarted_learns_a_former_leaders_clock_from_the_next() {
+        let (start, mut next, mut restarted) = (Instant::now(), Leaders::default(), Leaders::default());
+        let (at, former) = (|s| start + Duration::from_secs(s), LeaderClock { epoch: 1, mono: time::Mono::ZERO });
+        next.hear(former, at(0), at(0));
+        for asked in [12, 13] {
+            restarted.hear_of_earlier(next.at(at(asked + 1)), at(asked));
+        }
+        assert_eq!(restarted.at(at(20)), [LeaderClock { mono: time::Mono::from_millis(21_023), ..former }]);
     }
 
     #[test]

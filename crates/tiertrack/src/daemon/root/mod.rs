@@ -203,8 +203,10 @@ async fn serve(args: Args, consensus: &Runtime) -> anyhow::Result<()> {
     let ((inquire, inquirers), (receive, receipts)) = (mpsc::channel(1), watch::channel(None));
     let registrar = Registrar { identity: dialer.identity.clone(), life: args.certificate_life };
     let history = kept_history::KeptHistory::open(&args.node.tls);
-    let (root, outputs) =
-        (Root::new(args.node.name, group.clone(), clock, inquire, registrar, history), group.outputs());
+    let (root, outputs) = (
+        Root::new(args.node.name, group.clone(), clock, shared_status.leaders.clone(), inquire, registrar, history),
+        group.outputs(),
+    );
     // A root that has opened its data and found no time there has nothing to protect yet, and must let its leader in.
     let state = group.clone();
     let recorded = move || state.is_open().then(|| state.try_read(|state| state.0.recorded_time().unwrap_or(0)))?;
