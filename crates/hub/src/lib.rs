@@ -325,6 +325,7 @@ impl Hub {
         // Without spare budget the link is free only just before a report. With it, reports go first.
         if !self.has_spare_budget() {
             self.send_enrolment();
+            self.relay_if_due();
         }
         self.look_for_copies();
         self.send_history();

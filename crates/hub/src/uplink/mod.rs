@@ -205,6 +205,11 @@ impl Uplink {
         self.link().is_some_and(|link| !link.held.0.is_empty() || link.credit.is_blocked())
     }
 
+    /// How long it has been.
+    pub fn blocked_for(&self, clock: Mono) -> Duration {
+        self.blocked_at.map_or(Duration::ZERO, |at| clock - at)
+    }
+
     /// Whether a root with budget to spare has let the hub's credit run out, and granted none for long since. One that works does not.
     pub fn is_ignored(&self, clock: Mono) -> bool {
         let link = self.link().filter(|link| link.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.has_spare));
@@ -483,8 +488,9 @@ impl Uplink {
 
     fn refill_bucket(&mut self, clock: Mono) {
         // Roots that have just been restored may repay what the minute before has no room for.
-        let used = self.used_percent(clock);
-        let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && used < FULL_PERCENT);
+        let may_be_full =
+            clock.saturating_since(self.restored_at[0]) < MINUTE && self.used_percent(clock) >= FULL_PERCENT;
+        let link = self.links.iter_mut().find(|link| Some(link.conn) == self.active && !may_be_full);
         let repaid = link.map_or(0, RootLink::take_repayment);
         // Dials that fail are never counted by a root, so they are made up for slowly while it has none to spare.
         let rate = if self.heartbeat().is_none_or(|heartbeat| heartbeat.has_spare || !heartbeat.has_leader) {

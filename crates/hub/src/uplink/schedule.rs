@@ -24,6 +24,8 @@ pub(crate) struct Schedule {
     reported_at: [Mono; 2],
     /// A report that could not be made is not tried again before this.
     retry_at: Mono,
+    /// Until when reports wait for their beat even if they are hurried.
+    throttled_until: Mono,
 }
 
 impl Schedule {
@@ -132,7 +134,12 @@ impl Hub {
         let gathered_at = self.gathered_at();
         let is_routine = beat > self.schedule.reported && (self.clock >= gathered_at || self.has_gathered());
         let next = if self.clock < gathered_at { gathered_at } else { self.clock.next_multiple(period) };
-        if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || self.schedule.is_hurried) {
+        // A hub that has just missed a beat for want of credit would pay for a hurried report with the next beat's.
+        if self.uplink.blocked_for(self.clock) >= period {
+            self.schedule.throttled_until = self.clock + 2 * period;
+        }
+        let is_hurried = self.schedule.is_hurried && self.clock >= self.schedule.throttled_until;
+        if !self.uplink.is_free() || self.uplink.is_blocked() || !(is_routine || is_hurried) {
             return next;
         }
         if self.clock < self.schedule.retry_at {

@@ -212,10 +212,14 @@ impl Budget {
         (limit.usable() + debts).saturating_sub(self.unspent() + minutes.max().unwrap_or(0))
     }
 
+    /// Whether even a burst of work that can wait is welcome.
+    pub fn is_nearly_empty(&self, now: Mono, limit: Limit) -> bool {
+        !self.runs_at(now, limit, MINUTE, SPARE_PERCENT / 2)
+    }
+
     pub fn has_spare(&self, now: Mono, limit: Limit) -> bool {
         let is_under = |window, percent| !self.runs_at(now, limit, window, percent);
-        // A burst is welcome while the minute is nearly empty.
-        let fits = is_under(MINUTE, SPARE_PERCENT / 2)
+        let fits = self.is_nearly_empty(now, limit)
             || (is_under(MINUTE, SPARE_PERCENT) && is_under(SHORT_WINDOW, SPARE_PERCENT));
         // A hub that waits while it hears of spare takes its root to be deaf.
         fits && self.accounts.values().all(|account| account.waiting_since.is_none())
@@ -247,6 +251,10 @@ impl Budget {
         let parts = Vec::from_iter(parts.filter(|part| now - part.0 < MINUTE && part.1 > 0));
         let total = parts.iter().map(|part| u64::from(part.1)).sum::<u64>().min(200);
         let mut more = total.saturating_sub(self.inherited);
+        // No hub had heard of the dials that found no root, and each now acknowledges a sync and the catalog's history.
+        if self.inherited == 0 && more > 0 {
+            self.minute.enter(now, Assumed, limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES));
+        }
         self.inherited += more;
         for (at, part) in parts {
             let part = more.min(part.into());

@@ -41,6 +41,11 @@ impl Meter {
         self.0.get(BUCKETS).is_some_and(|oldest| oldest.version >= born)
     }
 
+    /// Whether the catalog has changed in the last minute, given its present version.
+    pub fn has_seen_an_edit(&self, version: Version) -> bool {
+        self.0.back().is_some_and(|oldest| oldest.version < version)
+    }
+
     pub fn charge(&mut self, hub: HubId, bytes: u64) {
         *self.filling().hubs.entry(hub).or_default() += bytes;
     }

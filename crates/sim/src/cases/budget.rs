@@ -7,6 +7,7 @@ use tiertrack_protocol::Tuning;
 use tiertrack_protocol::inquiry::Inquiry;
 use tiertrack_protocol::time::Duration;
 
+use super::fixtures::{count, now, put_query};
 use super::{HOME, after, assert_all_fresh_through, calm};
 use crate::action::Action;
 use crate::net::Host;
@@ -343,4 +344,20 @@ fn hubs_spread_over_the_roots_again_after_those_have_restarted() {
         assert!(world.shown.0.throttled.is_empty() && world.shown.0.sources.iter().all(|source| !source.stale));
     }
     assert_eq!(roots(&world), before);
+}
+
+/// Routine reports take about half of the limit, so there is some to spare.
+#[test]
+fn a_busy_network_sends_standbys_configs_only_once_edits_have_paused() {
+    let mut world = network(60, 16_000, Temper::Walk, costly());
+    world.run_for(70_000).unwrap();
+    let (time, node) = (now(&world), Node::Hub(1));
+    put_query(&mut world, time, count(60_000));
+    after(&mut world, Action::Kill { node }, 0);
+    after(&mut world, Action::Start { node }, 50_000);
+    let prepared = |world: &World| world.relays[1].process.as_ref().unwrap().standbys_with_configs();
+    assert!((35.0..60.0).contains(&world.ingress.percent(world.now)), "{}%", world.ingress.percent(world.now));
+    assert_eq!(prepared(&world), 0);
+    world.run_for(30_000).unwrap();
+    assert_eq!(prepared(&world), 60);
 }

@@ -88,13 +88,7 @@ fn assert_passed_on_with_nothing_to_spare(limit_ppm: u64) {
 
 #[test]
 fn readings_are_passed_on_while_the_budget_has_nothing_to_spare() {
-    [8000, 10_000].into_iter().for_each(assert_passed_on_with_nothing_to_spare);
-}
-
-#[test]
-#[should_panic(expected = "5000: [")]
-fn known_issue_readings_are_slow_to_be_passed_on_while_queries_use_all_of_the_limit() {
-    assert_passed_on_with_nothing_to_spare(5000);
+    [5000, 8000, 10_000].into_iter().for_each(assert_passed_on_with_nothing_to_spare);
 }
 
 #[test]

@@ -209,9 +209,6 @@ impl Budget {
         }
         for (_, hub) in &queue {
             let Some(account) = self.accounts.get_mut(hub) else { continue };
-            if round.surplus > limit.kept_for_dials(account.dial_debt) {
-                account.repay(*hub, account.dial_debt, limit, &mut round);
-            }
             account.note_wait(now, limit);
         }
         let grant = |hub| {
@@ -233,7 +230,8 @@ impl Account {
     }
 
     fn draw_ration(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
-        // A hub that loses its root must be able to afford the next. Its standby link can wait for the surplus.
+        // A hub that cannot afford its next root loses its depots, and their move costs as much as ten handshakes.
+        self.repay(hub, self.dial_debt, limit, round);
         if self.dial_debt > DIAL_BURST_BYTES / 2 {
             self.repay(hub, self.dial_debt - HANDSHAKE_BYTES, limit, round);
         }

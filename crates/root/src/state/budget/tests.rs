@@ -186,3 +186,19 @@ fn restored_roots_do_not_count_the_credit_that_hubs_had_left() {
     assert_eq!(budget.minute.within(now, MINUTE, Inherited), 116 * unit);
     assert_eq!(budget.minute.within(now, SHORT_WINDOW, Inherited), 26 * unit);
 }
+
+#[test]
+fn restored_roots_leave_room_for_dials_that_nobody_counted() {
+    let (mut budget, now) = (Budget::default(), at(100));
+    let usage = Usage(std::array::from_fn(|part| if part < 24 { 7 } else { 0 }));
+    budget.inherit(now, usage, Duration::from_secs(2), LIMIT);
+    assert_eq!((usage.percent(), budget.room(now, LIMIT)), (84, 0));
+}
+
+#[test]
+fn a_standby_link_is_paid_for_while_another_hub_takes_all_of_the_surplus() {
+    let mut fleet = Fleet::new(LIMIT, &[300; 4]);
+    fleet.run_until(70).hold(0, 500_000);
+    fleet.run_until(100).budget.owe_handshake(1);
+    assert_eq!(fleet.run_until(103).budget.accounts[&1].dial_debt, 0);
+}

@@ -25,6 +25,10 @@ impl State {
         if self.is_behind || !self.has_spare_budget() || self.placement.moves.len() >= CONFIGS_IN_A_TICK {
             return;
         }
+        // Each edit outdates them all, and hubs' acknowledgements of a whole round take a fifteenth of a minute's limit.
+        if self.meter.has_seen_an_edit(self.catalog.version) && !self.budget.is_nearly_empty(self.now, self.limit()) {
+            return;
+        }
         let turns = self.depots.len().div_ceil(DEPOTS_IN_A_TICK).max(1);
         let turn = ((self.now - Mono::ZERO) / TICK).rem_euclid(turns as i64) as DepotId;
         let (mut by_hub, mut count) = (BTreeMap::<HubId, BTreeSet<DepotId>>::new(), 0);
