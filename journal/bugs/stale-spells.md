@@ -37,3 +37,19 @@ Two seconds is the beat. The test is `a_backlog_of_a_few_pieces_does_not_make_it
 ## Why a clone that hangs up keeps its place
 
 It could lose that at once if it has yet to report. But its hub cannot tell a stop from a dropped link, and a clone on a flaky link would then never finish its rebase, so that its readings never counted.
+
+## A second search, at c2a07625
+
+These were shrunk, and sorted by their plans and the ends of their traces. None was traced in full, and none was fixed.
+
+| Seeds | Seems to be |
+|---|---|
+| 511498, 513418, and by their plans alone 511157, 512147, 512340, 512771 and 513314 | Waits for holes, which are still the commonest cause. 1160, 501332 and 501878 still fail too |
+| 510427, 510616 | A new sliding row's past |
+| 512372, 512818 | A full disk, with a new query's fetch or with a move |
+| 511093 | A hub that fails on a lossy network |
+| 512236, 512830, 513237, 513758 | Not known. Each has a clone, and the last three have a limit of 0.6% |
+| 511317, 513085 | Not known |
+
+510585, 512573, 513456 and 513988 were not shrunk. Of the five in which a depot's list was not the roots', 510472 and 513049 change a rule twice, and 513217 restarts a depot after one change.
+511798 and 513976 have shuffled readings.

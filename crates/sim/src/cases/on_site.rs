@@ -276,3 +276,25 @@ fn known_issue_a_rebuilt_depot_gives_a_run_from_before_its_rule_another_id() {
     play(&mut world, &[(WIPE, 0), (START, 60_000)]);
     assert_eq!(write(&mut world, "b"), id, "the depot has another id");
 }
+
+#[test]
+#[should_panic(expected = "a depot's list is not the roots'")]
+fn known_issue_a_run_can_have_another_id_at_its_depot_if_its_rule_changes_twice_in_an_outage() {
+    let slow = Pace { slice: 2, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
+    let changes = [&[19_000, 5000][..], &[5000, 19_000], &[19_000, 8000, 5000], &[19_000, 5000, 8000]];
+    for (look_back, held_for) in [slow, Pace::default()].into_iter().flat_map(|pace| changes.map(|it| (pace, it))) {
+        for warm_for in [0, 30] {
+            let mut world = hushed(Plan { has_staff: true, look_back, ..plan() });
+            let stay_warm = |world: &mut World, seconds| (0..seconds).for_each(|_| read(world, 0, WARM, 1000));
+            stay_warm(&mut world, warm_for);
+            play(&mut world, &[(CUT, 0)]);
+            for &held_for in held_for {
+                put_rule(&mut world, held_for);
+                stay_warm(&mut world, 12);
+            }
+            play(&mut world, &[(MEND, 0)]);
+            stay_warm(&mut world, 60);
+            at_root(world);
+        }
+    }
+}

@@ -149,3 +149,14 @@ fn known_issue_a_rules_end_cuts_the_last_step_of_a_long_backlog_in_two() {
         demand_promises(&mut world, 100);
     }
 }
+
+/// It has logged past the move, and so must rebase.
+#[test]
+#[should_panic(expected = "is stale")]
+fn known_issue_a_full_depot_is_stale_if_a_sensor_left_it_during_an_outage() {
+    let mut world = running(super::fixtures::plan());
+    world.has_own_checker = true;
+    play(&mut world, &[(CUT, 8000), (Action::MoveSensor { depot: 1, sensor: 1, to: 0 }, 17_000)]);
+    play(&mut world, &[(Action::FillDisk { depot: 1 }, 3000), (MEND, 40_000)]);
+    assert!(!source(&mut world).stale, "it is stale");
+}
