@@ -307,6 +307,7 @@ impl Run<'_> {
             json!({"sql": "SELECT region, count(*) FROM latest WHERE value > 7.5 GROUP BY region", "within": 2});
         figures["query"] = self.time_edit(self.roots.call(Method::PUT, "/api/v1/queries/added").json(&query)).await;
         self.take_snapshot().await;
+        self.settle().await?;
 
         let fleet = self.args.shape.fleet();
         let unit = fleet.sensor_labels.iter().position(|label| label == "unit").context("no label `unit`")?;
@@ -323,7 +324,7 @@ impl Run<'_> {
 
     /// A refusal is a figure, and does not stop the run.
     async fn time_edit(&self, request: RequestBuilder) -> Value {
-        let asked = now();
+        let (asked, before) = (now(), lock(&self.tally).turned_stale);
         let edit = async {
             let reply = request.timeout(self.patience()).send().await?;
             ensure!(reply.status().is_success(), "{}: {}", reply.status(), reply.text().await?);
@@ -336,7 +337,8 @@ impl Run<'_> {
         // Depots that were covered just before they heard of it may yet be held up by it.
         sleep(Duration::from_secs(3)).await;
         let behind = await_coverage(&self.tally, now(), self.patience().as_millis() as Millis).await;
-        json!({"answered_ms": answered - asked, "depots_behind": behind})
+        let turned_stale = lock(&self.tally).turned_stale - before;
+        json!({"answered_ms": answered - asked, "depots_behind": behind, "turned_stale": turned_stale})
     }
 
     /// They are read on a thread of their own and not parsed, so that they do not delay the screen that measures lag.
