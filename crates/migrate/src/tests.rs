@@ -168,17 +168,35 @@ fn a_renamed_field_is_not_lost_in_silence() {
     assert_eq!(stored().read::<New>(), Err(Error::new(why)));
 }
 
-/// `packaging/freeze` runs it.
-#[test]
-#[ignore = "it records the shapes of a release"]
-fn record_shapes() {
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+const SHAPES_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/shapes/", env!("CARGO_PKG_VERSION"), ".txt");
+
+fn live_shapes() -> String {
     let mut tracer = Tracer::default();
     tracer.trace::<State>("State");
     tracer.trace::<Vec<Command>>("Commands");
     tracer.trace::<SavedConfig>("SavedConfig");
     tracer.trace::<(Cursor, SavedEvaluator)>("Totals");
-    let release = env!("CARGO_PKG_VERSION");
-    let mut file = std::fs::File::create_new(format!("{}/shapes/{release}.txt", env!("CARGO_MANIFEST_DIR"))).unwrap();
-    let text = format!("# What release {release} stored. Never change this file.\n\n{}", tracer.finish());
-    std::io::Write::write_all(&mut file, text.as_bytes()).unwrap();
+    tracer.trace::<tiertrack_protocol::history::Entry>("HistoryEntry");
+    tracer.trace::<Vec<tiertrack_query::Record>>("Records");
+    format!("# What release {RELEASE} stored. Never change this file.\n\n{}", tracer.finish())
+}
+
+#[test]
+fn stored_types_have_the_shapes_that_this_release_froze() {
+    // A version that has yet to be released has none.
+    let is_released = include_str!("../../../CHANGELOG.md").contains(&format!("\n## {RELEASE}\n"));
+    if is_released {
+        let (frozen, live) = (std::fs::read_to_string(SHAPES_FILE).unwrap(), live_shapes());
+        let changed = Vec::from_iter(live.lines().filter(|line| !frozen.contains(line)));
+        assert!(live == frozen, "see docs/formats/releases.md, since these have changed: {changed:#?}");
+    }
+}
+
+/// `packaging/freeze` runs it.
+#[test]
+#[ignore = "it records the shapes of a release"]
+fn record_shapes() {
+    let text = live_shapes();
+    std::io::Write::write_all(&mut std::fs::File::create_new(SHAPES_FILE).unwrap(), text.as_bytes()).unwrap();
 }

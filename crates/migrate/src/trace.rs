@@ -16,8 +16,12 @@ use crate::shape::{Shape, Shapes};
 
 const UNKNOWN: Shape = Shape::Named("?");
 const MOST_PASSES: usize = 100_000;
-/// Some types parse their text. One of these suits each.
-const TEXTS: [&str; 2] = ["a", r#"{"sql":"","within":0}"#];
+/// Some types check their numbers, or parse their text. One of these suits each.
+const NUMBERS: [u16; 3] = [1, 0, 10_000];
+const TEXTS: [&str; 2] = ["UTC0", r#"{"sql":"","within":0}"#];
+
+/// A type, and one kind of primitive in it.
+type Slot = (&'static str, &'static str);
 
 pub struct Tracer {
     /// By full name.
@@ -26,13 +30,15 @@ pub struct Tracer {
     open: Vec<&'static str>,
     aliases: Vec<(&'static str, Shape)>,
     random: SmallRng,
-    text: &'static str,
+    /// Which of the numbers or texts each is given. A pass that fails draws again for the last type that it filled.
+    choices: BTreeMap<Slot, usize>,
+    last: Slot,
 }
 
 impl Default for Tracer {
     fn default() -> Tracer {
-        let (found, open, aliases) = Default::default();
-        Tracer { found, open, aliases, random: SmallRng::seed_from_u64(0), text: TEXTS[0] }
+        let (found, open, aliases, choices, last) = Default::default();
+        Tracer { found, open, aliases, random: SmallRng::seed_from_u64(0), choices, last }
     }
 }
 
@@ -41,20 +47,29 @@ impl Tracer {
     pub fn trace<T: DeserializeOwned>(&mut self, name: &'static str) {
         let mut shape = UNKNOWN;
         for _ in 0..MOST_PASSES {
-            self.text = TEXTS[self.random.random_range(0..TEXTS.len())];
             self.open.clear();
             let is_read = T::deserialize(Probe { tracer: self, shape: &mut shape }).is_ok();
-            if is_read && !self.found.values_mut().chain([&mut shape]).any(|it| names(it).any(|it| *it == "?")) {
+            if !is_read {
+                let suspects = self.choices.iter_mut().filter(|(slot, _)| slot.0 == self.last.0);
+                suspects.for_each(|(_, choice)| *choice = self.random.random_range(0..NUMBERS.len()));
+            } else if !self.found.values_mut().chain([&mut shape]).any(|it| names(it).any(|it| *it == "?")) {
                 return self.aliases.push((name, shape));
             }
         }
+        self.found.retain(|_, shape| names(shape).any(|it| *it == "?"));
         panic!("{name} has parts that no pass reached: {:?}", self.found);
+    }
+
+    fn choose(&mut self, primitive: &'static str) -> usize {
+        self.last = (self.open.last().copied().unwrap_or_default(), primitive);
+        *self.choices.entry(self.last).or_default()
     }
 
     /// Each type goes by its own name, with its module's in front if another has the same.
     pub fn finish(mut self) -> Shapes {
         let short = |full: &str, parts: usize| {
-            let paths = full.split(|it: char| !it.is_alphanumeric() && !"_:".contains(it)).filter(|it| !it.is_empty());
+            let paths =
+                full.split(|it: char| !it.is_alphanumeric() && !"_:".contains(it)).filter(|it| !["", "_"].contains(it));
             let tail = |path: &str| {
                 Vec::from_iter(path.rsplit("::").take(parts)).into_iter().rev().collect::<Vec<_>>().join("_")
             };
@@ -132,10 +147,10 @@ fn unknown(names: &'static [&'static str]) -> Vec<(&'static str, Shape)> {
 }
 
 macro_rules! primitives {
-    ($($method:ident $name:literal $visit:ident $value:expr),*) => {$(
+    ($($method:ident $name:literal $visit:ident),*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
             *self.shape = Shape::Primitive($name);
-            visitor.$visit($value)
+            visitor.$visit(NUMBERS[self.tracer.choose($name)] as _)
         }
     )*};
 }
@@ -144,12 +159,24 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     type Error = Error;
 
     primitives! {
-        deserialize_bool "bool" visit_bool false,
-        deserialize_u8 "u8" visit_u8 1, deserialize_u16 "u16" visit_u8 1, deserialize_u32 "u32" visit_u8 1,
-        deserialize_u64 "u64" visit_u8 1, deserialize_i8 "i8" visit_u8 1, deserialize_i16 "i16" visit_u8 1,
-        deserialize_i32 "i32" visit_u8 1, deserialize_i64 "i64" visit_u8 1, deserialize_i128 "i128" visit_u8 1,
-        deserialize_u128 "u128" visit_u8 1, deserialize_f32 "f32" visit_u8 1, deserialize_f64 "f64" visit_u8 1,
-        deserialize_bytes "bytes" visit_bytes &[], deserialize_byte_buf "bytes" visit_bytes &[]
+        deserialize_u8 "u8" visit_u8, deserialize_u16 "u16" visit_u32, deserialize_u32 "u32" visit_u32,
+        deserialize_u64 "u64" visit_u32, deserialize_i8 "i8" visit_u8, deserialize_i16 "i16" visit_u32,
+        deserialize_i32 "i32" visit_u32, deserialize_i64 "i64" visit_u32, deserialize_i128 "i128" visit_u32,
+        deserialize_u128 "u128" visit_u32, deserialize_f32 "f32" visit_u32, deserialize_f64 "f64" visit_u32
+    }
+
+    fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        *self.shape = Shape::Primitive("bool");
+        visitor.visit_bool(false)
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        *self.shape = Shape::Primitive("bytes");
+        visitor.visit_bytes(&[])
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.deserialize_bytes(visitor)
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
@@ -158,7 +185,7 @@ impl<'de> Deserializer<'de> for Probe<'_> {
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         *self.shape = Shape::Primitive("text");
-        visitor.visit_str(self.tracer.text)
+        visitor.visit_str(TEXTS[self.tracer.choose("text") % TEXTS.len()])
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::recording::ALL;
-use super::{copy, includes, migrate_backup, only, samples, samples_folder, sources, wipe_for_sample};
+use super::{ALL, copy, includes, migrate_backup, only, samples, samples_folder, sources, wipe_for_sample};
 use crate::common::{Network, eventually, now, succeeded, until};
 
 const HUBS: [&str; 2] = ["h1", "h2"];

@@ -1,14 +1,14 @@
-//! This release reads the files of every earlier one.
+//! This release reads the files of every earlier one, and those that it wrote when it was frozen.
 //!
 //! `tests/samples` has a folder for each release: all that a small network left on its disks, and what it had answered.
 //! Those files must never be changed. If a test here fails, teach the program to read them. `packaging/freeze` adds the
 //! sample of a new release.
 
 mod early_package;
+mod from_hubs;
 mod harm;
 mod killed;
 mod network;
-mod network_recording;
 mod old_backup;
 mod recording;
 mod under_load;
@@ -23,6 +23,7 @@ use serde_json::{Value, json};
 
 use crate::common::{Network, eventually, now, succeeded, tiertrack};
 
+const ALL: &str = "/api/v1/answers?from=0";
 const DEPOTS: [&str; 3] = ["d1", "d2", "d3"];
 const ROOTS: [&str; 3] = ["r1", "r2", "r3"];
 const HUBS: [&str; 2] = ["h1", "h2"];
@@ -47,8 +48,21 @@ fn samples_folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples")
 }
 
+/// In order of name.
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    let mut found = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    found.sort();
+    found
+}
+
 fn samples() -> Vec<PathBuf> {
-    fs::read_dir(samples_folder()).unwrap().map(|entry| entry.unwrap().path()).collect()
+    entries(&samples_folder())
+}
+
+/// What a node has written into its `--tls` folder.
+fn files_beside_keys(network: &Network, node: &str) -> Vec<PathBuf> {
+    let all = entries(&network.node(node).tls).into_iter();
+    all.filter(|file| file.extension().is_none_or(|it| it != "pem")).collect()
 }
 
 /// Copies what is in a folder.
@@ -105,7 +119,7 @@ impl Expected {
 
     /// Waits for a root's first answer, and checks it and the root's other replies.
     fn assert_kept(&self, network: &Network, root: &str) -> Value {
-        let answers = eventually("it answers", || network.api(root).get(recording::ALL).ok());
+        let answers = eventually("it answers", || network.api(root).get(ALL).ok());
         assert!(answers["version"].as_u64() >= self.answers["version"].as_u64());
         assert_settled_windows_kept(&self.answers, &answers);
         for (old, new) in sources(&self.answers).iter().zip(sources(&answers)) {
@@ -135,7 +149,7 @@ impl Expected {
             assert_eq!(network.await_value(query, logged_at), Some(*value), "{query}");
         }
         let answers = eventually("every row is current, or settled if its window has ended", || {
-            let answers = network.api(root).get(recording::ALL).ok()?;
+            let answers = network.api(root).get(ALL).ok()?;
             let rows = |query: &'static str| {
                 let answer = answers["answers"].as_array().unwrap().iter().filter(move |it| it["query"] == query);
                 answer.flat_map(|it| it["rows"].as_array().unwrap())
@@ -178,7 +192,7 @@ fn migrate_backup(network: &Network, sample: &Path) {
 
 #[test]
 fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
-    for sample in samples() {
+    for sample in samples().into_iter().filter(|sample| sample.join("roots.backup").exists()) {
         let expected = Expected::of(&sample);
         let mut network = Network::start_with(|fleet| copy(&sample.join("fleet"), fleet), &["--no-sensors"]);
         HUBS.into_iter().for_each(|hub| network.kill(hub));
@@ -200,7 +214,7 @@ fn every_earlier_backup_is_restored_and_its_depots_carry_on() {
         let logged_at = log_one_more(&network, error);
         HUBS.into_iter().for_each(|hub| network.restart_with_clock(hub, error));
         expected.assert_carries_on(&network, "r1", logged_at);
-        let answers = network.api("r1").get(&format!("{}&query=of_d1", recording::ALL)).unwrap();
+        let answers = network.api("r1").get(&format!("{ALL}&query=of_d1")).unwrap();
         let counts = answers["answers"][0]["rows"].as_array().unwrap().iter().map(|row| row["value"].as_f64().unwrap());
         assert_eq!(counts.sum::<f64>(), (expected.logs[0].1 + 1) as f64);
     }
@@ -223,7 +237,7 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
         succeeded(tiertrack(["migrate", &data, "--call-it-a-restore"]));
         network.token = expected.token.clone();
         network.restart_with_clock("r1", expected.clock_error());
-        let answers = eventually("it answers", || network.api("r1").get(recording::ALL).ok());
+        let answers = eventually("it answers", || network.api("r1").get(ALL).ok());
         assert!(answers["version"].as_u64() >= expected.answers["version"].as_u64());
         for (path, old) in expected.replies.iter().filter(|(path, _)| !path.contains("excursions")) {
             let new = network.api("r1").get(path).unwrap();
@@ -232,8 +246,8 @@ fn a_roots_folder_that_depots_cannot_complete_is_refused_until_it_is_called_a_re
     }
 }
 
-/// The network that made a node's keys left its history beside them, which no earlier release's node has.
+/// The network that made a node's keys left its history and its time beside them, which are not the sample's.
 fn wipe_for_sample(network: &mut Network, node: &str) {
     network.wipe(node);
-    fs::remove_file(network.node(node).tls.join("history")).ok();
+    files_beside_keys(network, node).into_iter().for_each(|file| fs::remove_file(file).unwrap());
 }

@@ -1,21 +1,35 @@
-//! Upgrades of a whole network, on the samples that `network_recording` made.
+//! Upgrades of a whole network, on the samples that `recording` made.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tiertrack::daemon::root::kept_time;
+use tiertrack::cli::launch::Node;
 
-use super::recording::ALL;
-use super::{DEPOTS, Expected, HUBS, ROOTS, copy, log_one_more, migrate_backup, samples, sources, wipe_for_sample};
+use super::{
+    ALL, DEPOTS, Expected, HUBS, ROOTS, copy, log_one_more, migrate_backup, samples, sources, wipe_for_sample,
+};
 use crate::common::{Network, eventually, now, succeeded, tiertrack, write_fleet, wrong_clock};
 
 const OPTIONS: [&str; 3] = ["--no-sensors", "--roots", "3"];
 
+fn find_samples(has_copies: bool) -> Vec<PathBuf> {
+    let all = samples().into_iter().map(|it| it.join("network")).filter(|it| it.exists());
+    all.filter(|it| it.join("h1/store").exists() == has_copies).collect()
+}
+
+/// Those of releases before 0.4.0, which need a migration.
 pub fn network_samples() -> Vec<PathBuf> {
-    let found = Vec::from_iter(samples().into_iter().map(|it| it.join("network")).filter(|it| it.exists()));
+    let found = find_samples(false);
     assert!(found.len() >= 2);
+    found
+}
+
+/// Those in which hubs keep their depots' logs and the catalog's history.
+pub fn samples_with_copies() -> Vec<PathBuf> {
+    let found = find_samples(true);
+    assert!(!found.is_empty(), "run packaging/freeze");
     found
 }
 
@@ -33,16 +47,16 @@ impl Upgrade {
         for node in ROOTS.into_iter().chain(HUBS).chain(DEPOTS) {
             network.node_mut(node).pid = None;
             wipe_for_sample(&mut network, node);
-            // The hubs of 0.2.0 kept no files.
-            if sample.join(node).exists() {
-                copy(&sample.join(node), &network.node(node).data);
+            let Node { data, tls, .. } = network.node(node);
+            for (from, to) in [(sample.join(node), data), (sample.join(format!("{node}.tls")), tls)] {
+                if from.exists() {
+                    copy(&from, to);
+                }
             }
-        }
-        for root in ROOTS {
-            for file in [network.node(root).tls.join("revocations"), kept_time::file(&network.node(root).tls)] {
-                fs::remove_file(file).ok();
+            // A sample has no keys, but the hubs' histories are signed under its authority.
+            if let Ok(authority) = fs::read_to_string(sample.join("ca.pem")) {
+                fs::write(tls.join("ca.pem"), fs::read_to_string(tls.join("ca.pem")).unwrap() + &authority).unwrap();
             }
-            copy(&sample.join(format!("{root}.tls")), &network.node(root).tls);
         }
         let archive = network.folder().path().join("archive");
         fs::remove_dir_all(&archive).ok();

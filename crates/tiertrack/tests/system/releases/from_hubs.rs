@@ -1,0 +1,66 @@
+//! The samples of release 0.4.0 and later, whose hubs can give back what depots and roots have lost.
+//!
+//! If these fail before a release is published, a stored format has changed: run `packaging/freeze --again`.
+
+use std::fs;
+use std::io::read_to_string;
+
+use serde_json::Value;
+
+use super::network::{Upgrade, samples_with_copies};
+use super::{DEPOTS, HUBS, ROOTS, entries, includes, sources, wipe_for_sample};
+use crate::common::{eventually, refusal, succeeded, tiertrack, until};
+
+#[test]
+fn a_network_whose_hubs_keep_copies_carries_on_from_its_folders() {
+    for sample in samples_with_copies() {
+        let mut upgrade = Upgrade::of(&sample);
+        upgrade.start(&[&ROOTS[..], &HUBS, &DEPOTS].concat());
+        upgrade.assert_whole("r3");
+    }
+}
+
+#[test]
+fn the_hubs_stores_give_a_depot_back_all_that_was_covered() {
+    for sample in samples_with_copies() {
+        let mut upgrade = Upgrade::of(&sample);
+        upgrade.network.wipe("d1");
+        let archived = entries(&upgrade.network.folder().path().join("archive"));
+        archived.iter().filter(|it| !it.ends_with("id")).for_each(|folder| fs::remove_dir_all(folder).unwrap());
+        upgrade.start(&[&ROOTS[..], &HUBS, &DEPOTS].concat());
+
+        let (network, old) = (&upgrade.network, &sources(&upgrade.expected.answers)[0]);
+        let new = network
+            .await_source("d1", "has been rebuilt", |it| it["covered_to"].as_i64() > Some(upgrade.expected.time));
+        assert_eq!((&new["readings"], &new["broke_at"]), (&old["readings"], &Value::Null), "{new}");
+        let to = old["covered_to"].to_string();
+        let covered = succeeded(tiertrack(["log", "dump", sample.join("d1").to_str().unwrap(), "--to", &to]));
+        until("it has fetched its whole log", || {
+            let log = network.api("d1").stream(&format!("/api/v1/readings?from=0&to={to}"));
+            log.ok().and_then(|log| read_to_string(log).ok()).is_some_and(|log| log == covered)
+        });
+    }
+}
+
+#[test]
+fn the_hubs_histories_roll_an_early_backup_forward() {
+    for sample in samples_with_copies() {
+        let mut upgrade = Upgrade::of(&sample);
+        ROOTS.into_iter().for_each(|root| wipe_for_sample(&mut upgrade.network, root));
+        let (root, file) = (upgrade.network.node("r1"), sample.join("early.backup"));
+        let [file, data, tls] = [&file, &root.data, &root.tls].map(|path| path.to_str().unwrap());
+        succeeded(tiertrack(["restore", file, "--name", "r1", "--data", data, "--tls", tls, "--trust-backup"]));
+        upgrade.start(&[&ROOTS[..], &HUBS].concat());
+
+        let root = upgrade.network.api("r1");
+        let is_of_catalog =
+            |path: &str| ["tokens", "revocations", "queries", "rules"].iter().any(|it| path.contains(it));
+        for (path, old) in upgrade.expected.replies.iter().filter(|(path, _)| is_of_catalog(path)) {
+            until(&format!("{path} has {old}"), || root.get(path).is_ok_and(|new| includes(&new, old)));
+        }
+        let dropped = eventually("the root is sure", || {
+            Some(refusal(root.get("/api/v1/queries/dropped"))).filter(|&status| status != 503)
+        });
+        assert_eq!(dropped, 404);
+    }
+}
