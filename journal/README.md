@@ -100,6 +100,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Snapshots by replay time](timed-snapshots.md)
 - [Reading earlier releases](upgrades.md)
 - [Installing a depot's package early](installing-early.md)
+- [Freezing the formats of 0.4.0](freezing-0.4.0.md)
 - [Migrating a root's folder](migrating-a-folder.md)
 - [Only the roots' clocks decide the time](network-time.md)
 - [Reading old formats by recorded shapes](reading-old-formats.md)
@@ -278,6 +279,8 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
 - [The first runs of the national fleet](runs/national.md)
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
+- [A newcomer's trial of the documents](runs/newcomer.md)
+- [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
 
 ## Terms
 

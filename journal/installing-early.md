@@ -32,5 +32,5 @@ release after 21 s. All 440,086 readings counted once.
 
 ## Not done
 
-`preinst` has been run only with its paths moved to a scratch folder. `packaging/check` boots a clean Debian, and does not yet install an older package first.
+`packaging/check` boots a clean Debian, and does not install an older package first. That has been [tried once](runs/release-0.4.0-trials.md#the-upgrade), by another script.
 A parent that is killed outright leaves its child running, unless a service manager ends the whole group, as systemd does.
