@@ -186,3 +186,19 @@ fn a_depot_stays_fresh_while_a_second_rule_is_previewed_before_the_first_has_bee
     }
     assert!(world.shown.0.sources.iter().all(|it| !it.stale));
 }
+
+/// The roots are told an open excursion's extremes only at checkpoints.
+#[test]
+fn an_excursion_keeps_a_peak_from_just_before_its_depot_restarts() {
+    for wait in (0..30_000).step_by(5000) {
+        let mut world = hushed(plan());
+        put_rule(&mut world, 5000);
+        world.run_for(5000 + wait).unwrap();
+        [WARM, WARM, WARM, WARM, 50_000, WARM, WARM, WARM]
+            .into_iter()
+            .for_each(|value| read(&mut world, 0, value, 3000));
+        play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 10_000)]);
+        read(&mut world, 0, COLD, 10_000);
+        assert_eq!(world.count_excursions(|it| it.end.is_some() && it.extremes.max == 50_000), 1, "after {wait} ms");
+    }
+}

@@ -1,5 +1,8 @@
 //! Processes that follow one another so closely that word of the earlier comes after word of the later.
 
+use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::timing::ROOT_SILENCE;
+
 use super::{HOME, after, assert_all_fresh_through, calm, network};
 use crate::action::Action;
 use crate::plan::Plan;
@@ -123,4 +126,22 @@ fn a_depot_that_restarts_as_a_rule_ends_is_not_stale() {
 #[test]
 fn a_depot_that_restarts_during_an_election_is_not_stale() {
     restart_a_depot_as_a_rule_ends(true);
+}
+
+/// Hubs would leave it by themselves, but later. One report may be lost with it, and the next is not held up.
+#[test]
+fn the_leader_takes_the_hubs_from_a_follower_that_falls_silent() {
+    for (follower, phase) in (0..8).map(|it| (1 + it % 2, 500 * (it / 2) as i64)) {
+        let mut world = World::new(Plan { roots: 3, ..calm(3, 4) }, false).unwrap();
+        world.run_for(40_000 + phase).unwrap();
+        let node = Node::Root((world.control.leader.unwrap() + follower) % 3);
+        after(&mut world, Action::Pause { node }, 0);
+        let oldest = (ROOT_SILENCE + 2 * world.plan.tuning.beat).as_millis();
+        for _ in 0..200 {
+            world.run_for(100).unwrap();
+            let Answers { time, sources, .. } = &world.shown.0;
+            let late = sources.iter().find(|it| it.stale || it.covered_to < Some(time - oldest));
+            assert!(late.is_none(), "with {node} paused, at {time}: {late:?}");
+        }
+    }
 }
