@@ -52,3 +52,27 @@ An image's last log time is normally fetched again, since the true log may have 
 If there was a second batch, the hole can never be closed entirely, and what it may hold waits for an operator.
 
 An image from before a hole can have a year of readings in doubt, and pending readings are held in memory. Once 500,000 are pending, further branches that hold nothing newer than the hole stay on the disk unoffered, until there is room.
+
+## An image from an earlier boot
+
+A cursor's mark names only its last boot. With every copy gone, an image from before a restart could not tell that it was the start of the covered log. All of it went into the hole: its readings were pending, and were not archived.
+That failed 3 of 4,000 seeds (248, 1412 and 500938).
+
+| Option | Against |
+|---|---|
+| Take any image that ends before the cursor for its start | A guess. A clone's own readings would pass for counted, and be lost |
+| The root keeps the last mark that it saw of each boot. Nothing new goes up | It misses what a boot logged after its last report, and every boot that had no link |
+| The cursor carries the end of the boot before | Every cursor grows by 16 bytes in memory, and two restarts in one outage still hide the first |
+| **Reports tell the ends of boots, as they tell losses, and the root keeps the last 32** | About 12 bytes of ingress for each restart, and up to 512 bytes of the root's memory for each depot. Both are worked out, and not measured |
+
+Only the last was built. It narrows no doubt about a hole: it keeps a fact, by which less is in the hole. Welcomes carry those ends only for a depot that has had a break, and then for good, since the same image may be put back again.
+
+Seed 398 was listed with these, and has [another cause](../docs/known-issues/stuck-or-late/an-old-disks-last-batch-is-not-archived-if-a-hole-follows-it.md). A rebuild from totals gives up the image's last log time before anyone knows that a hole follows.
+To keep it always would make an ordinary gap unfillable whenever an image was made between two batches of one millisecond, which is the worse fault.
+
+## Asking slow hubs
+
+Asks went to one hub at a time, so a round cost the sum of their searches. With five hubs whose disks take up to a second, a depot with two holes was stale for over 30 s. Now, once one hub has searched in vain, the others are asked together, and it is current after 22.1 s (one simulated run).
+Twelve of those seconds are the wait that defines a hole. Each further hub answers with at most 1,000 bytes, so a slow link is not flooded. To ask all from the start would fetch every piece several times.
+
+I had expected that to cure seed 1498, and it did not. That depot has five damaged stretches, and each takes its own rounds. It [stays open](../docs/known-issues/stuck-or-late/a-depot-that-waits-out-holes-is-stale-for-over-30-s-if-its-hubs-are-slow.md).

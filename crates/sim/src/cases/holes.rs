@@ -100,8 +100,8 @@ fn an_empty_depot_takes_no_reading_until_it_knows_what_has_counted() {
 }
 
 /// The first gap was never covered, and the second is needed for the values at the cursor. The depot is cut off.
-fn with_two_holes(hubs: usize) -> World {
-    let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, ..calm(hubs, 2) });
+fn with_two_holes(hubs: usize, has_archive: bool) -> World {
+    let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, has_archive, ..calm(hubs, 2) });
     (0..hubs).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Full }, 0));
     (0..3).for_each(|_| read(&mut world, 0, 1, 1500));
     after(&mut world, CUT, 0);
@@ -112,7 +112,7 @@ fn with_two_holes(hubs: usize) -> World {
 
 #[test]
 fn a_depot_with_two_holes_waits_for_only_one() {
-    let mut world = with_two_holes(1);
+    let mut world = with_two_holes(1, false);
     after(&mut world, MEND, 21_000);
     let source = source(&mut world);
     assert!(!source.stale && source.broke_at.is_some() && source.lost.len() == 1, "{source:?}");
@@ -120,7 +120,7 @@ fn a_depot_with_two_holes_waits_for_only_one() {
 
 #[test]
 fn a_depot_with_two_holes_is_current_within_30_s_though_each_of_its_hubs_is_slow_to_answer() {
-    let mut world = with_two_holes(5);
+    let mut world = with_two_holes(5, false);
     (0..5).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Slow }, 0));
     after(&mut world, MEND, 0);
     let began_at = world.now;
@@ -128,6 +128,14 @@ fn a_depot_with_two_holes_is_current_within_30_s_though_each_of_its_hubs_is_slow
         world.run_for(100).unwrap();
     }
     assert!(world.now - began_at < 30_000 && source(&mut world).broke_at.is_some());
+}
+
+#[test]
+#[should_panic(expected = "a depot with a path is stale")]
+fn known_issue_a_depot_with_two_holes_is_stale_for_over_30_s_if_its_hubs_disks_hang() {
+    let mut world = with_two_holes(5, true);
+    (0..5).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Hung }, 0));
+    after(&mut world, MEND, 40_000);
 }
 
 /// The judge of the archive sees to the fleets. The hub that archives has not seen the log's start, and the depot has lost it.
@@ -206,6 +214,23 @@ fn an_old_disks_readings_are_archived_though_a_hole_hides_the_restarts_since() {
         assert!(source.broke_at.is_some() && source.pending == 0, "{source:?}");
         assert_eq!(world.unstored(1), restarts, "only those of the later boots are gone");
     }
+}
+
+/// The hub is left with totals, and without the second reading.
+#[test]
+#[should_panic(expected = "the archive lacks a reading")]
+fn known_issue_an_old_disks_last_batch_is_not_archived_if_a_hole_follows_it() {
+    let mut world = hushed(Plan { has_archive: true, questions: [].into(), ..plan() });
+    after(&mut world, Action::ArchiveDown { millis: 120_000 }, 0);
+    read(&mut world, 0, 1, 5000);
+    after(&mut world, BACKUP, 0);
+    (0..2).for_each(|_| read(&mut world, 0, 1, 10_000));
+    let lose = Action::HubDisk { hub: 0, fault: DiskFault::Lost };
+    play(
+        &mut world,
+        &[(Action::Kill { node: HOME }, 0), (lose, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0)],
+    );
+    play(&mut world, &[(HOME_RETURNS, 40_000), (RESTORE, 0), (START, 200_000)]);
 }
 
 /// The judge of excursions sees that the run is listed. Only its first readings are in the gap, and they are over `for` before the late one.
