@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tiertrack_protocol::Tuning;
-use tiertrack_query::Millis;
+use tiertrack_query::{Doubt, Millis, Reading};
 
 use super::action::Action;
 use super::clock::DAY;
@@ -113,11 +113,17 @@ pub(super) fn play(world: &mut World) -> Result<()> {
 /// be left that a further rebase would find.
 fn rebuild(world: &mut World, depot: usize) -> Result<()> {
     let before = world.oracle.truths[depot].facts.len();
+    let ahead = Vec::from_iter(
+        world.oracle.ledger.pending().into_iter().filter(|it| it.1 == Doubt::Clock && it.0.1 > world.shown.0.time),
+    );
     world.plan.ending = Ending::Healed;
     world.act(Action::Wipe { depot })?;
     world.act(Action::Start { node: Node::Depot(depot) })?;
     come_to_rest(world)?;
-    let new = world.oracle.truths[depot].facts.get(before);
+    // One that was pending for being dated ahead may have come due meanwhile.
+    let sensors = &world.oracle.roster.depots[depot].sensors;
+    let was_ahead = |it: Reading| ahead.iter().any(|ahead| ahead.0 == (sensors[usize::from(it.sensor)].id, it.time));
+    let new = world.oracle.truths[depot].facts.iter().skip(before).find(|it| !was_ahead(it.logged.reading));
     ensure!(new.is_none(), "a second rebase found a reading: {new:?}");
     Ok(())
 }

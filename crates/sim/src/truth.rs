@@ -207,6 +207,10 @@ impl DepotTruth {
     ) -> Result<()> {
         let covered_to = source.covered_to.unwrap_or(-1);
         ensure!(covered_to >= self.covered_to, "coverage moved backward: from {}", self.covered_to);
+        // A restore may lose a change, and its sensors' numbers then go to others.
+        if self.versions.last().is_some_and(|last| last.1 != source.fleet) {
+            self.first_numbers.clear();
+        }
         let known = self.first_numbers.len();
         self.first_numbers.extend((known..entry.sensors.len()).map(|no| entry.first_of_stay(no)));
         self.follow_losses(source)?;

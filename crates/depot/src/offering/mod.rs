@@ -173,7 +173,8 @@ impl<L: Log> Depot<L> {
             offering.branch = Some(next);
             return Ok(true);
         }
-        let promised = offering.promised;
+        // After damage, a branch vouches for each log time that it gives back. So no new reading may share one.
+        let promised = offering.promised.max(self.log.tip().last_logged_at().unwrap_or(-1));
         self.numbering = self.with_periods(self.numbering.clone());
         self.enter(Standing::Unchecked);
         self.seal_without_write(promised);

@@ -332,7 +332,8 @@ impl State {
             // From the beginning, but not thousands of empty windows from before there was any data.
             Some(from) => {
                 let founded = every.start_of(self.founded_at.unwrap_or(time));
-                let oldest = self.ledger.first_window(id).unwrap_or(recent).min(recent).min(founded);
+                let firsts = (id..id + query.parts()).filter_map(|part| self.ledger.first_window(part));
+                let oldest = firsts.min().unwrap_or(recent).min(recent).min(founded);
                 // The horizon is 1970 until depots have agreed on the date, and an unset clock can put a reading there.
                 oldest.max(from).max(current - (KEPT_WINDOWS + 2) * length)
             }

@@ -1,6 +1,7 @@
 //! A depot loses its disk, and nobody in reach has what it had reported.
 
 use tiertrack_depot::Receipt;
+use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Log, Reading, Time};
 
 use super::fixtures::{
@@ -220,8 +221,10 @@ fn an_old_disks_readings_are_archived_though_a_hole_hides_the_restarts_since() {
 #[test]
 #[should_panic(expected = "the archive lacks a reading")]
 fn known_issue_an_old_disks_last_batch_is_not_archived_if_a_hole_follows_it() {
-    let mut world = hushed(Plan { has_archive: true, questions: [].into(), ..plan() });
-    after(&mut world, Action::ArchiveDown { millis: 120_000 }, 0);
+    let mut plan = Plan { has_archive: true, questions: [].into(), ..plan() };
+    plan.tuning.archive_every = Duration::from_secs(2);
+    let mut world = hushed(plan);
+    after(&mut world, Action::ArchiveDown { millis: 500_000 }, 0);
     read(&mut world, 0, 1, 5000);
     after(&mut world, BACKUP, 0);
     (0..2).for_each(|_| read(&mut world, 0, 1, 10_000));
@@ -230,7 +233,7 @@ fn known_issue_an_old_disks_last_batch_is_not_archived_if_a_hole_follows_it() {
         &mut world,
         &[(Action::Kill { node: HOME }, 0), (lose, 0), (Action::Damage { depot: 1, percent: 50, batches: 1 }, 0)],
     );
-    play(&mut world, &[(HOME_RETURNS, 40_000), (RESTORE, 0), (START, 200_000)]);
+    play(&mut world, &[(HOME_RETURNS, 400_000), (RESTORE, 0), (START, 200_000)]);
 }
 
 /// The judge of excursions sees that the run is listed. Only its first readings are in the gap, and they are over `for` before the late one.
