@@ -154,6 +154,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Starting 1,541 processes](starting-a-network.md)
 - [One library for each job](libraries.md)
 - [A crate for each role, and where a seed's time goes](crates-and-the-test-loop.md)
+- [What a simulated seed costs](seed-cost.md)
 - [A judge that knows only the set of distinct readings](distinct-readings.md)
 - [How a black box can know when a reading counted](checker-in-any-order.md)
 
@@ -279,6 +280,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
 - [The first runs of the national fleet](runs/national.md)
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
+- [Planted bugs, before release 0.4.0](runs/planted-bugs.md)
 - [A newcomer's trial of the documents](runs/newcomer.md)
 - [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
 
