@@ -55,3 +55,46 @@ Of the nine in [the last reading](rebase-second-reading.md), seven are applied a
 - **`roots_that_never_covered_a_depot…`** expects a wider warning after its second lost disk. It still compares the whole text.
 - **A percentile is refused at 40,000 sensors, not 7,000,** since a depot can now take more.
 - **The judges' corrected facts** that the last reading lists by seed.
+
+## What was cured in the judges
+
+Another model, which had written none of these judges, applied the cures. Nobody has read its changes. Rows of the first table that are not here were not its part.
+
+| Where | Now | Still let through |
+|---|---|---|
+| `explanations.rs` | Whatever is explained must lie within a true spell and its grace, at any depot | A spell under any period that its sensor has ever had |
+| `check/src/excursions.rs` | The same, for the closing list | Earlier lists. A spell that silence should have ended, since a lost receipt hides the log times |
+| `staff.rs` | Open ids and `explained` are always compared. A note whose id the roots lack must be on the excursion that has its start | The id of a run from before its rule, which is a known issue, and is not counted. A note on a run that the roots do not list. Notes have only four texts, so another can stand in |
+| `check/src/view.rs` | Each alias is a question of its own, and the row's numbers must be the first's | |
+| `against_sqlite.rs` | Slack grows only with a sum's terms, and the proved end is required. 20,000 cases of each of its two tests passed | |
+| `hub_copies.rs`, `leeway` | 5 s and a beat, twice after a move, and only for that depot's links or poor weather. The gap `CopiedToTrails` counts it: 401 of 2,000 seeds. The equality is an expected failure | |
+| `hub_copies.rs`, `check_copied` | The record must be in the hole that is shown | |
+| `holes.rs` | A true hole excuses only its own range. A gap that has been filled excuses no later rule | The second, at a depot that has had a clone |
+| `check/src/copies.rs` | A quiet depot's copy may trail for 10 s | A whole `stale_after`, while any hub is throttled, or within 30 s of a fault of that depot, its hub or a root. That is much of a run of `chaos` |
+| `check/src/sources.rs` | 6 s, once a clock has been wrong. It has no test of its own | |
+| `rewinds.rs` | A backup with a lost change is restored, and must bring its fleet back | One whose lost version has since been given to another change |
+| `tally.rs` | It gives the time to the first page, with the alarm's 5 s, and to the first listing | |
+| `excursions/disorder.rs` | The gap `SplitOffAfterCut` counts it: 3 of 3,500 seeds | |
+| `StaleAtChangeOfHands` | Only that depot's links count, and only for 30 s | |
+
+The stricter checker passed two new runs of `chaos` at 3 hubs, of 60 and 120 s. Older records lack the rules' `unless`, and could not serve.
+
+### What they found
+
+In seeds 0 to 1999 and 700000 to 701499:
+
+- **A wrong answer, in 5 of the first 250.** If a spell's start had left the depot's log, its end was never told. A step compares the spells before it with those after, and such a spell explained nothing on either side.
+  So a unit that stayed warm after its defrost paged nobody until `at_most`, by default an hour. The seeds had a short retention, and a full disk or a rebuild leaves the same log. It is fixed: the end now goes up as a limit, `Stage::ExplainedAtMost`.
+  Telling it as an ordinary explanation would have explained runs from before the spell. Withdrawing all would have paged for true defrosts. Keeping the log would not have helped a rebuilt depot.
+- **Ids that differ between a depot and the roots.** Seeds 52 and 1180 pass since restored roots keep a run's id. Seed 196 became a known issue.
+  **Seed 701125 is open:** a depot with a clone and 20 s of retention, under a founding rule.
+- **Seed 700630 is open, and was not traced:** a depot's note is not on its run at the roots.
+- **Seed 969,** in which a hub fails as a clone takes its turn, had been excused by a link that was mended 40 s before. It is a known issue.
+
+### Three more changes of tests, read for the first time
+
+| Change | Verdict |
+|---|---|
+| `common/sensors.rs` gives a batch one time | Approved. The old test was wrong: a run that begins a millisecond before its spell is rightly not explained. No assertion changed |
+| `thieves.rs`: no ticket, and then the welcome in the thief's first flight | Approved. The depot must still say nothing. The test now also waits for the reason in its log, so a handshake that fails for another cause cannot pass. The try of the thief's token takes any error, where it could ask for 401 |
+| `cases/defrosts.rs`, and the 330 s in `national/phases.rs` | Approved: both only add demands. The second is one of the three cures that were asked for that file |
