@@ -209,7 +209,15 @@ impl Budget {
     fn room_beside(&self, now: Mono, limit: Limit, bytes_per_s: u64, until: Duration) -> u64 {
         let minutes = self.minute.stretches(now).map(|(length, bytes)| bytes + over(until - length, bytes_per_s));
         let debts: u64 = self.accounts.values().map(|account| limit.kept_for_dials(account.dial_debt)).sum();
-        (limit.usable() + debts).saturating_sub(self.unspent() + minutes.max().unwrap_or(0))
+        // Restored roots never heard of the dials that found no root, and each hub acknowledges a sync and the catalog's history.
+        // That is kept out of the minute, or hubs would hand it on, and it would add up over a run of restores.
+        let uncounted =
+            if self.follows_a_restore(now) { limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES) } else { 0 };
+        (limit.usable() + debts).saturating_sub(uncounted + self.unspent() + minutes.max().unwrap_or(0))
+    }
+
+    fn follows_a_restore(&self, now: Mono) -> bool {
+        self.inherited > 0 && self.minute.within(now, WINDOW, Inherited) > 0
     }
 
     /// Whether even a burst of work that can wait is welcome.
@@ -251,10 +259,6 @@ impl Budget {
         let parts = Vec::from_iter(parts.filter(|part| now - part.0 < MINUTE && part.1 > 0));
         let total = parts.iter().map(|part| u64::from(part.1)).sum::<u64>().min(200);
         let mut more = total.saturating_sub(self.inherited);
-        // No hub had heard of the dials that found no root, and each now acknowledges a sync and the catalog's history.
-        if self.inherited == 0 && more > 0 {
-            self.minute.enter(now, Assumed, limit.hubs * limit.kept_for_dials(HANDSHAKE_BYTES));
-        }
         self.inherited += more;
         for (at, part) in parts {
             let part = more.min(part.into());

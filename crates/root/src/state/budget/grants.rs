@@ -160,8 +160,15 @@ impl Budget {
         let [room, surplus] = [room, surplus].map(|bytes| bytes.saturating_sub(reserved));
         let mut round = Round { room, surplus, served: BTreeSet::new() };
 
+        let follows_a_restore = self.follows_a_restore(now);
         for (_, hub) in &queue {
-            self.accounts.entry(*hub).and_modify(|account| account.draw_ration(*hub, limit, &mut round));
+            let Some(account) = self.accounts.get_mut(hub) else { continue };
+            // A hub that cannot afford its next root loses its depots, and their move costs as much as ten handshakes. But after a
+            // restore every depot is waiting for a place, and that comes before standby links.
+            if !follows_a_restore || round.surplus > limit.kept_for_dials(account.dial_debt) {
+                account.repay(*hub, account.dial_debt, limit, &mut round);
+            }
+            account.draw_ration(*hub, limit, &mut round);
         }
         for (_, hub) in &queue {
             let Some(Account { credit: Some(credit), ration, saved, waiting_since, refused_at, .. }) =
@@ -230,8 +237,7 @@ impl Account {
     }
 
     fn draw_ration(&mut self, hub: HubId, limit: Limit, round: &mut Round) {
-        // A hub that cannot afford its next root loses its depots, and their move costs as much as ten handshakes.
-        self.repay(hub, self.dial_debt, limit, round);
+        // A hub that loses its root must be able to afford the next.
         if self.dial_debt > DIAL_BURST_BYTES / 2 {
             self.repay(hub, self.dial_debt - HANDSHAKE_BYTES, limit, round);
         }
