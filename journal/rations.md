@@ -64,12 +64,10 @@ The next thing to try is in reports. Of their changed intervals, 47% had drifted
 
 ## A harsh run on the finished budget
 
-This is one run of 6583eb30, in a development build, at a load of about 25: 4 hubs, 400 s, seed 2. **It is worse than the old budget's run, and we do not know why.** The workload has gained rules and queries since then too.
+This is one run of 6583eb30, in a development build, at a load of about 25: 4 hubs, 400 s, seed 2. **It is worse than the old budget's run.** The workload has gained rules and queries since then too.
 
 | Waived | Recovery p50; p99 | Worst minute | Violations |
 |---|---|---|---|
 | 93% | 38; 180 s | 2.06% | 1,014 of progress, and 7 depots stale too soon. None in 397,000 rows or 777 excursions |
 
-Depot d0036 had a bit flipped at 48 s, and was not current again until the run had ended. Hub h02 welcomed it, and 140 s later it went to h01, which adopted it at once.
-
-Next, run the same seed on aacf0162, which has the new workload and the old budget. Then trace d0036.
+[Its causes are traced elsewhere](harsh-chaos.md). The main one is that the workload had grown.
