@@ -38,6 +38,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [What a connection costs](handshake-bytes.md)
 - [What a start costs](first-minute.md)
 - [Depots that report every few minutes](quiet-depots.md)
+- [Harsh chaos asks for half as much again as the limit](harsh-chaos.md)
 - [Rations, and a surplus](rations.md)
 
 **Queries**
@@ -281,6 +282,9 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The first runs of the national fleet](runs/national.md)
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
 - [Planted bugs, before release 0.4.0](runs/planted-bugs.md)
+- [Older bugs and field inputs, tried on 0.4](runs/older-bugs-and-field-inputs.md)
+- [Garbling what 0.4 reads](runs/garbled-bytes.md)
+- [The outside check of 0.4](runs/outside-check-of-0.4.md)
 - [A newcomer's trial of the documents](runs/newcomer.md)
 - [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
 
