@@ -19,5 +19,38 @@ Only the last was built. A disk without the mark fetches that log and rebases, j
 That holds for the move itself as well. To close it, every depot would have to be stale after a restore until the last hub had been heard, which breaks promise 6.
 
 That was found by reasoning, and two `known_issue_` plans in `cases/releases.rs` now show it: 14 readings count of 10, and 2 of 1. The second needs no clone, only an old depot that was cut off through the move.
-It can be fixed without waiting. When the history comes late, the new depot would have to go back to its restored cursor and ask again about all that is no newer than the old depot's newest covered reading.
-If it has been covered first itself, the old depot has to give way instead. Each needs a new fact in places and welcomes, and the second case a later `moved_at` than the history has. That was not built.
+
+## A repair that was tried, and left out
+
+When the history comes late, the new depot could go back to its restored cursor, and ask again about all that is no newer than the old depot's newest covered reading.
+
+A prototype did that for a late move, in about 20 lines and with no change of format. As the roots replay the move, they see that the old depot's cursor has passed `moved_at`.
+They raise that depot's time in the new stay's `earlier` to the cursor's `newest`. No such time is otherwise later than `came`, so the new depot knows to rebase, and keeps those readings pending.
+It handled a single move and no late release, and was not committed. Each row is one run of the simulator.
+
+| What the roots hear late | Should count | Counts | With the prototype |
+|---|---|---|---|
+| A move. Both depots have one reading | 1 | 2 | 1 |
+| A move. They have different readings | 6 | 6 | 6 |
+| The same, and the old depot is cut off again as the history comes | 6 | 6 | **1, and 5 are pending** |
+| A move. The new depot has 1,020,000 readings, and the old one another | 1,020,001 | 1,020,001 | 1,020,001 |
+| A release. The new depot has a link meanwhile | 10 | 14 | 14 |
+| A release. The new depot is cut off until the history has come | 10 | 14 | 14 |
+| A move and its release | 10 | 14 | 14 |
+
+It was left out for three reasons.
+
+- **The history no longer gives the catalog.** The simulator stops at that, so the last column was measured with that check off. Hubs make their catalog for the archive from the history, and so does the next restore.
+- **It harms runs that are right today.** A cursor's `newest` is of all its depot's sensors, so one live sensor puts in doubt all that the moved one has sent since the move. That is the third row.
+  By the code, a reading that turns pending also takes its sensor's last number, so one from before a relabel would count under the new labels. That was not run.
+- **It comes too late for the release's plan.** The backup has the move, so the new depot is not held, and reports through the one hub that runs. All 14 readings count *before* the history comes, 6 at the old depot and 8 at the new.
+  Nothing takes back a covered reading. In the other two orders the new depot is not yet covered, so a repair could reach those.
+
+One guess was wrong: that a rebase with more readings than may be pending would never end. The fourth row shows that it does.
+
+**Next steps.**
+
+1. For a late move, keep the raised time in the roots' record of the depot, and send it in places and welcomes, as a forgotten release is. That changes the wire and the stored state.
+   Carry it through later moves, and let a reading that turns pending keep its number.
+2. For a late release, the evidence is at the new depot, whose log rests on it. Log which release each answer rested on, and have the depot name those before it reports to restored roots.
+   If they lack one, it asks again. That acts before anything is covered, and only where the history is missing. It needs a new record in the log. It was not built.
