@@ -140,6 +140,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A rig for the national fleet](national-rig.md)
 - [A workload for a national fleet](national-workload.md)
 - [A hub of thousands of depots](a-large-hub.md)
+- [A large hub staggers its welcomes, and keeps its sums](a-hubs-running-cost.md)
 - [No move for being late when everyone is](congestion.md)
 - [The root's cost follows what changed](a-roots-running-cost.md)
 - [Making a change cost what it touches](cost-follows-the-change.md)
@@ -279,7 +280,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [An outside check of the first redesigns](runs/outside-check-of-the-first-redesigns.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
-- [The first runs of the national fleet](runs/national.md)
+- [Runs of the national fleet](runs/national.md)
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
 - [Planted bugs, before release 0.4.0](runs/planted-bugs.md)
 - [Older bugs and field inputs, tried on 0.4](runs/older-bugs-and-field-inputs.md)
