@@ -27,3 +27,28 @@ These were corrected after runs had failed, and nobody else has checked the corr
 | That a sliding query's `since` is its `from` | That, or `over` before the request was taken. It had been retried for seconds |
 | Every note | All but the note above |
 | A clone's readings, though it had switched the clone off before its last turn, when patience ran out | The same readings. It now waits until the other faults have stopped. That run lacked readings of 106 receipts, all the clone's |
+
+## The last runs
+
+These were of a release build of e8bc40b1, on new seeds, with 200 s of faults each. All eight shared four cores. None was run again, and the checker was not changed afterwards.
+A later change to the root's budget was not checked in this way.
+
+| Seed | Faults | Broken |
+|---|---|---|
+| 101 | All | Nothing |
+| 102 | All | `labels`, in 45 receipts |
+| 103 | All | `labels` in 5, and `progress` in 20 snapshots |
+| 104 | No clones | `progress` in 17 |
+| 105 | No clones | `labels` in 4 |
+| 106 | No restores | `labels` in 4 |
+| 107 | No restores, images or clones | Nothing |
+| 108 | The same, and no lost disks | Nothing |
+
+They had 608 faults, of which 21 were restores. There were 13,121 receipts, 66,583 readings that counted, 299,390 rows compared with SQLite, and 608 excursions.
+
+- **No reading counted twice, and no row was outside its bound.** Of 2,284 snapshots, 17 could not be judged, since a restore had undone them.
+- 197 acknowledged readings never counted. Each was on a disk that was wiped or put back before it was seen to count, and `record` names the stretch of each.
+- Each breach of `labels` is the known issue: an old disk's reading, under a newer fleet than its receipt had. None had an older fleet, which was the bug that is fixed.
+- Each breach of `progress` is the busiest depot after a restore. It is now [a known issue](../../docs/known-issues/stuck-or-late/a-depot-is-slow-to-catch-up-with-restored-roots-while-hubs-keep-failing.md).
+
+The eleven scripts of the bugs that were open in release 0.3.0 all pass on the same build, the ten minutes of overload among them.
