@@ -20,3 +20,18 @@ Of seeds 500,000 to 501,999, ten failed for something else than lateness. None l
 | 501832 | A first report ends at the same place with saved totals and without | Without them it has more events, which take up room in a step. Both are now compared where the shorter stopped |
 | 500997 | No spared reading ever had a log time in a lost range | A slow clock dates new readings among those that an open cut may have taken. The judge demands that each is logged again after the range |
 | 501407 | Restored roots have something to forget | The plan had kept them off since their first millisecond |
+
+## Later sweeps
+
+From seeds 510,000 to 513,999, and most of 600,000 to 604,999.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 513278 | With `from=0`, a query in several parts began at its first part's oldest window. An `mkt` could have an older one in a later part | It begins at the oldest of any part |
+| 512746 | A new reading shared a log time with one that a branch had given back. Damage took both, and the branch then vouched for that time | Offering seals its last log time |
+| 510891 | The judge remembered the stay of a sensor whose number a restore had freed | It works them out again at each change of fleet |
+| 512645 | The judge took a reading that came due during a rebuild for one that the rebuild had found | It knows which were pending for being ahead |
+| 600698 | A window that a depot had passed over for a hole was **settled without its readings**. A shortcut in the root, for reports that change no value, also skipped holding such rows | See `move_depot` |
+| 424, 1297, 600373, 601864, 604840 | A depot's note on a run that the roots have in parts went to the newest part | See `subject_of` |
+
+Nearly every failure had its own cause. [The last sweep](../runs/seeds-of-0.4.md) has what is left.

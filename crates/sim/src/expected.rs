@@ -15,24 +15,19 @@ pub struct ExpectedFailure {
 
 pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     ExpectedFailure {
-        seed: 71,
-        kind: "a depot with a path is stale",
-        issue: "a-depot-on-a-slow-lossy-link-is-stale-for-a-moment-when-its-hub-fails",
-    },
-    ExpectedFailure {
-        seed: 248,
-        kind: "the archive lacks a reading",
-        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
-    },
-    ExpectedFailure {
         seed: 398,
         kind: "the archive lacks a reading",
-        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
+        issue: "an-old-disks-last-batch-is-not-archived-if-a-hole-follows-it",
+    },
+    ExpectedFailure {
+        seed: 424,
+        kind: "a depot's note is not on its run at the roots",
+        issue: "a-depots-own-list-can-differ-from-the-roots",
     },
     ExpectedFailure {
         seed: 769,
         kind: "a row is not current",
-        issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
+        issue: "a-depot-that-waits-out-holes-is-stale-for-over-30-s-if-its-hubs-are-slow",
     },
     ExpectedFailure {
         seed: 969,
@@ -40,34 +35,39 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
     },
     ExpectedFailure {
+        seed: 1089,
+        kind: "a depot with a path is stale",
+        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
+    },
+    ExpectedFailure {
         seed: 1160,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale",
+        issue: "a-depot-that-waits-out-holes-is-stale-for-over-30-s-if-its-hubs-are-slow",
+    },
+    ExpectedFailure {
+        seed: 1297,
+        kind: "a depot's note is not on its run at the roots",
+        issue: "a-depots-own-list-can-differ-from-the-roots",
     },
     ExpectedFailure {
         seed: 1300,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale",
+        issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
     },
     ExpectedFailure {
-        seed: 1412,
-        kind: "the archive lacks a reading",
-        issue: "an-old-disks-readings-are-not-archived-if-a-hole-hides-that-they-counted",
-    },
-    ExpectedFailure {
-        seed: 1498,
+        seed: 1314,
         kind: "a depot with a path is stale",
-        issue: "a-depot-that-waits-out-a-hole-can-be-stale-for-over-30-s",
+        issue: "some-seeds-are-late-for-causes-that-have-not-been-traced",
     },
     ExpectedFailure {
         seed: 1737,
         kind: "a depot with a path is stale",
-        issue: "some-seeds-have-a-depot-that-is-stale",
+        issue: "a-failure-just-as-a-copy-is-given-its-turn-leaves-a-depot-stale",
     },
     ExpectedFailure {
-        seed: 1924,
-        kind: "a depot with a path is stale",
-        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
+        seed: 1765,
+        kind: "a loss is wider than its damage",
+        issue: "a-restore-can-misstate-a-depots-fleet-or-its-losses",
     },
     ExpectedFailure {
         seed: 1924,

@@ -34,6 +34,8 @@ mod ledger;
 mod look_backs;
 mod mixtures;
 mod net;
+#[cfg(test)]
+mod open_seeds;
 mod oracle;
 mod overloads;
 mod plan;
@@ -257,7 +259,7 @@ fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
 mod tests {
     use super::*;
 
-    fn assert_passes(first: u64) {
+    pub(super) fn assert_passes(first: u64) {
         let (trace, shrink, forbid, without, only_quiet, tune, cores) = Default::default();
         let outcome =
             run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, only_quiet, tune, cores }, first);

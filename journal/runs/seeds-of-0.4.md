@@ -1,0 +1,53 @@
+# The last sweep of new seeds for 0.4
+
+The aim was 50,000 new seeds that lose, double and misstate nothing. **It was missed.** These are the 15,000 from 800,000 that had ended when this was written, at 103fe8ca.
+Of them 147 failed, and 82 for something else than lateness. A seed can fail in several ways.
+
+| Kind | Seeds | The first |
+|---|---|---|
+| A depot with a path is stale | 52 | 800088, 800160, 800226, 800302, 800446 |
+| A depot's list is not the roots' | 15 | 800641, 801253, 803521, 804043, 805783 |
+| No spell explains an excursion | 12 | 800626, 805633, 805738, 805945, 809269 |
+| A row is not current | 10 | 800632, 801301, 803365, 804874, 807208 |
+| A depot's note is not on its run at the roots | 6 | 805456, 807595, 810364, 811609, 813538 |
+| A source's fleet is wrong | 5 | 802574, 811012, 812197, 812781, 814645 |
+| An open excursion has another id at its depot | 5 | 800848, 802795, 803671, 809884, 812017 |
+| copied_to is behind | 4 | 803173, 804142, 808626, 813304 |
+| A depot and the roots differ on what is explained | 3 | 806941, 809269, 814135 |
+| A depot's note is not at the roots once | 3 | 801718, 805705, 812068 |
+| A hole is shown for log that is in reach | 3 | 800713, 803175, 803766 |
+| A reading on a hub's disk was never counted | 3 | 801462, 804227, 804492 |
+| A record is on no hub's disk | 3 | 807529, 809623, 813123 |
+| An excursion is explained wrongly | 3 | 804436, 804943, 808801 |
+| A hub's copy lacks a record | 2 | 800560, 813030 |
+| An excursion ends wrongly | 2 | 809796, 812364 |
+| An excursion's extremes are wrong | 2 | 806867, 810352 |
+| A depot and the roots differ on what is open | 1 | 801781 |
+| A depot with no copy is said to have one | 1 | 805652 |
+| A destroyed reading is not listed as lost | 1 | 804229 |
+| A reading counts where its sensor had left | 1 | 800577 |
+| A reading that counts is still pending | 1 | 805630 |
+| A reset without a lost disk | 1 | 801599 |
+| A row is missing | 1 | 804746 |
+| A row is out of bound | 1 | 803755 |
+| A rule ends too early | 1 | 804673 |
+| A step is not allowed | 1 | 802810 |
+| A true run is not listed | 1 | 802576 |
+| An acknowledged reading was never counted | 1 | 807334 |
+| An excursion is listed that did not happen | 1 | 809083 |
+| An excursion is missing | 1 | 808237 |
+| Stays were ended for log that is in reach | 1 | 812530 |
+| The archive lacks a reading | 1 | 800554 |
+
+## What was traced
+
+Few were. The known issues that came of them are shown by their seeds, in `sim/src/open_seeds.rs`, and have not been shrunk into cases.
+
+| Seeds | What is known |
+|---|---|
+| 803755 | A row was out of bound. It passes with the fix for 600698 in [the earlier sweeps](../bugs/new-seeds-before-0.4.md) |
+| 801462, 804227, 804492 | [A lost disk's last report stays on a hub](../../docs/known-issues/lost-or-doubled/a-lost-disks-last-report-can-stay-uncounted-on-a-hub.md). Only their plans were read |
+| 804229, 800577 | [Listed](../../docs/known-issues/wrong/some-seeds-misstate-for-causes-that-have-not-been-traced.md). Only their plans were read |
+| 807334 | An upload of 38 hours of history had not counted after 13 minutes. The depot still had it. The cause is not known |
+
+Depots' lists, explanations, fleets after a restore and the archive have the same kinds as seeds that were read in the earlier sweeps. That they have the same causes is a guess.
