@@ -1,6 +1,6 @@
 # The benchmarks of release 0.2.0
 
-These are the runs behind [BENCHMARKS.md](../../BENCHMARKS.md), all of a release build of 7e2d0ce with `--cellular`, at 40 hubs unless they say otherwise.
+These are the runs behind [the figures of that time](release-0.3.0.md), all of a release build of 7e2d0ce with `--cellular`, at 40 hubs unless they say otherwise.
 Nodes kept their data in memory. No run was repeated or left out, and none gave a wrong value, count, archive or excursion.
 
 ## Against release 0.1.0, in turn
