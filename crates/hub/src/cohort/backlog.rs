@@ -19,13 +19,11 @@ use super::member::Member;
 use crate::Hub;
 use crate::depots::index::MemberIndex;
 use crate::indexed::ALL_TIME;
-use tiertrack_protocol::backlog::{Items, STEP_ENTRIES};
+use tiertrack_protocol::backlog::Items;
 use tiertrack_protocol::message::{BacklogId, HubToRoot, Received};
 use tiertrack_protocol::retention::oldest_kept;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::{
-    FOLLOW_UP_WAIT, GIVE_UP, LONG_BACKLOG, LONGEST_WAIT_FOR_SPARE, PIECES_KEPT, TODAY_LAGS,
-};
+use tiertrack_protocol::timing::{FOLLOW_UP_WAIT, GIVE_UP, LONGEST_WAIT_FOR_SPARE, PIECES_KEPT, TODAY_LAGS};
 use tiertrack_protocol::validate::{Fault, MOST_STAGED};
 
 /// Each piece waits for the last to be acknowledged, and is sized by what that cost to take an eighth of the hub's share of a
@@ -35,10 +33,6 @@ const PIECE_BYTES: RangeInclusive<usize> = 300..=16_000;
 const TRICKLE_SHARE: usize = 32;
 /// The first is the smallest, unless the share allows more. The largest takes a few hundredths of a second to encode.
 const PIECE_ENTRIES: RangeInclusive<usize> = 1000..=20_000;
-/// A backlog of up to so many items goes on while under so much of the minute is in use, as spare work does, but without being paced
-/// by the last ten seconds. Each of its few pieces would use those up, and nothing lets its depot be stale meanwhile.
-const SHORT_BACKLOG: usize = STEP_ENTRIES;
-const SHORT_BACKLOG_PERCENT: u64 = 65;
 
 /// The pieces that a depot has sent ahead of a report. They outlast its link, and its parking.
 pub(crate) struct Arriving {
@@ -144,7 +138,7 @@ impl Hub {
 
     /// Sends the next piece, or publishes a backlog whose pieces are all at the root. The root keeps one for each hub.
     pub(crate) fn stage_backlog(&mut self) {
-        let (clock, root_time, has_spare) = (self.clock, self.root_time(), self.has_spare_budget());
+        let (clock, has_spare) = (self.clock, self.has_spare_budget());
         let has_reported = self.schedule.has_reported(self.beat());
         self.spare_at = if has_spare { clock } else { self.spare_at };
         if clock >= self.arriving_until {
@@ -166,15 +160,12 @@ impl Hub {
         let Some((id, _)) = waiting.min_by_key(|(id, member)| (sent(*id) == 0, member.reported_at())) else {
             return;
         };
-        let has_room = self.uplink.heartbeat().is_some_and(|it| it.usage.percent() < SHORT_BACKLOG_PERCENT);
-        let may_hurry = has_room && root_time <= Some(id.through + LONG_BACKLOG);
         let member = self.members.get_mut(&id.depot).expect("it was there a moment ago");
         let Some(Backlog { items, piece, moved_at, staged_at, .. }) = member.backlog.as_deref_mut() else { return };
         if sent(id) >= items.len() {
             return self.publish_if_due(id);
         }
         *staged_at = None;
-        let has_spare = has_spare || (may_hurry && items.len() <= SHORT_BACKLOG);
         // Where routine reports alone use the budget, there will never be any to spare. But they need not be as frequent as that.
         let is_trickle = clock - self.spare_at >= LONGEST_WAIT_FOR_SPARE && self.schedule.is_prompt_since(*moved_at);
         // Such a piece follows a report, and does not take the credit that was granted for one.
