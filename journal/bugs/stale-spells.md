@@ -6,7 +6,7 @@
 |---|---|---|
 | 1160, 501878, 501911 | A damaged or rebuilt depot asked its hubs one at a time for each of several missing parts, and waited 12 s for one that nobody had. A round for totals that nobody had took up to 5 s | See [holes](../holes.md) |
 | 501332 | A current depot got back part of an old hole, and then waited for the rest as for a new one | The same |
-| 1924, 500795 | A backlog of a few pieces waited 10 s for each | Fixed for short ones, below. One of 1924's worlds still fails, and longer ones are listed |
+| 1924, 500795 | A backlog of a few pieces waited 10 s for each | Listed. A fix for short ones was taken out again, below |
 | 1737 | A clone was given its turn, and was switched off before its first report. It kept the place for 10 s | Listed |
 | 1300 | A hub failed just as it was told to change its depot for the clone. The move took 2.6 s, and the fetch of a log that only that hub had took 5 s more | Listed |
 | 71 | A hub failed on a lossy network, with its last report. The root gave up on it after 2.4 s, and the standby's welcome came 3 s after that | Listed |
@@ -26,13 +26,15 @@ The minute stood at 40 to 57%, no hub was throttled, and the depot was stale.
 
 Only the last was built. Hubs are told the minute's use already, so the wire is the same. In the simulator, with two hubs:
 
-| Limit | Entries | Counted after, before | Now |
+| Limit | Entries | Counted after, without it | With it |
 |---|---|---|---|
 | 0.6% | 640 | 11.5 s | 2 s |
 | 0.6% | 960 | 21.5 s | 2 s |
 | 0.8% to 2% | Either | 2 s at most | The same |
 
-Two seconds is the beat. The test is `a_backlog_of_a_few_pieces_does_not_make_its_depot_stale_under_a_low_limit`.
+Two seconds is the beat. That is commit bb3584d6, and **it was taken out again.** It shares the second option's fault: a depot that sends 400 events at every beat makes a stream of short backlogs,
+and other depots were then stale for 3 s in all. `a_depot_that_makes_up_events_at_every_beat_makes_no_other_stale` caught that. One depot's wait under an unusual limit is the lesser harm.
+The next thing to try is to let each depot hurry one backlog in a minute.
 
 ## Why a clone that hangs up keeps its place
 
