@@ -282,6 +282,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [An outside check of the first redesigns](runs/outside-check-of-the-first-redesigns.md)
 - [A second reading of the judges that came with the rebase](runs/rebase-second-reading.md)
 - [A second reading of the tests that came with quiet depots, rations and depots' own lists](runs/growth-second-reading.md)
+- [A second reading of the tests that came with release 0.4.0](runs/release-second-reading.md)
 - [Runs of the national fleet](runs/national.md)
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
 - [Planted bugs, before release 0.4.0](runs/planted-bugs.md)

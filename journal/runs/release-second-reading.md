@@ -53,3 +53,16 @@ Readings are passed on at 0.5% again, and the case of 500 windows now holds 80%.
 - **The samples' filters** leave out only 0.4.0, which needs no migration. No test reads its `roots.backup`.
 - **Two transcripts.** A depot goes home 2 s later, and one fewer moves in the storm.
 - **`planted/run`** gives up after 2,000 seeds, not 20,000, and so reports a miss sooner.
+
+## What landed later, up to ca4cc40a
+
+No judge changed. `expected.rs` was redone, and each entry's file exists. CI's property tests have a fixed seed. Seeds with no known cause are listed again, by kind. The three bugs that are called limits remain so.
+
+| Where | What it lets through | The cure |
+|---|---|---|
+| [Seeds 600698 and 803755](../bugs/new-seeds-before-0.4.md#later-sweeps) | A window is settled without its readings, which is a wrong answer with a known cause. The journal points to a fix, but the root has not changed since the sweep that showed it. No known issue or test names it. Nor does any name 807334, where an acknowledged reading had not counted | Land the fix with a case, or list it under `wrong`. List 807334 |
+| `expected.rs` | Twelve seeds of 2,000 are set aside, five of them new. Three of those misstate something, and two are not traced. The journal points to a fix for 424 and 1297, which still fail | Fix them |
+| `expected.rs`, `open_seeds.rs` | Each of their 24 seeds fails CI once it stops failing. d21cd45a changed the pace of backlogs after they were drawn | Run both again after the last change of timing. Shrink them to cases |
+| `known_issue_a_backlog_of_a_few_pieces…` | Its fix was taken back, and that is listed openly. But it now stops at the first limit, so nothing tries the default of 2%, or the count of readings | Keep 2% as an ordinary test |
+
+**Approved:** `cases/copies.rs` tries four latencies, where it tried one. It had demanded that the depot *is* stale at 450 ms, which is no promise. The oracle still judges that world, and three more.
