@@ -31,7 +31,7 @@ From seeds 510,000 to 513,999, and most of 600,000 to 604,999.
 | 512746 | A new reading shared a log time with one that a branch had given back. Damage took both, and the branch then vouched for that time | Offering seals its last log time |
 | 510891 | The judge remembered the stay of a sensor whose number a restore had freed | It works them out again at each change of fleet |
 | 512645 | The judge took a reading that came due during a rebuild for one that the rebuild had found | It knows which were pending for being ahead |
-| 600698 | A window that a depot had passed over for a hole was **settled without its readings**. A shortcut in the root, for reports that change no value, also skipped holding such rows | See `move_depot` |
-| 424, 1297, 600373, 601864, 604840 | A depot's note on a run that the roots have in parts went to the newest part | See `subject_of` |
+| 600698 | A window that a depot had passed over for a hole was **settled without its readings**. A shortcut in the root, for reports that change no value, also skipped holding such rows | The shortcut is not taken if the cursor's filling has moved. The row is then held, so that seed now fails as not current |
+| 424, 1297, 600373, 601864, 604840 | A depot's note on a run that the roots have in parts went to the newest part | It goes to the part that has its start |
 
 Nearly every failure had its own cause. [The last sweep](../runs/seeds-of-0.4.md) has what is left.

@@ -20,11 +20,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         issue: "an-old-disks-last-batch-is-not-archived-if-a-hole-follows-it",
     },
     ExpectedFailure {
-        seed: 424,
-        kind: "a depot's note is not on its run at the roots",
-        issue: "a-depots-own-list-can-differ-from-the-roots",
-    },
-    ExpectedFailure {
         seed: 769,
         kind: "a row is not current",
         issue: "a-depot-that-waits-out-holes-is-stale-for-over-30-s-if-its-hubs-are-slow",
@@ -43,11 +38,6 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         seed: 1160,
         kind: "a depot with a path is stale",
         issue: "a-depot-that-waits-out-holes-is-stale-for-over-30-s-if-its-hubs-are-slow",
-    },
-    ExpectedFailure {
-        seed: 1297,
-        kind: "a depot's note is not on its run at the roots",
-        issue: "a-depots-own-list-can-differ-from-the-roots",
     },
     ExpectedFailure {
         seed: 1300,

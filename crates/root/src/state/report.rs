@@ -117,7 +117,8 @@ impl State {
         self.depots[depot as usize].losses.cursor_moved(old, cursor);
         let reported = &mut self.depots[depot as usize].reported;
         let was = std::mem::replace(&mut reported.cursor, cursor).covered();
-        if per_depot.is_empty() && (cursor.version, cursor.looking_back) == (was.version, was.looking_back) {
+        let terms = |it: Cursor| (it.version, it.looking_back, it.filling);
+        if per_depot.is_empty() && terms(cursor) == terms(old) {
             return;
         }
         let (outline, mut moves) = (self.index.outline(depot).clone(), Vec::new());

@@ -4,11 +4,12 @@ use tiertrack_protocol::answers::Row;
 use tiertrack_query::Time;
 use tiertrack_root::Selection;
 
-use super::fixtures::{count, put_query};
+use super::fixtures::{count, hushed, plan, play, put_query, read};
 use super::{HOME, after};
 use crate::action::Action;
 use crate::clock::EPOCH;
 use crate::forms::Forms;
+use crate::hub_disks::DiskFault;
 use crate::plan::Plan;
 use crate::question::{Aggregate, Column, Question};
 use crate::roster::Node;
@@ -58,4 +59,22 @@ fn a_new_sliding_row_fetches_its_whole_length_and_does_not_wait_for_a_depot_that
     after(&mut world, Action::Start { node: away }, 20_000);
     let whole = rows(&world, 0).remove(0);
     assert!(whole.coverage.is_empty() && whole.value > without.value, "{whole:?}");
+}
+
+/// The report that passes over the hole changes nothing else.
+#[test]
+fn a_past_window_that_is_in_a_hole_is_held_and_does_not_settle() {
+    let mut world = hushed(Plan { questions: [].into(), ..plan() });
+    (0..3).for_each(|_| read(&mut world, 0, 1, 10_000));
+    let (lose, damage) =
+        (Action::HubDisk { hub: 0, fault: DiskFault::Lost }, Action::Damage { depot: 1, percent: 50, batches: 1 });
+    play(
+        &mut world,
+        &[(Action::Kill { node: HOME }, 0), (lose, 0), (damage, 0), (Action::Start { node: HOME }, 60_000)],
+    );
+    let (forms, time) = (Forms { from: Some(EPOCH), ..Forms::NONE }, world.control.time(world.now));
+    put_query(&mut world, time, Question { forms, ..count(60_000) });
+    world.run_for(20_000).unwrap();
+    let first = rows(&world, EPOCH).remove(0);
+    assert!(first.window == Some(EPOCH) && first.held && !first.settled, "{first:?}");
 }

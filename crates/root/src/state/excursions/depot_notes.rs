@@ -37,7 +37,7 @@ impl State {
         Outcome::Taken
     }
 
-    /// The excursion with a note's id, or else the one that has the same run.
+    /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has its start.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<ExcursionId> {
         let (record, sensors) = (&self.excursions, &self.catalog.depots[depot as usize].sensors);
         let numbers = (0..=SensorNo::MAX).zip(sensors).filter(|it| it.1.name == note.sensor);
@@ -48,13 +48,14 @@ impl State {
             let is_named = id.start <= note.to && record.text_of(&self.catalog, id) == note.excursion;
             (is_named || extent.overlaps(note.from, note.to.max(note.from + 1))).then_some((
                 is_named,
+                extent.overlaps(note.from, note.from + 1),
                 !extent.is_cut,
                 id,
             ))
         });
         // The one that it names may be yet to come.
         let has_all = note.listed_to <= self.cursor(depot).time && self.cursor(depot).looking_back.is_none();
-        fits.max().filter(|&(is_named, ..)| is_named || has_all).map(|it| it.2)
+        fits.max().filter(|&(is_named, ..)| is_named || has_all).map(|(.., id)| id)
     }
 
     fn charge_for_note(&mut self, depot: DepotId, bytes: usize) -> bool {
