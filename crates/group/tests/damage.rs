@@ -354,11 +354,12 @@ async fn a_lone_member_whose_last_write_is_gone_gives_no_answer() {
 }
 
 #[tokio::test]
-async fn a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() {
+#[should_panic(expected = "a member gives a wrong answer")]
+async fn known_issue_a_member_that_goes_wrong_in_memory_answers_until_the_next_comparison() {
     let (cluster, _) = with_snapshots(3).await;
     let odd = cluster.ranks().await[1].clone();
     let list = skew(&cluster, std::slice::from_ref(&odd)).await;
-    assert_ne!(eventually(async || cluster.read(&odd).await.ok()).await, list);
+    assert_eq!(eventually(async || cluster.read(&odd).await.ok()).await, list, "a member gives a wrong answer");
 }
 
 #[tokio::test]
