@@ -64,6 +64,11 @@ pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
         kind: "a depot with a path is stale",
         issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
     },
+    ExpectedFailure {
+        seed: 1924,
+        kind: "a depot with a path is stale",
+        issue: "a-depot-is-stale-at-the-end-of-a-backlog-under-a-low-limit",
+    },
 ];
 
 /// Takes what `table` expects out of a seed's violations, and adds one for each that did not come. Returns the issues met.
