@@ -29,7 +29,16 @@ fn sums_by_sensor(every: i64) -> Plan {
 #[test]
 #[should_panic(expected = "stale")]
 fn known_issue_a_backlog_of_a_few_pieces_makes_its_depot_stale_under_a_low_limit() {
-    for (limit_ppm, minutes) in [6000, 7000, 20_000].into_iter().flat_map(|it| [(it, 160), (it, 240)]) {
+    [6000, 7000].into_iter().for_each(stays_current_through_a_short_backlog);
+}
+
+#[test]
+fn a_backlog_of_a_few_pieces_does_not_make_its_depot_stale_under_the_default_limit() {
+    stays_current_through_a_short_backlog(20_000);
+}
+
+fn stays_current_through_a_short_backlog(limit_ppm: u64) {
+    for minutes in [160, 240] {
         let mut plan = sums_by_sensor(60_000);
         plan.tuning.limit_ppm = limit_ppm;
         let (mut world, mut rng) = (hushed(plan), fastrand::Rng::with_seed(0));
