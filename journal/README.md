@@ -287,6 +287,8 @@ These are records and not decisions. They include the runs that failed, and "now
 - [An outside check of quiet depots, depots' own lists and richer queries](runs/outside-check-of-the-growth.md)
 - [Planted bugs, before release 0.4.0](runs/planted-bugs.md)
 - [Older bugs and field inputs, tried on 0.4](runs/older-bugs-and-field-inputs.md)
+- [The last sweep of new seeds for 0.4](runs/seeds-of-0.4.md)
+- [The long harsh runs of 0.4](runs/long-harsh-runs-of-0.4.md)
 - [Garbling what 0.4 reads](runs/garbled-bytes.md)
 - [The outside check of 0.4](runs/outside-check-of-0.4.md)
 - [A newcomer's trial of the documents](runs/newcomer.md)

@@ -31,7 +31,6 @@ These were corrected after runs had failed, and nobody else has checked the corr
 ## The last runs
 
 These were of a release build of e8bc40b1, on new seeds, with 200 s of faults each. All eight shared four cores. None was run again, and the checker was not changed afterwards.
-A later change to the root's budget was not checked in this way.
 
 | Seed | Faults | Broken |
 |---|---|---|
@@ -52,3 +51,7 @@ They had 608 faults, of which 21 were restores. There were 13,121 receipts, 66,5
 - Each breach of `progress` is the busiest depot after a restore. It is now [a known issue](../../docs/known-issues/stuck-or-late/a-depot-is-slow-to-catch-up-with-restored-roots-while-hubs-keep-failing.md).
 
 The eleven scripts of the bugs that were open in release 0.3.0 all pass on the same build, the ten minutes of overload among them.
+
+## After the last fix
+
+Two more runs, with all faults, were of a development build of 5185daf1. Seed 7201 broke nothing. Seed 7202 broke `labels` in 3 receipts and `progress` in one snapshot, which look like the same two known issues.
