@@ -29,4 +29,12 @@ Besides, no alarm named one wrong clock within 120 s, a depot was archived 128 s
 A hub was also shown as throttled with only 12% of the limit in use. The root's memory doubled, to 660 MB.
 
 The first wrong counts are all of one kind. Depot d1479 was put back to an old copy, and the checker's count for it stays at 3,540 from then on, though its gateway went on sending and the roots' count went on rising.
-So the checker's own truth seems to be cut short for such depots. It reads that from the depot's `/api/v1/readings` at the close. **Until that is traced, this run does not show that the answers were right.**
+
+**The checker's own truth was cut short.** For a depot whose disk was replaced, it reads the whole log at the close, from all such depots at once. At least four of those requests timed out.
+`keep_log` then gives up, and `Histories::new` takes the receipts from before the first loss for all that there is.
+The kept disks of d1479 and d1393 hold 73,151 and 129,586 readings, all distinct. Each is exactly the checker's count plus what it called archived but not counted.
+
+That probably explains most violations of counts, bounds, staleness and the archive. But the record was not judged again, so **this run does not show that the answers were right.**
+Nothing explains the 44 readings that were not found in the archive, the resets, or most of progress.
+
+Next, read a few logs at a time, refuse to judge a record that lacks one, and run it again.
