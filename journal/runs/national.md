@@ -1,28 +1,30 @@
 # Runs of the national fleet
 
-**The target is not shown.** The whole fleet has started and run calmly once, and no fault has been timed at that size.
+**The target is missed.** The whole fleet starts and runs calmly on a quiet host, but faults and edits then break promise 6.
 
 ## The whole fleet
 
-`tiertrack-lab scale --workload national --hubs 100 --queries 1000 --roots 3 --stagger 120`, at peak, in release builds on a virtual machine of 32 cores. There were two runs after [the changes to hubs](../a-hubs-running-cost.md).
+`tiertrack-lab scale --workload national --hubs 100 --queries 1000 --roots 3 --stagger 120`, at peak, in release builds on a virtual machine of 32 cores. There were three runs after [the changes to hubs](../a-hubs-running-cost.md).
 
 - **On a quiet host** (the change that is now c4b0ab30), the last depot on the 10 s rule was current 18 s after the last was switched on. There were 915 moves, and 14 depots were stale with no throttled hub or history to excuse it, which breaks promise 6.
   We cut the run off during its edits, so its values were not checked. When calm it left only 8 to 10 cores idle, and `starved_fraction` was 0.26.
 - **On a busy host** (a0bce9e4), the machine's cores waited 2,973 s for the host's, against 201 s in the other. It never finished starting: 14 depots were not current after 150 s, the four least covered all at the largest hub, and 3,145 had been stale with no excuse.
   No count or row was wrong, in 60 million readings and 23,727 rows. This was to be the run with the faults.
+- **On a quiet host again** (e8bc40b1), it was current in 2.9 s, with 2 moves and none turning stale. It went through `calm`, `leader`, `hub` and `outage`, and we cut it off during `wipe`, before its values were checked. No count or receipt was wrong.
+  In the three faults 1, 5 and 974 depots were stale with no excuse, and `starved_fraction` was 0.23 to 0.35. So we cannot part the rig from the product.
 
-The floors are arithmetic. Figures marked † are from [half of the fleet](#half-of-the-fleet), in an earlier build.
+The table is of that last run, but for the edits. The floors are arithmetic. The bottlenecks are read from each phase's costs, and were not traced. Figures marked † are from [half of the fleet](#half-of-the-fleet), in an earlier build.
 
 | | Target | Measured | Floor | Bottleneck of a miss |
 |---|---|---|---|---|
-| Founding | 60 s | 52 s on the busy host, and 39 s earlier | Not worked out | |
-| A root's restart | 15 s | 8.2 s† | Not worked out | |
+| Founding | 60 s | 33 s | Not worked out | |
+| A root's restart | 15 s | **21 s.** 8.2 s† | 9 s on 8 cores, for the 70 core-seconds that it used | It compiles every outline again, on a machine with few cores idle |
 | Lag p99 | 3 s | 2.8 s | 2.1 s: a beat and the links | |
-| The leader when calm | 2 cores, 6 GB | 0.87 cores at the busiest root. 2.1 GB while starting, earlier | | |
-| Ingress | 2% | About 1.7%: 68 kB/s, and still falling after the start. 1.34%† | | |
-| The largest hub dies | 3 s; 6 s for the last | 2.5 s†, with 2,167 depots | 0.35 s; 1.4 s | |
-| The leader dies | 3 s | 2.4 s† | 0.9 s of silence before an election | |
-| A third return after 12 hours | 30 s, and no other stale | Not run. 5.7 s† after 20 seconds | | The rig's logs are in memory |
+| The leader when calm | 2 cores, 6 GB | 0.98 cores, 2.1 GB | Not worked out | |
+| Ingress | 2% | **2.05%.** 1.34%† | Not worked out | That minute includes some of the start. The first run had fallen to about 1.7% |
+| The largest hub dies | 3 s; 6 s for the last | **7.8 s for both,** and 3.3 s for half | 1.4 s | 2,756 moves on a full machine: depots ran 1.2 s late at p99, and hubs 0.5 s |
+| The leader dies | 3 s | **3.06 s,** and 2.1 s for 99.9% | 0.9 s of silence before an election | Depots ran 0.7 s late at p99 |
+| A third return after 12 hours | 30 s, and no other stale | Not run. After 20 seconds: 27 s, and **1,002 others were stale** | Not worked out | Depots ran 1.5 s late at p99, and 2,228 moves added to that. For 12 hours, the rig's logs are in memory |
 | 1% are wiped or put back | Each reading counts once | It did†. No clone was run | | |
 | A query is added; 1,000 sensors are edited | 1 s, and none stale | **Missed.** 2,767 were stale at once, and 58 to 77 hubs throttled. Answered in 0.7; **3.3 s**† | A round trip for each depot | Every depot opens a new session. That took all but one core, and hubs were called down about 100 times. The 3.3 s was not profiled |
 | A clinic's link | 10 MB a month | See [quiet depots](../quiet-depots.md) | 5.0 MB | |
