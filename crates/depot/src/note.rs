@@ -12,7 +12,7 @@ use tiertrack_query::{Facts, Layout, Log, LogNumbers};
 use super::numbering::Numbering;
 use super::{Depot, hearing};
 
-const NOTE_VERSION: u8 = 8;
+const NOTE_VERSION: u8 = 9;
 
 /// What a depot remembers from the root, so that it can log while cut off.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::cell::OnceCell;
 use serde::Deserialize;
 
 use crate::shape::{Shape, Shapes};
-use crate::value::{Record, Value, Variant};
-use crate::{Error, SHAPES};
+use crate::value::{Record, StoredAs, Value, Variant};
+use crate::{Error, Release};
 
 /// Twice as deep as the SQL parser lets a condition nest, and shallow enough for the stack of an unoptimised build.
 const DEEPEST: usize = 100;
@@ -19,7 +19,7 @@ const BULKY: [&str; 2] = ["excursions_Page", "Notice"];
 pub struct Packed {
     name: &'static str,
     bytes: Vec<u8>,
-    has_new_fields: bool,
+    release: Release,
     value: OnceCell<Value>,
 }
 
@@ -29,22 +29,22 @@ impl Packed {
     }
 
     pub(crate) fn decode(&self) -> Value {
-        let mut decoder = Decoder::new(&SHAPES, &self.bytes, self.has_new_fields);
-        decoder.read(&SHAPES.0[self.name], self.name).expect("it has been decoded before")
+        let mut decoder = Decoder::new(self.release.shapes(), &self.bytes, self.release);
+        decoder.read(&self.release.shapes().0[self.name], self.name).expect("it has been decoded before")
     }
 }
 
 pub struct Decoder<'a> {
     shapes: &'static Shapes,
     rest: &'a [u8],
-    /// Whether the bytes have the fields that are marked [`Shape::New`]. If not, those are zero.
-    has_new_fields: bool,
+    /// Which wrote the bytes. Before 0.3.0 they lack the fields that are marked [`Shape::New`], and those are zero.
+    release: Release,
     depth: usize,
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(shapes: &'static Shapes, bytes: &'a [u8], has_new_fields: bool) -> Self {
-        Decoder { shapes, rest: bytes, has_new_fields, depth: 0 }
+    pub fn new(shapes: &'static Shapes, bytes: &'a [u8], release: Release) -> Self {
+        Decoder { shapes, rest: bytes, release, depth: 0 }
     }
 
     /// Reads all of the bytes as the type of this name.
@@ -66,6 +66,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn read(&mut self, shape: &Shape, name: &'static str) -> Result<Value, Error> {
+        let stored_as = (!name.is_empty()).then_some(StoredAs { release: self.release, name });
         Ok(match shape {
             Shape::Primitive(primitive) => self.primitive(primitive)?,
             Shape::Option(inner) if self.take()? => Value::Option(Some(self.read(inner, "")?.into())),
@@ -82,13 +83,13 @@ impl<'a> Decoder<'a> {
                 for (field, shape) in shapes {
                     fields.push((*field, self.read(shape, "").map_err(|error| error.within(field))?));
                 }
-                Value::Record(Record { name, fields }.into())
+                Value::Record(Record { stored_as, fields }.into())
             }
             Shape::Enum(variants) => {
                 let (variant, shape) =
                     variants.get(self.take::<usize>()?).ok_or(Error::new("it is no known variant"))?;
                 let value = self.read(shape, "").map_err(|error| error.within(variant))?;
-                Value::Variant(Variant { name, variant, value }.into())
+                Value::Variant(Variant { stored_as, variant, value }.into())
             }
             Shape::Named(_) if self.depth == DEEPEST => return Err(Error::new("it is nested too deeply")),
             Shape::Named(name) => {
@@ -99,10 +100,10 @@ impl<'a> Decoder<'a> {
                 if !BULKY.contains(name) {
                     return Ok(value);
                 }
-                let (bytes, has_new_fields) = (start[..start.len() - self.rest.len()].to_vec(), self.has_new_fields);
-                Value::Packed(Packed { name, bytes, has_new_fields, value: OnceCell::new() }.into())
+                let (bytes, release) = (start[..start.len() - self.rest.len()].to_vec(), self.release);
+                Value::Packed(Packed { name, bytes, release, value: OnceCell::new() }.into())
             }
-            Shape::New(inner) if self.has_new_fields => self.read(inner, name)?,
+            Shape::New(inner) if self.release >= Release::V0_3 => self.read(inner, name)?,
             Shape::New(inner) => zero(self.shapes, inner),
         })
     }
@@ -134,5 +135,7 @@ impl<'a> Decoder<'a> {
 
 /// Zero, false, empty, none or the first variant, throughout. postcard writes each of those as zeros.
 pub fn zero(shapes: &'static Shapes, shape: &Shape) -> Value {
-    Decoder::new(shapes, &[0; 4096], true).read(shape, "").expect("no stored type is that large when it is empty")
+    Decoder::new(shapes, &[0; 4096], Release::V0_3)
+        .read(shape, "")
+        .expect("no stored type is that large when it is empty")
 }

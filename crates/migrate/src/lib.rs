@@ -19,6 +19,8 @@ pub mod depot;
 mod error;
 mod first_release;
 #[cfg(test)]
+mod frozen;
+#[cfg(test)]
 mod garbled;
 mod read;
 pub mod revocations;
@@ -40,17 +42,24 @@ pub use self::value::Value;
 
 static SHAPES: LazyLock<Shapes> =
     LazyLock::new(|| Shapes::parse(concat!(include_str!("../shapes/0.3.0.txt"), include_str!("../shapes/0.1.0.txt"))));
+static SHAPES_OF_0_4: LazyLock<Shapes> = LazyLock::new(|| Shapes::parse(include_str!("../shapes/0.4.0.txt")));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Release {
     V0_1,
     V0_2,
     V0_3,
+    V0_4,
 }
 
 impl Release {
-    /// Reads the type of this name. Whatever the release, the value has the shape that 0.3.0 gave it.
+    /// Those of 0.3.0 also describe the releases before it.
+    fn shapes(self) -> &'static Shapes {
+        if self == Release::V0_4 { &SHAPES_OF_0_4 } else { &SHAPES }
+    }
+
+    /// Reads the type that has this name in [`Release::shapes`].
     fn decode(self, name: &'static str, bytes: &[u8]) -> Result<Value, Error> {
-        Decoder::new(&SHAPES, bytes, self == Release::V0_3).read_all(name)
+        Decoder::new(self.shapes(), bytes, self).read_all(name)
     }
 }

@@ -14,17 +14,15 @@ impl Value {
     /// Its stored type's name, and what that type's steps make of it.
     fn rewritten(mut self) -> Result<(&'static str, Value), Error> {
         self.unpack();
-        let name = match &mut self {
-            Value::Record(record) => std::mem::take(&mut record.name),
-            Value::Variant(variant) => std::mem::take(&mut variant.name),
-            _ => "",
+        let stored_as = match &mut self {
+            Value::Record(record) => record.stored_as.take(),
+            Value::Variant(variant) => variant.stored_as.take(),
+            _ => None,
         };
-        if name.is_empty() {
-            return Ok((name, self));
-        }
-        steps::take(name, &mut self).map_err(|error| error.within(name))?;
+        let Some(stored_as) = stored_as else { return Ok(("", self)) };
+        steps::take(stored_as, &mut self).map_err(|error| error.within(stored_as.name))?;
         // A step may have put one of its parts in its place.
-        Ok((name, self.rewritten()?.1))
+        Ok((stored_as.name, self.rewritten()?.1))
     }
 }
 

@@ -13,12 +13,12 @@ use tiertrack_root::{Command, State};
 use crate::decode::Decoder;
 use crate::shape::{Shape, Shapes};
 use crate::trace::Tracer;
-use crate::{Error, Release, SHAPES, Value, steps};
+use crate::{Error, Release, Value, steps};
 
 /// Writes a value of a shape. Every list has one item, every number is zero or one, and variants are drawn at random.
-fn make_up(shape: &Shape, field: &str, depth: usize, random: &mut SmallRng, bytes: &mut Vec<u8>) {
+fn make_up(release: Release, shape: &Shape, field: &str, depth: usize, random: &mut SmallRng, bytes: &mut Vec<u8>) {
     let mut each = |shapes: &[&Shape], bytes: &mut Vec<u8>| {
-        shapes.iter().for_each(|shape| make_up(shape, field, depth, random, bytes));
+        shapes.iter().for_each(|shape| make_up(release, shape, field, depth, random, bytes));
     };
     match shape {
         Shape::Primitive("f32") => bytes.extend(1_f32.to_le_bytes()),
@@ -41,24 +41,29 @@ fn make_up(shape: &Shape, field: &str, depth: usize, random: &mut SmallRng, byte
         }
         Shape::Tuple(items) => each(&Vec::from_iter(items), bytes),
         Shape::New(inner) => each(&[inner], bytes),
-        Shape::Record(fields) => fields.iter().for_each(|(field, shape)| make_up(shape, field, depth, random, bytes)),
+        Shape::Record(fields) => {
+            fields.iter().for_each(|(field, shape)| make_up(release, shape, field, depth, random, bytes))
+        }
         Shape::Enum(variants) => {
-            // The first is never read into a live type, and the second was never stored.
-            let stored = Vec::from_iter((0..).zip(variants).filter(|(_, it)| !["Link", "Older"].contains(&it.0)));
+            // Of 0.3.0, the first is never read into a live type, and the second was never stored.
+            let is_read = |variant| release > Release::V0_3 || !["Link", "Older"].contains(&variant);
+            let stored = Vec::from_iter((0..).zip(variants).filter(|(_, it)| is_read(it.0)));
             let (number, (_, shape)) = stored.choose(random).unwrap();
             bytes.push(*number);
-            make_up(shape, field, depth, random, bytes);
+            make_up(release, shape, field, depth, random, bytes);
         }
-        Shape::Named(name) => make_up(&SHAPES.0[name], field, depth + 1, random, bytes),
+        Shape::Named(name) => make_up(release, &release.shapes().0[name], field, depth + 1, random, bytes),
     }
 }
 
 fn assert_fits<T: DeserializeOwned>(name: &'static str) {
-    for seed in 0..2000 {
+    for (release, seed) in
+        [Release::V0_3, Release::V0_4].into_iter().flat_map(|it| (0..2000).map(move |seed| (it, seed)))
+    {
         let mut bytes = Vec::new();
-        make_up(&Shape::Named(name), "", 0, &mut SmallRng::seed_from_u64(seed), &mut bytes);
-        if let Err(error) = Release::V0_3.decode(name, &bytes).unwrap().read::<T>() {
-            panic!("{name} of release 0.3.0 cannot be read: {error}\nSee docs/formats/releases.md.");
+        make_up(release, &Shape::Named(name), "", 0, &mut SmallRng::seed_from_u64(seed), &mut bytes);
+        if let Err(error) = release.decode(name, &bytes).unwrap().read::<T>() {
+            panic!("{name} of release {release:?} cannot be read: {error}\nSee docs/formats/releases.md.");
         }
     }
 }
@@ -81,8 +86,10 @@ fn any_note_and_totals_fit() {
 
 #[test]
 fn every_step_names_a_stored_struct_or_enum() {
-    for (name, _) in steps::ALL.into_iter().flatten() {
-        assert!(matches!(SHAPES.0.get(name), Some(Shape::Record(_) | Shape::Enum(_))), "{name}");
+    for (release, steps) in steps::ALL {
+        for (name, _) in steps {
+            assert!(matches!(release.shapes().0.get(name), Some(Shape::Record(_) | Shape::Enum(_))), "{name}");
+        }
     }
 }
 
@@ -136,7 +143,7 @@ fn stored() -> Value {
     );
     let old = Old { id: 7, tree: Tree::Fork(vec![Tree::Leaf { weight: 0.5 }, Tree::Empty]), hash: [200; 4] };
     let shapes = Box::leak(Shapes::parse(text.leak()).into());
-    Decoder::new(shapes, &postcard::to_stdvec(&old).unwrap(), true).read_all("Old").unwrap()
+    Decoder::new(shapes, &postcard::to_stdvec(&old).unwrap(), Release::V0_3).read_all("Old").unwrap()
 }
 
 #[test]
@@ -171,7 +178,7 @@ fn a_renamed_field_is_not_lost_in_silence() {
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const SHAPES_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/shapes/", env!("CARGO_PKG_VERSION"), ".txt");
 
-fn live_shapes() -> String {
+pub fn live_shapes() -> String {
     let mut tracer = Tracer::default();
     tracer.trace::<State>("State");
     tracer.trace::<Vec<Command>>("Commands");

@@ -2,8 +2,8 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::Error;
 use crate::decode::Packed;
+use crate::{Error, Release};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
@@ -24,17 +24,24 @@ pub enum Value {
     Packed(Box<Packed>),
 }
 
+/// A type of one release, by its name in that release's shapes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct StoredAs {
+    pub release: Release,
+    pub name: &'static str,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Record {
-    /// That of its stored type, until that type's steps have been taken. Otherwise it is empty.
-    pub name: &'static str,
+    /// It is here until that type's steps have been taken.
+    pub(crate) stored_as: Option<StoredAs>,
     pub fields: Fields,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Variant {
     /// As for a [`Record`].
-    pub name: &'static str,
+    pub(crate) stored_as: Option<StoredAs>,
     pub variant: &'static str,
     pub value: Value,
 }
@@ -45,11 +52,11 @@ impl Value {
     pub const UNIT: Value = Value::List(Vec::new());
 
     pub fn record(fields: impl IntoIterator<Item = (&'static str, Value)>) -> Value {
-        Value::Record(Record { name: "", fields: fields.into_iter().collect() }.into())
+        Value::Record(Record { stored_as: None, fields: fields.into_iter().collect() }.into())
     }
 
     pub fn variant(variant: &'static str, value: Value) -> Value {
-        Value::Variant(Variant { name: "", variant, value }.into())
+        Value::Variant(Variant { stored_as: None, variant, value }.into())
     }
 
     /// Reads it as a live type, taking the steps for every stored type in it on the way.

@@ -22,6 +22,9 @@ use self::rewriting::Rewriting;
 use crate::shape::Shape;
 use crate::{Error, Release, SHAPES, Value, decode};
 
+/// Beside such a note, the segments are already as this release would have written them.
+const NOTE_OF_0_4: u8 = 8;
+
 /// Opens a depot's log, after converting what is of an earlier release. Says whether anything was. It may be interrupted anywhere.
 pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
     let mut log = DiskLog::open(folder)?;
@@ -31,6 +34,9 @@ pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
         return Ok((log, false));
     }
     tracing::info!("converting the files of an earlier release");
+    if log.note().is_some_and(|note| note.starts_with(&[NOTE_OF_0_4])) {
+        return replace_note_and_totals(&mut log, note, totals).map(|()| (log, true));
+    }
     let gaps = log.gaps();
     for (after, to) in cuts::find(&Directory::inspect(folder)?)? {
         if !gaps.iter().any(|gap| gap.after < to && after < gap.to) {
@@ -117,6 +123,7 @@ pub fn note(old: &[u8]) -> Result<Option<Vec<u8>>, Error> {
 
 fn stored_note(old: &[u8]) -> Result<Option<Value>, Error> {
     let value = match old.split_first() {
+        Some((&NOTE_OF_0_4, bytes)) => Release::V0_4.decode("SavedConfig", bytes),
         Some((7, bytes)) => Release::V0_3.decode("SavedConfig", bytes),
         Some((6, bytes)) => Release::V0_2.decode("SavedConfig", bytes),
         Some((5, bytes)) => first_note(bytes),

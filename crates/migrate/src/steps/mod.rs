@@ -1,7 +1,8 @@
 //! What has changed in stored types since release 0.3.0, by subject.
 //!
-//! A step names a type as `shapes/0.3.0.txt` does, and is taken for every value of that type, wherever it is. A type's steps
-//! are taken in order, and before those of the types inside it. So a step always finds its parts as 0.3.0 stored them.
+//! A step names a type as the shapes of the last release before it do. It is taken for every value of that type that this or an
+//! earlier release stored, wherever it is. A type's steps are taken in order, and before those of the types inside it. So a step
+//! always finds its parts as they were stored.
 
 mod alarms;
 mod archive;
@@ -11,12 +12,14 @@ mod coverage;
 mod excursions;
 mod note;
 mod numbers;
+mod since_0_4;
 mod traffic;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use crate::{Error, Value};
+use crate::value::StoredAs;
+use crate::{Error, Release, Value};
 
 #[allow(dead_code, reason = "a kind of step may be out of use between releases")]
 pub enum Step {
@@ -30,27 +33,33 @@ pub enum Step {
 /// Each with its type's name.
 type Steps = &'static [(&'static str, Step)];
 
-pub const ALL: [Steps; 9] = [
-    alarms::STEPS,
-    archive::STEPS,
-    catalog::STEPS,
-    clocks::STEPS,
-    coverage::STEPS,
-    excursions::STEPS,
-    note::STEPS,
-    numbers::STEPS,
-    traffic::STEPS,
+/// Each with the last release that needs it.
+pub const ALL: [(Release, Steps); 10] = [
+    (Release::V0_3, alarms::STEPS),
+    (Release::V0_3, archive::STEPS),
+    (Release::V0_3, catalog::STEPS),
+    (Release::V0_3, clocks::STEPS),
+    (Release::V0_3, coverage::STEPS),
+    (Release::V0_3, excursions::STEPS),
+    (Release::V0_3, note::STEPS),
+    (Release::V0_3, numbers::STEPS),
+    (Release::V0_3, traffic::STEPS),
+    (Release::V0_4, since_0_4::STEPS),
 ];
 
-pub fn take(name: &str, value: &mut Value) -> Result<(), Error> {
-    static BY_TYPE: LazyLock<HashMap<&str, Vec<&Step>>> = LazyLock::new(|| {
+pub fn take(StoredAs { release, name }: StoredAs, value: &mut Value) -> Result<(), Error> {
+    static BY_TYPE: LazyLock<HashMap<&str, Vec<(Release, &Step)>>> = LazyLock::new(|| {
         let mut by_type = HashMap::<_, Vec<_>>::new();
-        ALL.into_iter().flatten().for_each(|(name, step)| by_type.entry(*name).or_default().push(step));
+        for (last, steps) in ALL {
+            steps.iter().for_each(|(name, step)| by_type.entry(*name).or_default().push((last, step)));
+        }
         by_type
     });
-    BY_TYPE.get(name).into_iter().flatten().try_for_each(|step| match **step {
-        Step::Drop(fields) => fields.iter().try_for_each(|field| value.take(field).map(drop)),
-        Step::Rename(old, new) => value.take(old).and_then(|field| value.set(new, field)),
-        Step::Rewrite(rewrite) => rewrite(value),
-    })
+    BY_TYPE.get(name).into_iter().flatten().filter(|(last, _)| release <= *last).try_for_each(
+        |(_, step)| match **step {
+            Step::Drop(fields) => fields.iter().try_for_each(|field| value.take(field).map(drop)),
+            Step::Rename(old, new) => value.take(old).and_then(|field| value.set(new, field)),
+            Step::Rewrite(rewrite) => rewrite(value),
+        },
+    )
 }

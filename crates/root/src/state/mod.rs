@@ -112,7 +112,7 @@ use tiertrack_protocol::timing::{ANSWER, TICK};
 use tiertrack_protocol::{Cursor, Horizon, Tuning};
 
 /// A change to [`Command`], or to what applying one does, must raise the versions of the group's log and wire as well.
-const SNAPSHOT_VERSION: u8 = 14;
+const SNAPSHOT_VERSION: u8 = 15;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {

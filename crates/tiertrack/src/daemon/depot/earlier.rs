@@ -23,6 +23,7 @@ use crate::pki::Role;
 /// From the folder that this program is in. `packaging/debian/preinst` puts it there.
 const PROGRAM: &str = "../lib/tiertrack/earlier";
 /// An empty file that says that this release has taken over. The note says so too, but may be damaged, or unsaved on a full disk.
+/// The wire version ends its name, since the release before left one too.
 const MARKER: &str = "taken-over";
 /// A refused handshake costs under 1 KB, so asking three hubs this often is under 2 bytes a second.
 const ASK_ALL_EVERY: Duration = Duration::from_secs(1800);
@@ -41,7 +42,7 @@ pub(super) enum Outcome {
 
 /// Returns at once unless there is an earlier program, and a folder that it can still run on.
 pub(super) fn run_until_upgraded(node: &NodeArgs, hubs: &[Remote]) -> anyhow::Result<Outcome> {
-    let marker = node.data.join(MARKER);
+    let marker = node.data.join(format!("{MARKER}-{}", tiertrack_protocol::wire::VERSION));
     let Some(program) = program().filter(|_| !marker.exists()) else { return Ok(Outcome::TakeOver) };
     if !tiertrack_migrate::depot::is_converted(&node.data) && run(&program, node, hubs)? == Outcome::Stopped {
         return Ok(Outcome::Stopped);

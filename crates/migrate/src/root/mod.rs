@@ -1,5 +1,7 @@
 //! The roots' state, from a backup or from a root's folder.
 
+mod with_reports;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
@@ -18,6 +20,7 @@ fn release_of(snapshot: &[u8]) -> Option<Release> {
         4 => Some(Release::V0_1),
         12 => Some(Release::V0_2),
         13 => Some(Release::V0_3),
+        14 => Some(Release::V0_4),
         _ => None,
     }
 }
@@ -34,6 +37,9 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
         return first_release::state(&snapshot[1..]);
     }
     let stored = release.decode("State", &snapshot[1..])?;
+    if release == Release::V0_4 {
+        return Ok(stored.read::<State>()?.rederived());
+    }
     let remnants = read_remnants(stored.copy("remnants")?);
     let earlier = stored.copy::<BTreeMap<u64, _>>("holds.remnants")?.into_iter();
     let earlier = earlier.map(|(version, all)| (version, read_remnants(all))).collect();
@@ -68,7 +74,7 @@ fn read_remnants(stored: Vec<StoredRemnant>) -> Vec<Remnant> {
     stored.into_iter().map(read).collect()
 }
 
-/// Makes a state from a root's snapshot and the entries after it. What hubs said in those is left out, since this release
+/// Makes a state from a root's snapshot and the entries after it. What hubs said to a release before 0.4.0 is left out, since this one
 /// would make something else of it, and the state waits for depots to send that again. It is refused if one cannot.
 ///
 /// Given a random `restore_id`, it is instead restored to what there is, and waits for nobody.
@@ -78,6 +84,9 @@ pub fn state_of_folder(
     entries: &[Vec<u8>],
     restore_id: Option<u64>,
 ) -> Result<State, Error> {
+    if log_version == with_reports::LOG_VERSION {
+        return with_reports::replay(snapshot, entries, restore_id);
+    }
     if !LOG_VERSIONS.contains(&log_version) {
         return Err(Error::new(format!("no release wrote a log of format {log_version}")));
     }
