@@ -27,6 +27,9 @@ fn make_up(release: Release, shape: &Shape, field: &str, depth: usize, random: &
             let text = if field == "text" { r#"{"sql":"","within":0}"# } else { "a" };
             bytes.extend(postcard::to_stdvec(text).unwrap());
         }
+        Shape::Primitive("i64") if field == "stale_after" => bytes.extend(postcard::to_stdvec(&10_000_i64).unwrap()),
+        Shape::Primitive("u32") if field == "length" => bytes.push(1),
+        Shape::Named("ZoneRules") => bytes.extend(postcard::to_stdvec(&(0_u8, "UTC0")).unwrap()),
         // A range may not be empty.
         Shape::Tuple(pair) if *pair == [Shape::Primitive("i64"), Shape::Primitive("i64")] => bytes.extend([0, 2]),
         Shape::Primitive(_) => bytes.push(0),

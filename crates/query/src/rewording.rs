@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 
 use crate::aggregate::Aggregate;
 use crate::condition::Condition;
+use crate::expression::Expression;
+use crate::formula::{Op, Operator};
 use crate::{
     Catalog, Every, ExcursionRule, Millis, Predicate, Problems, Query, QueryId, QueryText, RuleId, RuleText, Time,
     Version, Within,
@@ -90,16 +92,49 @@ impl Query {
             (it.rule, it.allowance, it.held_for, it.over, it.ranking, bounds(it), figures(it), distinct(it))
         };
         let columns = |it: &Query| BTreeSet::from_iter(it.group_by.clone());
+        let alike = |old, new| compute_alike(&normal_expression(old), &normal_expression(new));
         let same_aggregate = match (&self.aggregate, &other.aggregate) {
             (Aggregate::Share { holds, fails }, Aggregate::Share { holds: new_holds, fails: new_fails }) => {
                 agree(holds, new_holds) && agree(fails, new_fails)
             }
+            (Aggregate::Of(fold, old), Aggregate::Of(new_fold, new)) => fold == new_fold && alike(old, new),
+            (Aggregate::Ageing(band, old), Aggregate::Ageing(new_band, new)) => band == new_band && alike(old, new),
             (old, new) => old == new,
         };
         same_aggregate
             && (terms(self), columns(self)) == (terms(other), columns(other))
             && agree(&self.condition, &other.condition)
     }
+}
+
+/// Whether they give the same number for every reading. Each must be a [`normal_expression`].
+fn compute_alike(old: &Expression, new: &Expression) -> bool {
+    match (old, new) {
+        (Expression::Test(old), Expression::Test(new)) => agree(old, new),
+        (Expression::Apply(op, old), Expression::Apply(new_op, new)) => {
+            op == new_op && old.iter().zip(new).all(|(old, new)| compute_alike(old, new))
+        }
+        _ => old == new,
+    }
+}
+
+/// The same arithmetic, with its conditions [`normal`], and its operands in a fixed order wherever that cannot change a result.
+fn normal_expression(expression: &Expression) -> Expression {
+    let (op, mut operands) = match expression {
+        Expression::Apply(op, operands) => (*op, Vec::from_iter(operands.iter().map(normal_expression))),
+        Expression::Test(condition) => return Expression::Test(normal(condition).into()),
+        Expression::Label(_) | Expression::Limit(_) => return expression.clone(),
+    };
+    let mirrored = match op {
+        Op::Arithmetic(Operator::Add | Operator::Multiply) | Op::And | Op::Or => op,
+        Op::Compare(comparison) => Op::Compare(comparison.mirrored()),
+        _ => return Expression::Apply(op, operands),
+    };
+    if operands.is_sorted_by_key(|operand| format!("{operand:?}")) {
+        return Expression::Apply(op, operands);
+    }
+    operands.reverse();
+    Expression::Apply(mirrored, operands)
 }
 
 /// Whether they hold for the same readings, whatever the labels are. It splits them into cases until both read alike.
@@ -133,7 +168,11 @@ fn agree(old: &Condition, new: &Condition) -> bool {
                 add(&|leaf| of_label(leaf).map(|(it, constant)| it.accepts(text.cmp(&constant))));
             }
         } else {
-            [false, true].into_iter().for_each(|holds| add(&|leaf| (leaf == first).then_some(holds)));
+            let twins = Vec::from_iter(leaves.iter().copied().filter(|&leaf| match (first, leaf) {
+                (Condition::Computed(a), Condition::Computed(b)) => a == b || compute_alike(a, b),
+                _ => leaf == first,
+            }));
+            [false, true].into_iter().for_each(|holds| add(&|leaf| twins.contains(&leaf).then_some(holds)));
         }
         if effort > EFFORT {
             return false;
@@ -165,6 +204,7 @@ fn normal(condition: &Condition) -> Condition {
     let (parts, all) = match condition {
         Condition::All(parts) => (parts, true),
         Condition::Any(parts) => (parts, false),
+        Condition::Computed(it) => return Condition::Computed(normal_expression(it)),
         leaf => return leaf.clone(),
     };
     let mut unread: Vec<_> = parts.iter().map(normal).collect();

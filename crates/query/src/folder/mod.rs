@@ -154,7 +154,7 @@ impl WrittenFleet {
     /// `None` unless it is sound, and there were no problems before.
     fn tidy(mut self, known: &Spellings, problems: &mut Vec<String>) -> Option<WrittenFleet> {
         let slips = known.tidy(&mut self.fleet);
-        let flaws = self.fleet.flaws().into_iter().chain(slips);
+        let flaws = self.fleet.flaws().into_iter().chain(slips).chain(self.fleet.slips());
         problems.extend(flaws.map(|(place, flaw)| self.places.describe(&self.fleet, place, flaw)));
         problems.is_empty().then_some(self)
     }

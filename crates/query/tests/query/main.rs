@@ -13,6 +13,9 @@ mod purity;
 mod random;
 mod refusals;
 mod revision;
+mod rewording;
+mod shortfall;
+mod slips;
 mod spreadsheets;
 
 use tiertrack_query::{Fleet, FleetDepot, FleetHub, FleetSensor, QueryText, Within};

@@ -41,7 +41,16 @@ impl State {
         let adds = |change: &Change| !matches!(change, Change::DeleteQuery { .. } | Change::DeleteRule { .. });
         let (may_grow, before) =
             (matches!(&command, Command::Admin { change, .. } if adds(change)), self.catalog.clone());
-        match self.apply(command).outcome {
+        match &command {
+            Command::Admin { change: Change::ApplyFleet(fleet), .. } => fleet.check_for_slips()?,
+            Command::Admin { change: Change::PatchFleet(patch), .. } => patch.check_for_slips()?,
+            _ => {}
+        }
+        let outcome = self.apply(command).outcome;
+        if let Outcome::Query { id, .. } = outcome {
+            self.catalog.queries[&id].check_for_slips()?;
+        }
+        match outcome {
             Outcome::Refused(problems) => Err(problems),
             Outcome::Rule { id, .. } if !before.rules.has_had(id) => {
                 self.check_ended_rules().and_then(|()| self.check_layouts(&before))
@@ -53,6 +62,7 @@ impl State {
 
     /// Whether every depot could take its part of a catalog that a network is to be founded with.
     pub fn check_founding(catalog: &Catalog) -> Result<(), Problems> {
+        catalog.standing().try_for_each(|(_, query)| query.check_for_slips())?;
         let windows = kinds_of_window(catalog);
         let weights = in_shares(&catalog.depot_ids(), |share| {
             let mut compiler = catalog.compiler();

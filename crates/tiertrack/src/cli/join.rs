@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR", default_value = "/var/lib/tiertrack/depot")]
     dir: PathBuf,
     /// How long to keep trying if the network does not answer.
-    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = tiertrack_query::typed_duration)]
     timeout: Duration,
 }
 

@@ -113,6 +113,8 @@ fn every_route_demands_its_role() {
         "pending",
     ];
     let network = Network::start();
+    // Some routes ask the depot. It is ready for readings before its hub has adopted it.
+    network.await_source("d1", "has reported", |source| source["covered_to"].is_i64());
     network.api("r1").put("/api/v1/rules/total", &json!({"when": "value > 8", "for": "5s"})).unwrap();
     let create = |args: &[&str]| succeeded(network.cli("r1", &[&["token", "create"], args].concat()));
     let viewer = with_token(&network, "r1", &create(&["screen", "--role", "view"]));

@@ -22,7 +22,7 @@ pub struct Alerting {
     #[arg(long, value_name = "URL", value_parser = url)]
     alertmanager_proxy: Option<String>,
     /// How long an open excursion may go unacknowledged before it is escalated. The default is 15m.
-    #[arg(long, value_name = "DURATION", value_parser = |text: &str| humantime::parse_duration(text).map(|_| text.to_owned()))]
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| tiertrack_query::typed_duration(text).map(|_| text.to_owned()))]
     escalate_after: Option<String>,
     /// Where each depot posts its open excursions. `{depot}` stands for its name. May be repeated.
     #[arg(long, value_name = "URL", value_parser = url)]

@@ -34,7 +34,7 @@ enum Change {
         #[arg(long, value_name = "TIME", value_parser = utc::parse, required_unless_present = "length")]
         to: Option<Time>,
         /// Or else how long it lasts, such as 2h.
-        #[arg(long = "for", value_name = "LENGTH", value_parser = humantime::parse_duration, conflicts_with = "to")]
+        #[arg(long = "for", value_name = "LENGTH", value_parser = tiertrack_query::typed_duration, conflicts_with = "to")]
         length: Option<Duration>,
         /// What is being done.
         #[arg(long)]

@@ -22,7 +22,7 @@ pub(super) struct AlertmanagerArgs {
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     alertmanager_proxy: Option<Url>,
     /// Send a second alert, TiertrackUnacknowledged, for an excursion that is still open and has no note after this long.
-    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = tiertrack_query::typed_duration)]
     pub escalate_after: Duration,
 }
 

@@ -196,7 +196,8 @@ impl Page {
                 let (lifetimes, may_match_none) = (self.snapshot.lifetimes(answer.id), query.tests_readings());
                 let first_end =
                     query.over.and(query.since).zip(query.rule.every).map(|(since, every)| every.end_of(since));
-                read(Table { answer, alarm, rule, may_match_none, lifetimes, first_end });
+                let without_readings = self.snapshot.catalog().value_without_readings(answer.id);
+                read(Table { answer, alarm, rule, may_match_none, without_readings, lifetimes, first_end });
             }
         }
     }

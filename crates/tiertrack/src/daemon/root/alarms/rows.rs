@@ -30,6 +30,8 @@ pub struct Table<'a> {
     pub rule: Rule,
     /// Whether its `WHERE` tests the readings, so that a row can be null although its sensors read.
     pub may_match_none: bool,
+    /// What a row tends to as readings go missing, if that is known.
+    pub without_readings: Option<f64>,
     /// By group.
     pub lifetimes: Vec<Lifetime>,
     /// The end of the first window of a sliding query that was added or edited. Before that its rows are too empty to look well.
@@ -97,13 +99,13 @@ impl Table<'_> {
 
     /// Those for a certain breach, of which there is one for each limit, and the one for a possible breach.
     fn tests<'a>(&self, life: &'a Lifetime) -> impl Iterator<Item = Test<'a>> + use<'a> {
-        let Table { alarm: alarm @ Alarm { above, below }, rule, may_match_none, .. } = *self;
+        let Table { alarm: alarm @ Alarm { above, below }, rule, may_match_none, without_readings, .. } = *self;
         let certain = match above.and(below) {
             Some(_) => [Some(Alarm { above, below: None }), Some(Alarm { above: None, below })],
             None => [Some(alarm), None],
         };
         let all = certain.into_iter().flatten().map(|alarm| (alarm, true)).chain([(alarm, false)]);
-        all.map(move |(alarm, certainly)| Test { alarm, rule, may_match_none, certainly, life })
+        all.map(move |(alarm, certainly)| Test { alarm, rule, may_match_none, without_readings, certainly, life })
     }
 
     fn trouble(&self, test: &Test, row: &Row) -> Trouble {
@@ -175,6 +177,7 @@ struct Test<'a> {
     alarm: Alarm,
     rule: Rule,
     may_match_none: bool,
+    without_readings: Option<f64>,
     certainly: bool,
     life: &'a Lifetime,
 }
@@ -184,7 +187,7 @@ struct Crossing {
     reason: String,
     /// More readings can only take it further past.
     is_final: bool,
-    /// It is a count or sum that would be past the limit with no readings at all, so missing ones may be the whole cause.
+    /// It would be past the limit with no readings at all, so missing ones may be the whole cause.
     is_shortfall: bool,
 }
 
@@ -262,11 +265,14 @@ impl Test<'_> {
             let (limit, _) = limit.zip(row.value)?;
             let (low, high) = (row.low.unwrap_or(f64::NEG_INFINITY), row.high.unwrap_or(f64::INFINITY));
             let (least, most) = if self.certainly { (low, high) } else { (high, low) };
-            let (is_past, is_final, is_zero_past) = match side {
-                "above" => (least > limit, matches!(fold, Fold::Count | Fold::Max), limit < 0.0),
-                _ => (most < limit, fold == Fold::Min, limit > 0.0),
+            let (is_past, is_final, is_shortfall) = match side {
+                "above" => (
+                    least > limit,
+                    matches!(fold, Fold::Count | Fold::Max),
+                    self.without_readings.is_some_and(|it| it > limit),
+                ),
+                _ => (most < limit, fold == Fold::Min, self.without_readings.is_some_and(|it| it < limit)),
             };
-            let is_shortfall = is_zero_past && matches!(fold, Fold::Count | Fold::Sum);
             (is_past && (was_there || !is_shortfall)).then(|| {
                 let seen = match (row.low, row.high) {
                     (None, _) => format!("at most {}", plain(high)),
@@ -295,6 +301,10 @@ mod tests {
     const ABOVE: Alarm = Alarm { above: Some(5.0), below: None };
     const BELOW: Alarm = Alarm { above: None, below: Some(5.0) };
 
+    fn empty(rule: Rule) -> Option<f64> {
+        matches!(rule.fold, Fold::Count | Fold::Sum).then_some(0.0)
+    }
+
     /// A current row, covered to 25 s, with some of its fields replaced.
     fn row(low: i64, high: i64, changes: Value) -> Row {
         let mut row = json!({"group": {}, "window": null, "value": low, "low": low, "high": high, "settled": false,
@@ -319,7 +329,9 @@ mod tests {
             every: rows[0].window.map(|_| tiertrack_query::Every::of(10_000)),
         };
         [true, false].map(|certainly| {
-            match (Test { alarm, rule, may_match_none: false, certainly, life: &ALWAYS }).sign(&Vec::from_iter(rows)) {
+            match (Test { alarm, rule, may_match_none: false, without_readings: empty(rule), certainly, life: &ALWAYS })
+                .sign(&Vec::from_iter(rows))
+            {
                 Sign::Present { patience: 0, .. } => "yes",
                 Sign::Present { .. } | Sign::Several { .. } => "in time",
                 Sign::Absent(_) => "no",
@@ -349,11 +361,15 @@ mod tests {
         for (alarm, window, count, is_raised) in
             [(ABOVE, -50_000, 6, true), (BELOW, -50_000, 4, false), (BELOW, 10_000, 4, true)]
         {
-            let sign = Test { alarm, rule, may_match_none: false, certainly: true, life: &life }.sign(&[&row(
-                count,
-                count,
-                json!({"window": window}),
-            )]);
+            let sign = Test {
+                alarm,
+                rule,
+                may_match_none: false,
+                without_readings: empty(rule),
+                certainly: true,
+                life: &life,
+            }
+            .sign(&[&row(count, count, json!({"window": window}))]);
             assert_eq!(matches!(sign, Sign::Present { patience: 0, .. }), is_raised, "{alarm:?} from {window}");
         }
     }
@@ -389,7 +405,15 @@ mod tests {
                 (&serde_json::from_value(answer).unwrap(), Rule { fold: Fold::Max, scale: Scale::Flat, every: None });
             let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
             let lifetimes = vec![ALWAYS, ALWAYS];
-            let table = Table { answer, alarm: ABOVE, rule, may_match_none: false, lifetimes, first_end: None };
+            let table = Table {
+                answer,
+                alarm: ABOVE,
+                rule,
+                may_match_none: false,
+                without_readings: empty(rule),
+                lifetimes,
+                first_end: None,
+            };
             table.read_current(&record, true, &mut signs);
             signs.of.remove(&old)
         };
@@ -414,7 +438,15 @@ mod tests {
             let answer =
                 json!({"query": "q", "id": 1, "since": null, "rows": Vec::from_iter(rows.clone().take(count))});
             let (answer, lifetimes) = (&serde_json::from_value(answer).unwrap(), vec![life.clone()]);
-            let table = Table { answer, alarm: BOTH, rule, may_match_none: false, lifetimes, first_end: None };
+            let table = Table {
+                answer,
+                alarm: BOTH,
+                rule,
+                may_match_none: false,
+                without_readings: empty(rule),
+                lifetimes,
+                first_end: None,
+            };
             let breaches = table.read_overdue(&record);
             record.apply(Verdicts { time: count as Time, breaches, ..Verdicts::default() });
             let certain =
@@ -438,8 +470,15 @@ mod tests {
                     Rule { fold: Fold::Max, scale: Scale::Flat, every: None },
                 );
                 let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
-                let table =
-                    Table { answer, alarm, rule, may_match_none: false, lifetimes: vec![ALWAYS], first_end: None };
+                let table = Table {
+                    answer,
+                    alarm,
+                    rule,
+                    may_match_none: false,
+                    without_readings: empty(rule),
+                    lifetimes: vec![ALWAYS],
+                    first_end: None,
+                };
                 table.read_current(&record, true, &mut signs);
                 signs.of.remove(&old)
             });
@@ -453,7 +492,15 @@ mod tests {
             let rows = [row(0, 0, json!({"window": 0, "covered_to": covered_to}))];
             let answer = &serde_json::from_value(json!({"query": "q", "id": 1, "since": 0, "rows": rows})).unwrap();
             let (rule, first_end) = (Rule { fold: Fold::Count, scale: Scale::Flat, every: None }, Some(first_end));
-            let table = Table { answer, alarm: ABOVE, rule, may_match_none: true, lifetimes: vec![ALWAYS], first_end };
+            let table = Table {
+                answer,
+                alarm: ABOVE,
+                rule,
+                may_match_none: true,
+                without_readings: empty(rule),
+                lifetimes: vec![ALWAYS],
+                first_end,
+            };
             let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
             table.read_current(&AlarmRecord::default(), true, &mut signs);
             signs.of.into_values().next().unwrap()
@@ -467,7 +514,8 @@ mod tests {
         let (rule, first_end) = (Rule { fold, scale: Scale::Flat, every: None }, Some(since + 20_000));
         let lifetimes = vec![Lifetime { times: since..Time::MAX, ..ALWAYS }];
         let mut signs = Signs { time: 25_000, of: Default::default(), waiting: Vec::new() };
-        let table = Table { answer, alarm, rule, may_match_none: false, lifetimes, first_end };
+        let table =
+            Table { answer, alarm, rule, may_match_none: false, without_readings: empty(rule), lifetimes, first_end };
         table.read_current(&AlarmRecord::default(), true, &mut signs);
         signs.of.into_values().next().unwrap()
     }
@@ -491,7 +539,8 @@ mod tests {
     fn a_depot_that_has_never_reported_does_not_let_an_alarm_hide_the_next_breach() {
         let sign = |fold, alarm, changes| {
             let rule = Rule { fold, scale: Scale::Flat, every: None };
-            Test { alarm, rule, may_match_none: false, certainly: true, life: &ALWAYS }.sign(&[&row(4, 4, changes)])
+            Test { alarm, rule, may_match_none: false, without_readings: empty(rule), certainly: true, life: &ALWAYS }
+                .sign(&[&row(4, 4, changes)])
         };
         assert_eq!(sign(Fold::Max, ABOVE, json!({"covered_to": null})), Sign::Eased);
         assert_eq!(sign(Fold::Count, BELOW, json!({"covered_to": null})), Sign::Unknown, "it is past its limit");
@@ -512,14 +561,42 @@ mod tests {
         let catalog = Catalog::found(&fleet, &queries).unwrap();
         let query = catalog.query("q").unwrap().1;
         let rule = Rule { fold: query.row_fold(), ..query.rule };
-        let test = Test { alarm: ABOVE, rule, may_match_none: true, certainly: true, life: &ALWAYS };
+        let test = Test {
+            alarm: ABOVE,
+            rule,
+            may_match_none: true,
+            without_readings: empty(rule),
+            certainly: true,
+            life: &ALWAYS,
+        };
         assert!(matches!(test.sign(&[&row(87, 87, json!({"window": 0}))]), Sign::Present { patience: 0, .. }));
+    }
+
+    #[test]
+    fn no_aggregate_rings_for_readings_that_were_missing_before_its_sensors_existed() {
+        let rule = Rule { fold: Fold::Mean, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) };
+        let life = &Lifetime { times: 4000..Time::MAX, ..ALWAYS };
+        let rings = |alarm, without_readings, value| {
+            let test = Test { alarm, rule, may_match_none: false, without_readings, certainly: true, life };
+            [0, 10_000].map(|window| test.overdue_breach(&row(value, value, json!({"window": window}))).is_some())
+        };
+        assert_eq!(rings(BELOW, Some(0.0), 2), [false, true]);
+        assert_eq!(rings(ABOVE, Some(10.0), 8), [false, true]);
+        assert_eq!(rings(ABOVE, Some(0.0), 8), [true, true]);
+        assert_eq!(rings(BELOW, None, 2), [true, true]);
     }
 
     #[test]
     fn a_current_row_that_no_reading_matches_is_well() {
         let rule = Rule { fold: Fold::Max, scale: Scale::Flat, every: None };
-        let test = Test { alarm: ABOVE, rule, may_match_none: true, certainly: true, life: &ALWAYS };
+        let test = Test {
+            alarm: ABOVE,
+            rule,
+            may_match_none: true,
+            without_readings: empty(rule),
+            certainly: true,
+            life: &ALWAYS,
+        };
         let null = |stale: u32| row(0, 0, json!({"value": null, "low": null, "high": null, "stale_sources": stale}));
         assert_eq!([0, 1].map(|stale| test.sign(&[&null(stale)])), [Sign::Absent(25_000), Sign::Eased]);
     }
@@ -541,7 +618,9 @@ mod tests {
         let rule = Rule { fold, scale: Scale::Flat, every: Some(tiertrack_query::Every::of(10_000)) };
         let row = row(value, value, json!({"window": 10_000, "covered_to": covered_to, "stale_sources": 1}));
         [true, false].map(|certainly| {
-            Test { alarm, rule, may_match_none: false, certainly, life: &life }.overdue_breach(&row).is_some()
+            Test { alarm, rule, may_match_none: false, without_readings: empty(rule), certainly, life: &life }
+                .overdue_breach(&row)
+                .is_some()
         })
     }
 

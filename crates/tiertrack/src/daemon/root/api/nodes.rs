@@ -115,9 +115,10 @@ pub(super) async fn invite(
     body: Bytes,
 ) -> Result<(StatusCode, Json<Invited>), ApiError> {
     let NewInvitation { depot, valid_for } = parse(&body)?;
-    let validity = valid_for.map_or(Some(USUAL_VALIDITY), |text| tiertrack_query::parse_duration(&text));
+    let validity = valid_for.map_or(Some(USUAL_VALIDITY), |text| tiertrack_query::typed_duration(&text).ok());
     let validity = validity.filter(|validity| *validity <= LONGEST_VALIDITY);
-    let validity = validity.ok_or_else(|| ApiError::bad_request("`valid_for` must be a duration of at most 90d"))?;
+    let validity = validity
+        .ok_or_else(|| ApiError::bad_request("`valid_for` must be a duration of at most 90d, such as 30m or 7d"))?;
     let name = depot.clone();
     let hubs = root.read(move |state| {
         let unknown = || ApiError::not_found(format!("there is no depot named {name}; add it to the fleet first"));

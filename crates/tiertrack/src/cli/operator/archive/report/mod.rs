@@ -44,7 +44,7 @@ pub struct Args {
     #[command(flatten)]
     period: Period,
     /// The longest wait between readings that is not a gap. Without it, twice the sensor's period and 10 s.
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = tiertrack_query::typed_duration)]
     gap: Option<Duration>,
     /// The file to write. Without it, the report goes to standard output.
     #[arg(long, short, value_name = "FILE")]
