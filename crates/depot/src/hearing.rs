@@ -24,6 +24,12 @@ impl<L: Log> Depot<L> {
         facts
     }
 
+    /// What a batch that is appended at `time` goes under. An earlier release logged nothing of that, and kept it in the note.
+    pub(super) fn heard_by(&self, time: Time) -> Option<Heard> {
+        let noted = || Some(self.note.as_ref()?.inherited.as_ref()?.heard.iter().rfind(|it| it.0 <= time)?.1);
+        self.log.tip().facts.last_heard().or_else(noted)
+    }
+
     fn owed_of_the_past(&self) -> Vec<Record> {
         let logged = &self.log.tip().facts;
         let inherited = self.note.as_ref().and_then(|note| note.inherited.as_ref()).filter(|_| logged.heard.is_empty());

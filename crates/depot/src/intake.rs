@@ -195,7 +195,7 @@ impl<L: Log> Depot<L> {
         readings: &[Reading],
     ) -> Result<Receipt, IntakeError> {
         let layout = self.numbering.layout.clone();
-        let heard = logged_at.and(self.log.tip().facts.last_heard()).map_or(layout.fleet, |heard| heard.fleet);
+        let heard = logged_at.and_then(|at| self.heard_by(at)).map_or(layout.fleet, |heard| heard.fleet);
         let works = |&&no: &&SensorNo| layout.sensors[usize::from(no)].is_working_in(heard);
         let named = |&Reading { sensor, time, value }: &Reading| {
             let name = layout.sensors.get(usize::from(sensor)).map_or("", |it| &it.name);

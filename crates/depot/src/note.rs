@@ -19,7 +19,7 @@ const NOTE_VERSION: u8 = 9;
 pub struct SavedConfig {
     pub(super) config: Arc<DepotConfig>,
     pub(super) restore_id: u64,
-    /// What release 0.3.0 kept here of changes of the fleet, until the log has it.
+    /// What release 0.3.0 kept here of changes of the fleet. The log gets it too, but a rebase can go back to before that.
     pub(super) inherited: Option<Facts>,
     pub(super) calendar: Calendar,
     /// As in the log's facts.
@@ -80,7 +80,6 @@ impl<L: Log> Depot<L> {
             self.sealed = self.sealed.max(self.log.last_time().unwrap_or(-1));
         }
         let inherited = self.note.as_ref().and_then(|old| old.inherited.clone());
-        let inherited = inherited.filter(|_| self.log.tip().facts.heard.is_empty());
         let note = SavedConfig {
             config,
             restore_id,
@@ -111,5 +110,57 @@ pub(super) fn read_note(bytes: &[u8]) -> io::Result<SavedConfig> {
         None => Err(invalid(format!(
             "the log's note has format {format} and this release reads {NOTE_VERSION}; run the release that wrote it"
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_protocol::Route;
+    use tiertrack_query::{Batch, Catalog, Fleet, FleetDepot, FleetHub, FleetSensor, Heard, MemoryLog, Reading};
+
+    use super::*;
+    use crate::Config;
+
+    const T: i64 = 1_800_000_000_000;
+
+    #[test]
+    fn a_rebase_keeps_the_fleet_of_what_an_earlier_release_logged() {
+        let fleet = |kind: &str| Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
+            sensor_labels: vec!["kind".into()],
+            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![kind.into()] }],
+            ..Fleet::default()
+        };
+        let config = |catalog: &Catalog| {
+            Arc::new(DepotConfig::new(catalog.compiler().layout(0).into(), Default::default(), Default::default()))
+        };
+        let mut catalog = Catalog::found(&fleet("vaccine"), &[].into()).unwrap();
+        let heard = vec![(-1, Heard { version: 0, fleet: 0, sensors: 0, lineage: 0 })];
+        let (inherited, (restore_id, calendar, numbers, homes)) =
+            (Some(Facts { heard, ..Facts::default() }), Default::default());
+        let note = SavedConfig { config: config(&catalog), restore_id, inherited, calendar, numbers, homes };
+        let mut log = MemoryLog::new();
+        for time in [T, T + 1000] {
+            log.append(time, 1, &[Reading { sensor: 0, time, value: 0 }]).unwrap();
+        }
+        log.save_note(&note.converted().to_bytes()).unwrap();
+        let (hubs, now) = (vec![Route { name: "h".into(), address: String::new() }], Now::from_millis(0, T + 10_000));
+        let settings = Config { hubs, boot: 2, retention: 0, longest_for: 0, look_back: Default::default() };
+        let mut depot = Depot::new(settings, log, now).unwrap();
+        depot.log_heard(T + 2000).unwrap();
+
+        catalog.apply_verbatim(&fleet("food"), T + 5000).unwrap();
+        let numbering = depot.renumber(now, &config(&catalog).layout).unwrap();
+        depot.save_note(config(&catalog), numbering.into(), 0).unwrap();
+        let first = Batch { logged_at: T + 1, boot: 3, readings: Vec::new(), others: Vec::new() };
+        depot.log.rebase(T, None, &[first]).unwrap();
+        depot.boot = 3;
+        depot.follow_new_line(T);
+        while depot.standing.is_offering() {
+            depot.offer_if_due(now);
+        }
+        let again = depot.log.tip().last[0].unwrap();
+        assert_eq!((again.time, depot.facts().fleet_at(again.logged_at)), (T + 1000, Some(0)));
     }
 }

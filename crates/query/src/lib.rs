@@ -14,6 +14,7 @@ mod compound;
 mod condition;
 mod cost;
 mod digest;
+mod earlier_moves;
 pub mod effort;
 mod evaluator;
 mod every;

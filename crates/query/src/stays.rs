@@ -45,7 +45,7 @@ impl Catalog {
         if !moves.is_empty() {
             let last_moves = moves.iter().filter_map(|it| self.depots[it.from.0 as usize].stays.get(&it.from.1)?.came);
             let moved_at = last_moves.fold(earliest(&moves.iter().map(|it| it.from.0).collect()), Time::max);
-            moves.iter().for_each(|it| self.note_move(it, moved_at));
+            moves.iter().for_each(|it| self.note_move(it, version, moved_at));
             diff.moved_at = Some(moved_at);
         }
         let is_open = |stay: &Stay| stay.left.as_ref().is_some_and(|left| left.closed.is_none());
@@ -74,8 +74,8 @@ impl Catalog {
         places.into_values().filter_map(last_move).collect()
     }
 
-    fn note_move(&mut self, Move { from, to, ended }: &Move, moved_at: Time) {
-        let (version, now_at) = (self.version, (to.0, self.depots[to.0 as usize].name.clone()));
+    pub(crate) fn note_move(&mut self, Move { from, to, ended }: &Move, version: Version, moved_at: Time) {
+        let now_at = (to.0, self.depots[to.0 as usize].name.clone());
         let mut earlier = BTreeMap::new();
         for &(depot, no) in ended {
             let stay = self.depots[depot as usize].stays.entry(no).or_default();
@@ -92,9 +92,9 @@ impl Catalog {
 /// A stay's depot and first number.
 type Start = (DepotId, SensorNo);
 
-struct Move {
-    from: Start,
-    to: Start,
+pub(crate) struct Move {
+    pub from: Start,
+    pub to: Start,
     /// All of the sensor's earlier stays, in order.
-    ended: Vec<Start>,
+    pub ended: Vec<Start>,
 }

@@ -205,7 +205,7 @@ impl<L: Log> Depot<L> {
         self.log_again(own_time, batch)?;
         let Some(first) = readings.first() else { return Ok(()) };
 
-        let known = self.log.tip().facts.last_heard().map_or(0, |heard| heard.sensors);
+        let known = self.heard_by(own_time).map_or(0, |heard| heard.sensors);
         if readings.iter().any(|reading| u32::from(reading.sensor) >= known) {
             self.log_heard(own_time)?;
         }

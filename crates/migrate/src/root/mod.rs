@@ -47,6 +47,7 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     if release == Release::V0_2 {
         state.keep_excursion_ids();
     }
+    state.note_earlier_moves();
     state.begin_history();
     let mut state = state.rederived();
     state.hold_remnants(&remnants, &earlier);
@@ -140,10 +141,16 @@ impl Replay {
         }
         // It was tried out before it was committed, so the release that committed it took it.
         let was_taken = matches!(command, Command::Vetted { tried_on: Some(_), .. });
+        let version = self.state.catalog().version;
         if let Outcome::Refused(problems) = self.state.apply_without_reports(Some(command))
             && was_taken
         {
             self.beyond_recall.insert(format!("a change was made that this release would refuse ({problems})"));
+        }
+        if self.state.catalog().version > version {
+            let covered_to = |depot| self.reached.get(&depot).map_or(self.state.cursor(depot).time, |it| it.covered_to);
+            let covered_to = Vec::from_iter((0..self.state.catalog().depots.len() as DepotId).map(covered_to));
+            self.state.place_rules_by_time(&covered_to);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod against_sqlite;
 mod catalog;
 mod corrections;
 mod cost;
+mod earlier_moves;
 mod excursions;
 mod folder;
 mod late;

@@ -54,6 +54,12 @@ impl State {
         self.apply(command).outcome
     }
 
+    /// Makes a move of each change of depot under an earlier release, dated after all that has counted.
+    pub fn note_earlier_moves(&mut self) {
+        let (now, depots) = (self.ticked_at.unwrap_or(0), &self.depots);
+        self.catalog.note_earlier_moves(|left| depots[left as usize].reported.cursor.newest.max(now));
+    }
+
     fn pass_over(&mut self) -> Outcome {
         self.version += 1;
         Outcome::Done

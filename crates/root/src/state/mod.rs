@@ -9,7 +9,7 @@
 //! | Whether an operator's change is safe to make | `vetting` |
 //! | Alarms, and which windows they have judged | `alarms`, `alerts`, `backlog`, `timeline` |
 //! | What is worked out from the rest, and not saved | `derived`, `digest` |
-//! | A state that was made from an earlier release's | `assembly`, `catch_up` |
+//! | A state that was made from an earlier release's | `assembly`, `catch_up`, `timed_rules` |
 //! | What spares a command from looking at the whole fleet | `depots`, `holders`, `paged`, and the tests in `costs`, which count `work` |
 //! | What holds between any two commands | `invariants` |
 //!
@@ -71,6 +71,7 @@ pub(super) mod revisions;
 pub(super) mod rows;
 mod staged;
 mod throttled;
+mod timed_rules;
 pub(super) mod timeline;
 mod vetting;
 mod work;
@@ -160,6 +161,8 @@ pub struct State {
     pub(super) timeline: Shared<Timeline>,
     #[serde(default)]
     catch_up: CatchUp,
+    #[serde(default)]
+    timed_ends: Shared<timed_rules::TimedEnds>,
     #[serde(default)]
     history: Shared<HistoryRecord>,
     #[serde(default)]
@@ -272,6 +275,7 @@ impl State {
             backlog: self.backlog.clone(),
             timeline: self.timeline.clone(),
             catch_up: self.catch_up.clone(),
+            timed_ends: self.timed_ends.clone(),
             history: self.history.clone(),
             gathering: self.gathering.clone(),
             founding_parts: self.founding_parts.clone(),

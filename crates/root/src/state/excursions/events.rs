@@ -20,7 +20,7 @@ impl State {
             return self.take_explanation(report, event, ended_repeats);
         }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
-        let was_over = before.is_past_end_of(rule.terms);
+        let was_over = before.is_past_end_of(rule.terms) || self.timed_ends.is_past(depot, &event);
         let entry = &self.catalog.depots[depot as usize];
         let id = ExcursionId { start: at, depot, sensor, rule: rule_id };
         let (numbers, last) = (self.run_numbers(&id, relabels), self.under_last_number(id, relabels));

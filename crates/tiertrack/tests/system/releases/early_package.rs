@@ -34,6 +34,8 @@ fn the_earlier_program_runs_on_an_untouched_folder_until_a_hub_speaks_this_relea
     fs::write(&script, text).unwrap();
     fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
     install(network, "d1", &script);
+    // Release 0.4.0 left this when it took over.
+    fs::write(note.with_file_name("taken-over"), "").unwrap();
     let (before, said) = (fs::read(&note).unwrap(), || fs::read_to_string(&diary).unwrap_or_default());
 
     let log = network.node("d1").log.clone();
