@@ -1,11 +1,32 @@
 //! When the archive cannot vouch for a sensor. It knows that only by log time, which is the readings' own unless they came late.
 //! What was lost of a late upload is newer than all that its sensor had logged before.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use tiertrack_series::Ranges;
 
-use crate::Selection;
-use crate::names::segment;
+use crate::names::{RETIRED, folder, segment};
 use crate::stays::Stay;
+use crate::{Coverage, Result, Selection};
+
+/// The log times of a period for which the archive cannot vouch at one depot.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
+    /// They were lost before they were archived.
+    pub lost: Ranges,
+    /// No object accounts for them.
+    pub missing: Ranges,
+    /// The last log time that its objects are known to account for, or -1.
+    pub known_to: i64,
+}
+
+impl Shortfall {
+    /// `due` has the log times at which the depot may have taken readings that are wanted.
+    pub(crate) fn new(coverage: &Coverage, due: &Ranges, known_to: i64) -> Shortfall {
+        Shortfall { lost: coverage.lost.within(due), missing: due.without(&coverage.all()), known_to }
+    }
+}
 
 /// Within a selection's period.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,6 +64,31 @@ impl Selection {
         let last = stays.values().map(|stay| stay.1).max();
         let depots = self.coverage_of(sensor).map(|it| it.0);
         depots.filter(|depot| stays.get(depot).map(|stay| stay.1) == last).map(String::from).collect()
+    }
+
+    /// The same as a scan finds for this sensor alone, by depot.
+    pub async fn shortfalls(&self, sensor: &str) -> Result<BTreeMap<Arc<str>, Shortfall>> {
+        let (stays, period) = (self.stays(sensor), Ranges::of(self.period.start - 1, self.period.end - 1));
+        let mut found = BTreeMap::new();
+        for (name, coverage) in self.coverage_of(sensor) {
+            let depot = segment(name);
+            let known_to = self.archived_to.get(&depot).copied().unwrap_or(-1);
+            let closed = self.closed_to(sensor, name, known_to).await?;
+            let own = stays.iter().filter(|stay| stay.depot == depot);
+            let due = Ranges::from_iter(own.map(|stay| (stay.came - 1, stay.ended.unwrap_or(closed).min(closed))));
+            found.insert(name.into(), Shortfall::new(coverage, &due.within(&period), known_to));
+        }
+        Ok(found)
+    }
+
+    /// Where a retired depot's log ends, unless it has had the sensor since.
+    async fn closed_to(&self, sensor: &str, depot: &str, known_to: i64) -> Result<i64> {
+        let Some((_, ends)) = self.archive.ends(vec![folder(RETIRED, depot)]).await?.pop_first() else {
+            return Ok(i64::MAX);
+        };
+        let history = self.archive.fleet_history(|name| name == sensor).await?;
+        let there = history.values().flat_map(|life| life.working()).filter(|it| &*it.depot == depot);
+        Ok(there.map(|it| it.since).max().map_or(i64::MAX, |since| ends.closed_after(since, known_to)))
     }
 
     /// A depot's troubles count only for the sensor's stays there.

@@ -10,14 +10,16 @@ use flate2::write::GzEncoder;
 use futures_util::{StreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Millis, SensorNo, Time, Version};
+use tiertrack_query::{Catalog, Millis, Profile, SensorNo, Time, Version};
 
 use crate::names::{FLEET, hex};
 use crate::object::{damaged, digest};
 use crate::store::REQUESTS;
-use crate::{Archive, Error, Result, Row};
+use crate::{Archive, Error, Life, Result};
 
 const FORMAT: u8 = 1;
+/// The same, and then each sensor's `uploads_every`. A change that has none keeps the first format, and so its name.
+const WITH_UPLOADS: u8 = 2;
 
 /// A sensor's own and its depot's, by column.
 pub type Labels = BTreeMap<String, String>;
@@ -40,6 +42,8 @@ struct Described {
     /// A place in `label_sets`.
     labels: usize,
     period: Option<Millis>,
+    #[serde(skip)]
+    uploads_every: Option<Millis>,
     /// When this became true of it.
     from: Time,
     is_retired: bool,
@@ -47,29 +51,23 @@ struct Described {
 
 /// What a sensor was, from one version of the fleet on.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Description {
+pub(crate) struct Description {
     pub depot: Arc<str>,
     pub labels: Arc<Labels>,
     pub period: Option<Millis>,
+    pub uploads_every: Option<Millis>,
     pub from: Time,
     pub is_retired: bool,
     number: SensorNo,
     version: Version,
     /// When its history began. Roots that are founded anew give out versions and numbers again.
-    founded: Time,
+    pub founded: Time,
 }
 
-/// By sensor's name, oldest first.
-pub type FleetHistory = BTreeMap<String, Vec<Description>>;
+/// By sensor's name.
+pub type FleetHistory = BTreeMap<String, Life>;
 
-impl Row {
-    /// Which of its sensor's descriptions it was logged under. If an older release archived it, that is the one of the migration.
-    pub fn described_by(&self, all: &[Description]) -> Option<usize> {
-        described_by(all, &self.depot, self.number, self.fleet.zip(self.logged_at))
-    }
-}
-
-/// The same for any reading. `logged` has the version of the fleet that it was logged under, and its log time.
+/// Which of its sensor's descriptions a reading was logged under. `logged` has the version of the fleet then, and its log time.
 pub(crate) fn described_by(
     all: &[Description],
     depot: &str,
@@ -88,6 +86,10 @@ pub(crate) fn described_by(
 }
 
 impl Description {
+    pub(crate) fn has_number_of(&self, other: &Description) -> bool {
+        (self.number, self.founded, &self.depot) == (other.number, other.founded, &other.depot)
+    }
+
     /// Whether it is in the stay of an earlier one. A relabel retires one number and adds another in the same version.
     pub(crate) fn carries_on(&self, earlier: &Description) -> bool {
         self.depot == earlier.depot
@@ -116,25 +118,39 @@ impl FleetChange {
                     label_sets.push(labels.iter().map(|&(column, text)| (column.into(), text.into())).collect());
                     label_sets.len() - 1
                 });
-                let (name, period, is_retired) =
-                    (sensor.name.clone(), sensor.profile().period, sensor.retired.is_some());
+                let Profile { period, uploads_every, .. } = sensor.profile();
+                let (name, is_retired) = (sensor.name.clone(), sensor.retired.is_some());
                 let from =
                     if before.depots.is_empty() { added_at.get(&sensor.added).copied().unwrap_or(0) } else { time };
-                changed.push(Described { number, name, labels, period, from, is_retired });
+                changed.push(Described { number, name, labels, period, uploads_every, from, is_retired });
             }
             depots.extend((!changed.is_empty()).then(|| (depot.name.clone(), changed)));
         }
         FleetChange { version: after.fleet_version, time, follows: None, label_sets, depots }
     }
 
+    fn encode(&self) -> postcard::Result<Vec<u8>> {
+        let uploads = Vec::from_iter(self.depots.iter().flat_map(|it| &it.1).map(|it| it.uploads_every));
+        match uploads.iter().any(Option::is_some) {
+            true => postcard::to_extend(&(self, uploads), vec![WITH_UPLOADS]),
+            false => postcard::to_extend(self, vec![FORMAT]),
+        }
+    }
+
     fn decode(path: &Path, bytes: &[u8]) -> Result<FleetChange> {
         let mut plain = Vec::new();
         GzDecoder::new(bytes).read_to_end(&mut plain).map_err(|_| damaged(path, "it cannot be unpacked"))?;
-        match plain.split_first() {
-            _ if !path.as_ref().ends_with(&hex(&digest(&plain))) => Err(damaged(path, "it does not match its name")),
-            Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(|_| damaged(path, "it cannot be decoded")),
-            first => Err(Error::Newer { name: path.to_string(), version: first.map_or(0, |it| *it.0) }),
-        }
+        let decoded = match plain.split_first() {
+            _ if !path.as_ref().ends_with(&hex(&digest(&plain))) => {
+                return Err(damaged(path, "it does not match its name"));
+            }
+            Some((&FORMAT, rest)) => postcard::from_bytes(rest).map(|change| (change, Vec::new())),
+            Some((&WITH_UPLOADS, rest)) => postcard::from_bytes::<(FleetChange, Vec<Option<Millis>>)>(rest),
+            first => return Err(Error::Newer { name: path.to_string(), version: first.map_or(0, |it| *it.0) }),
+        };
+        let (mut change, uploads) = decoded.map_err(|_| damaged(path, "it cannot be decoded"))?;
+        change.depots.iter_mut().flat_map(|it| &mut it.1).zip(uploads).for_each(|(it, wait)| it.uploads_every = wait);
+        Ok(change)
     }
 }
 
@@ -159,7 +175,7 @@ impl Archive {
         let stored = self.fleet_objects().await?;
         for change in changes {
             let change = FleetChange { follows: names.last().cloned(), ..change };
-            let plain = postcard::to_extend(&change, vec![FORMAT]).expect("a change can be serialised");
+            let plain = change.encode().expect("a change can be serialised");
             let founded = names.first().and_then(|first| first.split('_').next()).map(String::from);
             let founded = founded.unwrap_or_else(|| format!("{:013}", change.time));
             let name = format!("{founded}_{:010}_{}", change.version, hex(&digest(&plain)));
@@ -181,7 +197,7 @@ impl Archive {
 
     /// It is empty if only older releases have written here. It fails if a change is damaged, or one before the last is missing.
     pub async fn fleet_history(&self, is_wanted: impl Fn(&str) -> bool) -> Result<FleetHistory> {
-        let (paths, mut history, mut founded) = (self.fleet_objects().await?, FleetHistory::new(), 0);
+        let (paths, mut history, mut founded) = (self.fleet_objects().await?, BTreeMap::<_, Vec<_>>::new(), 0);
         let mut fetched =
             stream::iter(paths.clone()).map(async |it| (self.get_bytes(&it).await, it)).buffered(REQUESTS);
         while let Some((bytes, at)) = fetched.next().await {
@@ -194,28 +210,64 @@ impl Archive {
             let label_sets = Vec::from_iter(label_sets.into_iter().map(Arc::new));
             for (depot, sensors) in depots {
                 let depot = Arc::<str>::from(depot);
-                for Described { number, name, labels, period, from, is_retired } in sensors {
+                for Described { number, name, labels, period, uploads_every, from, is_retired } in sensors {
                     let labels = label_sets.get(labels).ok_or_else(|| damaged(&at, "a sensor has no labels"))?.clone();
                     if is_wanted(&name) {
                         let (depot, from) = (depot.clone(), from.max(earliest));
-                        let described =
-                            Description { depot, labels, period, from, is_retired, number, version, founded };
-                        history.entry(name).or_default().push(described);
+                        let described = Description {
+                            depot,
+                            labels,
+                            period,
+                            uploads_every,
+                            from,
+                            is_retired,
+                            number,
+                            version,
+                            founded,
+                        };
+                        add_once(history.entry(name).or_default(), described);
                     }
                 }
             }
         }
-        history.values_mut().for_each(|all| fill_added_columns(all));
-        Ok(history)
+        let life = |(name, mut all): (String, Vec<Description>)| {
+            fill_added_columns(&mut all);
+            (name.clone(), Life::new(&name, retired_once(all)))
+        };
+        Ok(history.into_iter().map(life).collect())
     }
 }
 
-/// Adding a column relabels nothing, so its text also describes what the sensor had read under the same number.
+/// A change that release 0.4.0 stored without `uploads_every` is stored again with it, and so are all that follow it.
+fn add_once(all: &mut Vec<Description>, new: Description) {
+    let is_same = |it: &&mut Description| {
+        it.has_number_of(&new) && (it.is_retired, it.period, &it.labels) == (new.is_retired, new.period, &new.labels)
+    };
+    match all.iter_mut().rev().take_while(|it| it.version == new.version).find(is_same) {
+        Some(same) => same.uploads_every = same.uploads_every.or(new.uploads_every),
+        None => all.push(new),
+    }
+}
+
+/// Adding or dropping a column describes every number again, the retired ones too. That does not retire them a second time.
+fn retired_once(all: Vec<Description>) -> Vec<Description> {
+    let mut kept = Vec::<Description>::with_capacity(all.len());
+    for own in all {
+        if !own.is_retired || !kept.iter().rfind(|it| it.has_number_of(&own)).is_some_and(|it| it.is_retired) {
+            kept.push(own);
+        }
+    }
+    kept
+}
+
+/// Adding a column relabels nothing, so its text also describes what the sensor had read under the same number. It says nothing
+/// of a retired number, whose readings may have been another owner's.
 fn fill_added_columns(all: &mut [Description]) {
     for place in (0..all.len()).rev() {
         let (own, later) = all[place..].split_first_mut().expect("it has this place");
-        let is_same = |it: &&Description| (&it.depot, it.number, it.founded) == (&own.depot, own.number, own.founded);
-        for (column, text) in later.iter().find(is_same).into_iter().flat_map(|next| &*next.labels) {
+        for (column, text) in
+            later.iter().find(|it| it.has_number_of(own) && !it.is_retired).into_iter().flat_map(|next| &*next.labels)
+        {
             if !own.labels.contains_key(column) {
                 Arc::make_mut(&mut own.labels).insert(column.clone(), text.clone());
             }

@@ -32,6 +32,7 @@ mod forgeries;
 #[cfg(test)]
 mod garbled;
 mod identity;
+mod life;
 mod log;
 mod merge;
 mod names;
@@ -50,11 +51,12 @@ mod write;
 pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Upload};
 
 pub use self::compact::Compactor;
-pub use self::doubts::Doubts;
-pub use self::fleet::{Description, FleetChange, FleetHistory, Labels};
+pub use self::doubts::{Doubts, Shortfall};
+pub use self::fleet::{FleetChange, FleetHistory, Labels};
+pub use self::life::{Era, Life, Subject};
 pub use self::read::{Selection, Wanted};
 pub use self::readings::{Rejection, Row};
-pub use self::scan::{Findings, Need, Scanner, Shortfall, Stretch, Subject};
+pub use self::scan::{Findings, Need, Scanner, Stretch};
 pub use self::section::Coverage;
 pub use self::store::{Archive, Location};
 pub use self::verify::{InquiryResult, Problem};

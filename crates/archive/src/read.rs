@@ -14,12 +14,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
-use crate::names::{
-    DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, parse_arrival, segment,
-};
+use crate::names::{DAYS, HOURS, INCOMING, MOVES, Name, SENSORS, arrival, folder, name_of, owner, segment};
 use crate::readings::{BLOCKS_AHEAD, OrderSource, Source};
 use crate::section::{Block, Coverage, Part};
-use crate::stays::Stay;
+use crate::stays::{Arrivals, Stay};
 use crate::store::{REQUESTS, unless_gone};
 use crate::{Archive, Result};
 
@@ -39,12 +37,11 @@ pub struct Selection {
     depots: BTreeMap<String, BTreeSet<String>>,
     /// By name, the depot that each is at now, where the caller knows.
     pub(crate) homes: BTreeMap<String, String>,
-    /// For each sensor's segment, when it was put at which depot's segment, in order.
-    pub(crate) arrivals: BTreeMap<String, Vec<(i64, String)>>,
+    pub(crate) arrivals: Arrivals,
     /// The stays that those began.
     pub(crate) recorded_stays: BTreeMap<String, Vec<Stay>>,
     /// By depot's segment, a log time that it is archived to, at least.
-    archived_to: BTreeMap<String, i64>,
+    pub(crate) archived_to: BTreeMap<String, i64>,
     sources: BTreeMap<String, Vec<Arc<Source>>>,
     /// By sensor, the sections that tell of rejected readings.
     pub(crate) rejected: BTreeMap<String, Vec<Arc<OrderSource>>>,
@@ -118,17 +115,13 @@ impl Archive {
                         .or_default()
                         .extend(location.filename().map(Into::into));
                 }
-                let folders: Vec<_> = sensors.iter().map(|sensor| folder(MOVES, sensor)).collect();
-                let lists = stream::iter(folders).map(|folder| self.list(folder));
-                for ObjectMeta { location, .. } in lists.buffer_unordered(REQUESTS).try_concat().await? {
-                    selection.arrivals.entry(owner(&location).into()).or_default().extend(parse_arrival(&location));
-                }
+                selection.arrivals =
+                    self.arrivals(sensors.iter().map(|sensor| folder(MOVES, sensor)).collect()).await?;
                 // A new sensor has no marker yet, so only the newest objects can say whose log to account for.
                 if sensors.iter().any(|sensor| !selection.depots.contains_key(&segment(sensor))) {
                     selection.search(vec![INCOMING.into()], true, false).await?;
                 }
-                for (sensor, arrivals) in &mut selection.arrivals {
-                    arrivals.sort_unstable();
+                for (sensor, arrivals) in &selection.arrivals {
                     let begun = arrivals.iter().filter(|arrival| arrival.0 < selection.period.end);
                     selection.depots.entry(sensor.clone()).or_default().extend(begun.map(|arrival| arrival.1.clone()));
                 }

@@ -10,7 +10,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use tiertrack_query::{Time, Version};
 
-use crate::names::{LEAVING, RELEASED, RETIRED, owner};
+use crate::names::{LEAVING, RELEASED, RETIRED, owner, parse_arrival};
 use crate::store::REQUESTS;
 use crate::{Archive, Result};
 
@@ -24,9 +24,20 @@ pub(crate) struct Stay {
     pub ended: Option<Time>,
 }
 
+/// For each sensor's segment, when it was put at which depot's segment, in order. Only those that have moved have any.
+pub(crate) type Arrivals = BTreeMap<String, Vec<(Time, String)>>;
+
+/// The folders that [`Ends`] are read from.
+pub(crate) const ENDS: [&str; 3] = [LEAVING, RELEASED, RETIRED];
+
+/// When a sensor that was at a depot at some time was next put at another. Roots that are founded anew give their first depot the time 0 too.
+pub(crate) fn left_after(arrivals: &[(Time, String)], depot: &str, time: Time) -> Option<Time> {
+    arrivals.iter().find(|next| next.0 > time && next.1 != depot).map(|next| next.0)
+}
+
 /// What is stored of the ends of one depot's stays.
 #[derive(Default)]
-struct Ends {
+pub(crate) struct Ends {
     departures: BTreeMap<Time, Version>,
     releases: BTreeSet<(Version, Time)>,
     retirements: BTreeSet<Time>,
@@ -45,36 +56,55 @@ impl Ends {
 
     /// Earlier releases stored no departures, and nor do roots that were founded anew with the sensor elsewhere. The depot is then taken
     /// to have heard at once, if it is `archived_to` a later time.
-    fn of_stay(&self, left: Time, archived_to: Time) -> Time {
+    pub fn of_stay(&self, left: Time, archived_to: Time) -> Time {
         let released = match self.departures.get(&left) {
             Some(&version) => self.releases.range((version, Time::MIN)..).next().map(|it| it.1.max(left)),
             None => (archived_to > left).then_some(left),
         };
         released.or(self.retirements.range(left..).next().copied()).unwrap_or(Time::MAX)
     }
+
+    /// Where the depot's log ends, if it was retired after a sensor `came`. It logs on until it hears of that.
+    pub fn closed_after(&self, came: Time, archived_to: Time) -> Time {
+        self.retirements.range(came + 1..).next().map_or(Time::MAX, |&retired| retired.max(archived_to))
+    }
 }
 
 impl Archive {
-    /// `arrivals` has, for each sensor, when it was put at which depot, in order.
+    async fn list_all(&self, folders: Vec<Path>) -> Result<Vec<ObjectMeta>> {
+        stream::iter(folders).map(|folder| self.list(folder)).buffer_unordered(REQUESTS).try_concat().await
+    }
+
+    pub(crate) async fn arrivals(&self, folders: Vec<Path>) -> Result<Arrivals> {
+        let mut arrivals = Arrivals::new();
+        for ObjectMeta { location, .. } in self.list_all(folders).await? {
+            arrivals.entry(owner(&location).into()).or_default().extend(parse_arrival(&location));
+        }
+        arrivals.values_mut().for_each(|own| own.sort_unstable());
+        Ok(arrivals)
+    }
+
+    /// By depot's segment.
+    pub(crate) async fn ends(&self, folders: Vec<Path>) -> Result<BTreeMap<String, Ends>> {
+        let mut ends = BTreeMap::<String, Ends>::new();
+        for ObjectMeta { location, .. } in self.list_all(folders).await? {
+            ends.entry(owner(&location).into()).or_default().note(&location);
+        }
+        Ok(ends)
+    }
+
     pub(crate) async fn stays(
         &self,
-        arrivals: &BTreeMap<String, Vec<(Time, String)>>,
+        arrivals: &Arrivals,
         archived_to: &BTreeMap<String, Time>,
     ) -> Result<BTreeMap<String, Vec<Stay>>> {
         let depots =
             BTreeSet::from_iter(arrivals.values().flat_map(|it| it.iter().rev().skip(1)).map(|it| it.1.as_str()));
-        let folders = depots
-            .into_iter()
-            .flat_map(|depot| [LEAVING, RELEASED, RETIRED].map(|level| Path::from_iter([level, depot])));
-        let lists = stream::iter(Vec::from_iter(folders)).map(|folder| self.list(folder));
-        let mut ends = BTreeMap::<String, Ends>::new();
-        for ObjectMeta { location, .. } in lists.buffer_unordered(REQUESTS).try_concat().await? {
-            ends.entry(owner(&location).into()).or_default().note(&location);
-        }
+        let folders = depots.into_iter().flat_map(|depot| ENDS.map(|level| Path::from_iter([level, depot])));
+        let ends = self.ends(Vec::from_iter(folders)).await?;
         let stays = |arrivals: &[(Time, String)]| {
             Vec::from_iter(arrivals.iter().map(|(came, depot)| {
-                // Roots that are founded anew give their first depot the time 0 too.
-                let left = arrivals.iter().find(|next| next.0 > *came && next.1 != *depot).map(|next| next.0);
+                let left = left_after(arrivals, depot, *came);
                 let archived_to = archived_to.get(depot).copied().unwrap_or(-1);
                 let ended = left.map(|left| ends.get(depot).unwrap_or(&Ends::default()).of_stay(left, archived_to));
                 Stay { depot: depot.clone(), came: *came, ended }

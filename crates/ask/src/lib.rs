@@ -6,6 +6,7 @@
 mod export;
 mod query;
 mod rule;
+mod silences;
 
 pub use self::export::{Exported, export_parquet};
 pub use self::query::{Answer, Question, ask};

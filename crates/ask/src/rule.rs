@@ -9,14 +9,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tiertrack_archive::{Findings, Need, Ranges, Scanner, Stretch, Subject};
-use tiertrack_query::{FoundRun, Millis, RuleText, RuleTrial, RunFinder, Time};
+use tiertrack_archive::{Findings, Need, Ranges, Scanner, Shortfall, Stretch, Subject};
+use tiertrack_query::{FoundRun, Millis, Profile, RuleText, RuleTrial, RunFinder, SilentRun, Time};
 
+use crate::silences::confirmed_by_silence;
 use crate::{Error, Result};
 
 const FIRST_MARGIN: Millis = 2 * 3_600_000;
 /// A sensor with no reading this near to the period is taken to be dead. It is 341 days.
 const LONGEST_SILENCE: Millis = FIRST_MARGIN << 12;
+/// No reading counts at a depot that is dated this long after its sensor was moved away. The true bound is about a minute.
+const AFTER_A_MOVE: Millis = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Excursion {
@@ -34,11 +37,13 @@ struct Follower {
     /// `finder` is the first, and there are readings before those that it has had.
     has_joined_late: bool,
     runs: Vec<FoundRun>,
+    silent: Vec<SilentRun>,
     /// A run that reaches the period may go on beyond what was read.
     needs_more: bool,
 }
 
-/// Those that overlap the period, whole, and in order of start. `progress` is told the fraction of the work that is done.
+/// Those that overlap the period, whole, and in order of start. The findings cover them as well as the period.
+/// `progress` is told the fraction of the work that is done.
 pub async fn try_rule(
     scanner: &Scanner,
     text: &RuleText,
@@ -46,7 +51,7 @@ pub async fn try_rule(
     mut progress: impl FnMut(f64),
 ) -> Result<(Vec<Excursion>, Findings)> {
     let rule = RuleTrial::new(text, &scanner.labels()).map_err(Error::Refused)?;
-    let (mut found, mut first_findings) = (Vec::new(), None);
+    let (mut found, mut all_findings) = (Vec::new(), Findings::default());
     let (mut margin, mut only) = (FIRST_MARGIN, None::<BTreeSet<Arc<str>>>);
     while only.as_ref().is_none_or(|sensors| !sensors.is_empty()) {
         let expected = RefCell::new(BTreeSet::new());
@@ -68,31 +73,52 @@ pub async fn try_rule(
                     .push(stretch);
             }
             followers.par_extend(due.into_par_iter().map(|(stay, (mut follower, stretches))| {
-                stretches.into_iter().for_each(|stretch| follower.add(&rule, stretch, &period));
+                stretches.into_iter().for_each(|stretch| follower.add((&rule, scanner), stretch, &period));
                 (stay, follower)
             }));
             progress(done);
             Ok::<_, Error>(())
         });
         let findings = scan.await?;
-        followers.values_mut().for_each(|follower| follower.finish(&findings, read.end, &period));
+        followers.values_mut().for_each(|follower| follower.finish((&rule, scanner), &findings, read.end, &period));
         let silent = expected.take().into_iter().filter(|stay| !followers.contains_key(stay));
         let cut_off = followers.iter().filter(|it| it.1.needs_more).map(|it| it.0.clone());
         let unfinished = BTreeSet::from_iter(silent.chain(cut_off).map(|(sensor, ..)| sensor));
+        let (mut new, mut unconfirmed) = (Vec::new(), Vec::new());
         for ((sensor, depot, _), follower) in followers.into_iter().filter(|it| !unfinished.contains(&it.0.0)) {
             let overlaps = |run: &FoundRun| run.start < period.end && run.end.is_none_or(|end| end > period.start);
-            let runs = follower.runs.into_iter().filter(overlaps);
-            found.extend(runs.map(|run| Excursion { sensor: sensor.clone(), depot: depot.clone(), run }));
+            let excursion = |run| Excursion { sensor: sensor.clone(), depot: depot.clone(), run };
+            new.extend(follower.runs.into_iter().filter(overlaps).map(excursion));
+            unconfirmed.extend(
+                follower.silent.into_iter().filter(|it| overlaps(&it.found)).map(|it| (excursion(it.found), it)),
+            );
         }
-        first_findings.get_or_insert(findings);
+        new.extend(confirmed_by_silence(scanner.archive(), unconfirmed).await?);
+        add_findings(&mut all_findings, findings, &period, &new);
+        found.append(&mut new);
         (margin, only) = (margin.saturating_mul(16), Some(unfinished));
     }
     found.sort_by(|a, b| (a.run.start, &a.sensor).cmp(&(b.run.start, &b.sensor)));
-    let (mut findings, asked) = (first_findings.unwrap_or_default(), Ranges::of(period.start - 1, period.end - 1));
-    for depot in findings.depots.values_mut() {
-        (depot.lost, depot.missing) = (depot.lost.within(&asked), depot.missing.within(&asked));
+    Ok((found, all_findings))
+}
+
+/// Of what one scan lacked in its margins, only that matters which lies within a run.
+fn add_findings(all: &mut Findings, of_scan: Findings, period: &Range<Time>, found: &[Excursion]) {
+    let mut runs = HashMap::<_, Vec<_>>::new();
+    found.iter().for_each(|it| runs.entry(&it.depot).or_default().push(it.run));
+    for (depot, Shortfall { lost, missing, known_to }) in of_scan.depots {
+        let runs = runs.get(&depot).into_iter().flatten().map(|run| (run.start, run.end.unwrap_or(known_to)));
+        let matters = Ranges::from_iter(runs.chain([(period.start - 1, period.end - 1)]));
+        let own = all.depots.entry(depot).or_default();
+        *own = Shortfall {
+            lost: lost.within(&matters).union(&own.lost),
+            missing: missing.within(&matters).union(&own.missing),
+            known_to,
+        };
     }
-    Ok((found, findings))
+    all.readings = all.readings.max(of_scan.readings);
+    all.is_migrated |= of_scan.is_migrated;
+    all.undescribed.extend(of_scan.undescribed);
 }
 
 fn stay_of(subject: &Subject) -> (Arc<str>, Arc<str>, usize) {
@@ -100,36 +126,64 @@ fn stay_of(subject: &Subject) -> (Arc<str>, Arc<str>, usize) {
 }
 
 fn finder(rule: &RuleTrial, subject: &Subject) -> Option<RunFinder> {
-    rule.finder(|column| subject.text(column), subject.period.is_some())
+    let profile = Profile { period: subject.period, uploads_every: subject.uploads_every, ..Profile::default() };
+    rule.finder(|column| subject.text(column), profile)
+}
+
+fn can_tell_apart(rule: &RuleTrial, a: &Subject, b: &Subject) -> bool {
+    rule.columns().any(|column| a.text(column) != b.text(column))
+}
+
+type Trial<'a> = (&'a RuleTrial, &'a Scanner);
+
+/// When the fleet ended a subject's runs: by a change to a label that the rule reads, or with its stay.
+fn cut_at((rule, scanner): Trial, subject: &Subject) -> Option<Time> {
+    let mut later = scanner.eras_from(subject).filter(|it| it.is_in_stay_of(subject));
+    later.find(|it| can_tell_apart(rule, subject, it)).map(|it| it.since).or(subject.stay_ended)
 }
 
 impl Follower {
-    fn add(&mut self, rule: &RuleTrial, Stretch { subject, previous, points }: Stretch, period: &Range<Time>) {
-        if self.last.as_ref().is_none_or(|(last, _)| !Arc::ptr_eq(last, &subject)) {
-            let next = finder(rule, &subject);
-            if !self.finder.as_mut().zip(next.as_ref()).is_some_and(|(own, next)| own.carry_on_as(next)) {
-                self.close(points[0].time, true, period);
-                self.finder = next;
-                self.has_joined_late = previous.is_some() && self.last.is_none();
+    fn add(&mut self, trial: Trial, Stretch { subject, previous, points }: Stretch, period: &Range<Time>) {
+        match self.last.take() {
+            None => (self.finder, self.has_joined_late) = (finder(trial.0, &subject), previous.is_some()),
+            Some((earlier, _)) if Arc::ptr_eq(&earlier, &subject) => {}
+            Some((earlier, last)) => {
+                let (next, cut) = (finder(trial.0, &subject), cut_at(trial, &earlier));
+                if can_tell_apart(trial.0, &earlier, &subject) || cut != cut_at(trial, &subject) {
+                    // The depot may have heard of the change late, or have been sent older readings afterwards.
+                    let end = cut.unwrap_or(Time::MAX).clamp(last, points[0].time);
+                    self.close(end, Some(end), period);
+                    (self.finder, self.has_joined_late) = (next, false);
+                } else if let Some((own, next)) = self.finder.as_mut().zip(next) {
+                    own.carry_on_as(next);
+                }
             }
         }
         self.finder.iter_mut().for_each(|finder| finder.add(previous, &points));
         self.last = Some((subject, points[points.len() - 1].time));
     }
 
-    fn finish(&mut self, findings: &Findings, read_to: Time, period: &Range<Time>) {
+    fn finish(&mut self, trial: Trial, findings: &Findings, read_to: Time, period: &Range<Time>) {
         let Some((subject, last)) = self.last.clone() else { return };
         let known_to = findings.depots.get(&subject.depot).map_or(-1, |depot| depot.known_to);
-        let ended = subject.stay_ended.filter(|&ended| ended < read_to);
+        // After a relabel or a retirement, readings count as before until the depot hears.
+        let has_left = |ended| {
+            ended + AFTER_A_MOVE < read_to
+                && trial.1.eras_from(&subject).any(|next| next.since == ended && next.depot != subject.depot)
+        };
+        let may_go_on = known_to >= read_to - 1 && !subject.stay_ended.is_some_and(has_left);
         let open_since = self.finder.as_ref().and_then(RunFinder::open_since);
-        self.needs_more |= ended.is_none() && known_to >= read_to - 1 && open_since.is_some_and(|it| it < period.end);
-        self.close(ended.unwrap_or(known_to).max(last), ended.is_some(), period);
+        self.needs_more |= may_go_on && open_since.is_some_and(|it| it < period.end);
+        let cut = cut_at(trial, &subject).map(|cut| cut.max(last));
+        self.close(cut.unwrap_or(Time::MAX).min(known_to).max(last), cut, period);
     }
 
-    fn close(&mut self, time: Time, is_cut: bool, period: &Range<Time>) {
+    fn close(&mut self, silent_to: Time, cut: Option<Time>, period: &Range<Time>) {
         let Some(finder) = self.finder.take() else { return };
-        let holds_to = finder.first_failure().unwrap_or(time);
-        self.needs_more |= self.has_joined_late && holds_to > period.start;
-        self.runs.extend(finder.finish(time, is_cut));
+        let holds_to = finder.first_failure().or(cut);
+        self.needs_more |= self.has_joined_late && holds_to.is_none_or(|it| it > period.start);
+        let (runs, silent) = finder.finish(silent_to, cut);
+        self.runs.extend(runs);
+        self.silent.extend(silent);
     }
 }

@@ -21,5 +21,6 @@ pub mod node;
 pub mod pki;
 mod predecessor;
 pub mod relay;
+mod sheet;
 pub mod utc;
 pub mod workload;

@@ -5,7 +5,6 @@
 //! it holds a few blocks at a time, however long the period is.
 
 mod plan;
-mod subjects;
 mod tracks;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -15,13 +14,13 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tiertrack_query::Time;
-use tiertrack_series::{Point, Ranges};
+use tiertrack_series::Point;
 
 use self::plan::{Job, Planner};
-use self::subjects::Life;
-pub use self::subjects::Subject;
 use self::tracks::Track;
-use crate::{Archive, Error, Result};
+use crate::names::MOVES;
+use crate::stays::{Arrivals, ENDS, Ends};
+use crate::{Archive, Error, Life, Result, Shortfall, Subject};
 
 /// Readings that are given out at once, for each core.
 const WAVE: usize = 150_000;
@@ -30,6 +29,8 @@ const DEPOTS_AHEAD: usize = 16;
 pub struct Scanner {
     archive: Archive,
     lives: HashMap<String, Arc<Life>>,
+    arrivals: Arrivals,
+    ends: BTreeMap<String, Ends>,
 }
 
 /// What a scan must find of a sensor.
@@ -60,27 +61,28 @@ pub struct Findings {
     pub undescribed: BTreeSet<Arc<str>>,
 }
 
-/// The log times of the period for which the archive cannot vouch at one depot.
-#[derive(Debug, Default)]
-pub struct Shortfall {
-    /// They were lost before they were archived.
-    pub lost: Ranges,
-    /// No object accounts for them.
-    pub missing: Ranges,
-    /// The last log time that the period's objects account for, or -1.
-    pub known_to: Time,
-}
-
 impl Archive {
     pub async fn scanner(&self) -> Result<Scanner> {
         self.check_folder()?;
-        let lives = self.fleet_history(|_| true).await?.into_iter();
-        let lives = lives.map(|(name, descriptions)| (Life::new(&name, descriptions).into(), name));
-        Ok(Scanner { archive: self.clone(), lives: lives.map(|(life, name)| (name, life)).collect() })
+        let lives = self.fleet_history(|_| true).await?.into_iter().map(|(name, life)| (name, life.into())).collect();
+        let (arrivals, ends) =
+            (self.arrivals(vec![MOVES.into()]).await?, self.ends(ENDS.map(Into::into).into()).await?);
+        Ok(Scanner { archive: self.clone(), lives, arrivals, ends })
     }
 }
 
 impl Scanner {
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// What the fleet has made of a sensor since it was this subject, in order.
+    pub fn eras_from(&self, subject: &Subject) -> impl Iterator<Item = &Subject> {
+        let life = self.lives.get(&*subject.sensor).into_iter();
+        life.flat_map(|life| life.eras.iter().map(|era| &*life.subjects[era.subject]))
+            .filter(|it| it.since >= subject.since)
+    }
+
     /// Every label that the fleet has ever had, in order. Of two whose names differ only in case, it has one.
     pub fn labels(&self) -> Vec<String> {
         let subjects = self.lives.values().flat_map(|life| &life.subjects);

@@ -3,7 +3,7 @@
 //! As for one sensor, the levels are read in the order in which readings move through them, and what may be deleted is fetched at once.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -13,20 +13,21 @@ use object_store::path::Path;
 use tiertrack_query::Time;
 use tiertrack_series::{Point, Ranges};
 
-use super::subjects::Life;
 use super::tracks::Run;
-use super::{Findings, Need, Scanner, Shortfall, Subject};
+use super::{Findings, Need, Scanner};
 use crate::fleet::described_by;
 use crate::names::{DAYS, HOURS, INCOMING, Name, name_of, owner, segment};
 use crate::readings::{OrderSource, Source};
 use crate::section::Coverage;
+use crate::stays::{Ends, left_after};
 use crate::store::{REQUESTS, unless_gone};
-use crate::{Archive, Result, compute};
+use crate::{Archive, Life, Result, Shortfall, Subject, compute};
 
 const HOUR: Time = 3_600_000;
 
 pub(super) struct Planner<'a> {
     archive: &'a Archive,
+    ends: &'a BTreeMap<String, Ends>,
     period: Range<Time>,
     need: &'a dyn Fn(&Subject) -> Need,
     /// For each sensor in the fleet's history.
@@ -40,9 +41,10 @@ pub(super) struct Planner<'a> {
 pub(super) struct Depot {
     segment: String,
     name: Arc<str>,
-    /// The most that any of them needs, and the log times at which it had any.
+    /// The most that any of them needs.
     need: Need,
-    expected: Ranges,
+    /// When it got each of them, and when that was moved away.
+    stays: BTreeSet<(Time, Option<Time>)>,
     sections: Vec<Opened>,
 }
 
@@ -79,24 +81,21 @@ impl<'a> Planner<'a> {
     ) -> Result<(Planner<'a>, Vec<Depot>)> {
         let (archive, mut needs, mut known) = (&scanner.archive, HashMap::new(), HashMap::new());
         for (name, life) in &scanner.lives {
-            let each = life.subjects.iter().zip(&life.descriptions).map(|(subject, description)| {
+            needs.insert(name.as_str(), (life, life.subjects.iter().map(|it| need(it)).max().unwrap_or(Need::Nothing)));
+            let arrivals = scanner.arrivals.get(&segment(name));
+            for subject in life.working() {
                 let (own, of_depot) =
-                    (need(subject), known.entry(&subject.depot).or_insert((Need::Nothing, Vec::new())));
+                    (need(subject), known.entry(&subject.depot).or_insert((Need::Nothing, BTreeSet::new())));
+                let left = arrivals.and_then(|all| left_after(all, &segment(&subject.depot), subject.since));
                 of_depot.0 = of_depot.0.max(own);
-                of_depot.1.extend(
-                    (own > Need::Nothing).then_some((description.from - 1, subject.stay_ended.unwrap_or(Time::MAX))),
-                );
-                own
-            });
-            needs.insert(name.as_str(), (life, each.max().unwrap_or(Need::Nothing)));
+                of_depot.1.extend((own > Need::Nothing).then_some((subject.since, left)));
+            }
         }
-        let mut depots = BTreeMap::from_iter(known.into_iter().map(|(name, (need, expected))| {
-            (
-                segment(name),
-                Depot { name: name.clone(), need, expected: expected.into(), ..Depot::unknown(&segment(name)) },
-            )
+        let mut depots = BTreeMap::from_iter(known.into_iter().map(|(name, (need, stays))| {
+            (segment(name), Depot { name: name.clone(), need, stays, ..Depot::unknown(&segment(name)) })
         }));
-        let planner = Planner { archive, period, need, needs, moved: RefCell::default(), findings: RefCell::default() };
+        let (ends, (moved, findings)) = (&scanner.ends, Default::default());
+        let planner = Planner { archive, ends, period, need, needs, moved, findings };
         let is_needed = |depot: &str| depots.get(&segment(depot)).is_none_or(|it| it.need > Need::Nothing);
         let mut newest = archive.objects(INCOMING).await?;
         newest.retain(|(_, name)| planner.may_matter(name, Need::Previous));
@@ -109,8 +108,10 @@ impl<'a> Planner<'a> {
         Ok((planner, depots.into_values().filter(|depot| depot.need > Need::Nothing).collect()))
     }
 
-    pub async fn plan(&self, Depot { segment, name, need, expected, mut sections }: Depot) -> Result<Vec<Job>> {
+    pub async fn plan(&self, Depot { segment, name, need, stays, mut sections }: Depot) -> Result<Vec<Job>> {
         let mut hours = self.archive.objects(Path::from_iter([HOURS, &segment])).await?;
+        let last_logged = |objects: &[(_, Name)]| objects.iter().map(|it| *it.1.logged.end()).fold(-1, Time::max);
+        let hours_reach = last_logged(&hours);
         hours.retain(|(_, name)| self.may_matter(name, need));
         sections.extend(self.open(&hours, true, &|_| true).await?);
         let mut others = self.archive.objects(Path::from_iter([DAYS, &segment])).await?;
@@ -119,10 +120,10 @@ impl<'a> Planner<'a> {
 
         let mut coverage = Coverage::default();
         sections.iter().for_each(|section| coverage.add(&section.coverage));
-        let due = expected.within(&Ranges::of(self.period.start - 1, self.period.end - 1));
-        let (lost, missing) = (coverage.lost.within(&due), due.without(&coverage.all()));
+        let known_to = coverage.known_to().max(hours_reach).max(last_logged(&others));
+        let shortfall = Shortfall::new(&coverage, &self.due(&segment, &stays, known_to), known_to);
         let name = sections.first().map_or(name, |section| section.depot.clone());
-        self.findings.borrow_mut().depots.insert(name, Shortfall { lost, missing, known_to: coverage.known_to() });
+        self.findings.borrow_mut().depots.insert(name, shortfall);
 
         let jobs = self.jobs(sections).filter(|job| job.source.block.first < self.period.end);
         let (mut jobs, earlier): (Vec<_>, Vec<_>) = jobs.partition(|job| job.source.block.last >= self.period.start);
@@ -147,6 +148,17 @@ impl<'a> Planner<'a> {
 
     pub fn findings(self) -> Findings {
         self.findings.into_inner()
+    }
+
+    /// The log times of the period at which a depot may have taken readings in any of these stays.
+    fn due(&self, depot: &str, stays: &BTreeSet<(Time, Option<Time>)>, known_to: Time) -> Ranges {
+        let none = Ends::default();
+        let ends = self.ends.get(depot).unwrap_or(&none);
+        let stays = stays.iter().map(|&(came, left)| {
+            let released = left.map_or(Time::MAX, |left| ends.of_stay(left, known_to));
+            (came - 1, released.min(ends.closed_after(came, known_to)))
+        });
+        Ranges::from_iter(stays).within(&Ranges::of(self.period.start - 1, self.period.end - 1))
     }
 
     fn may_matter(&self, name: &Name, need: Need) -> bool {
@@ -193,7 +205,7 @@ impl<'a> Planner<'a> {
         let of_block = |source: Arc<Source>, logged| {
             let places = source.block.sensors.iter().enumerate().map(|(place, name)| {
                 let (life, need) = self.needs.get(name.as_str()).map(|it| (it.0.clone(), it.1)).unwrap_or_else(|| {
-                    let life = Life::new(name, Vec::new());
+                    let life = Life::unknown(name);
                     let need = (self.need)(&life.without_labels(&source.depot));
                     (life.into(), need)
                 });
@@ -261,8 +273,8 @@ impl<'a> Planner<'a> {
 impl Depot {
     /// One that the fleet's history lacks.
     fn unknown(segment: &str) -> Depot {
-        let (name, expected) = (name_of(segment).as_deref().unwrap_or(segment).into(), Ranges::of(-1, Time::MAX));
-        Depot { segment: segment.into(), name, need: Need::Previous, expected, sections: Vec::new() }
+        let (name, stays) = (name_of(segment).as_deref().unwrap_or(segment).into(), [(0, None)].into());
+        Depot { segment: segment.into(), name, need: Need::Previous, stays, sections: Vec::new() }
     }
 }
 

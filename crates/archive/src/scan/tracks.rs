@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tiertrack_query::Time;
 use tiertrack_series::Point;
 
-use super::{Stretch, Subject};
+use super::Stretch;
+use crate::Subject;
 
 /// Readings that are in order and all different. There is at least one.
 pub(super) type Run = (Arc<Subject>, Vec<Point>);

@@ -17,7 +17,7 @@ use tiertrack_archive::Stretch;
 use super::runs::text_chunk;
 
 const OWN: [&str; 4] = ["sensor", "depot", "time", "value"];
-const TIME: usize = 2;
+pub const TIME: usize = 2;
 const VALUE: usize = 3;
 
 /// Each column's bytes, and what the file's footer must say of them.

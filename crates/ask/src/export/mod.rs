@@ -3,6 +3,7 @@
 //! Row groups are encoded on every core, and then appended to their day's file. Files get their names only once all are whole.
 
 mod columns;
+mod parts;
 mod runs;
 
 use std::collections::BTreeMap;
@@ -11,14 +12,13 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use jiff::Timestamp;
-use jiff::tz::Offset;
 use parquet::file::writer::SerializedFileWriter;
 use rayon::prelude::*;
 use tiertrack_archive::{Findings, Need, Scanner, Stretch};
 use tiertrack_query::{Every, Time};
 
 use self::columns::{Columns, RowGroup};
+use self::parts::{Earlier, folder_of};
 use crate::{Error, Result};
 
 const DAYS: Every = Every::of(86_400_000);
@@ -30,6 +30,8 @@ const MOST_GROUPS: usize = 20_000;
 
 pub struct Exported {
     pub days: usize,
+    /// It is wider than was asked for if that began or ended within an earlier export's part.
+    pub period: Range<Time>,
     pub findings: Findings,
 }
 
@@ -46,7 +48,7 @@ struct Export<'a> {
 /// Opens its file for each write, since an export of years has more days than a process may have files open.
 struct Appender(PathBuf);
 
-/// It replaces the parts that an earlier export wrote for the same days. `progress` is told the fraction of the work that is done.
+/// It replaces the parts that earlier exports wrote for the same times, and keeps the others. `progress` is told the fraction of the work that is done.
 pub async fn export_parquet(
     scanner: &Scanner,
     folder: &Path,
@@ -55,15 +57,16 @@ pub async fn export_parquet(
 ) -> Result<Exported> {
     let cannot_write = |error| Error::Write(folder.into(), error);
     fs::create_dir_all(folder).map_err(cannot_write)?;
+    let earlier = Earlier::find(folder, period).map_err(cannot_write)?;
     let (waiting, open, drafts) = Default::default();
     let mut export = Export { folder, columns: Columns::new(scanner.labels()), waiting, open, drafts };
     let scan = scanner.scan(
-        period,
+        earlier.period.clone(),
         |_| Need::Readings,
         |wave, done| export.add(wave).map_err(cannot_write).inspect(|()| progress(done)),
     );
     let findings = scan.await?;
-    Ok(Exported { days: export.finish().map_err(cannot_write)?, findings })
+    Ok(Exported { days: export.finish(&earlier).map_err(cannot_write)?, period: earlier.period, findings })
 }
 
 impl Export<'_> {
@@ -98,8 +101,7 @@ impl Export<'_> {
     }
 
     fn begin(&mut self, day: Time) -> io::Result<SerializedFileWriter<BufWriter<Appender>>> {
-        let date = Offset::UTC.to_datetime(Timestamp::from_millisecond(day).unwrap_or(Timestamp::MAX)).date();
-        let (folder, drafts) = (self.folder.join(date.to_string()), self.drafts.entry(day).or_default());
+        let (folder, drafts) = (folder_of(self.folder, day), self.drafts.entry(day).or_default());
         let path = folder.join(format!("part-{}.draft", drafts.len()));
         fs::create_dir_all(folder)?;
         File::create(&path)?;
@@ -112,15 +114,11 @@ impl Export<'_> {
     }
 
     /// Returns how many days there are.
-    fn finish(mut self) -> io::Result<usize> {
+    fn finish(mut self, earlier: &Earlier) -> io::Result<usize> {
         let rest = std::mem::take(&mut self.waiting);
         self.write(rest.into_iter().collect())?;
         self.close_all()?;
-        for drafts in self.drafts.values() {
-            drafts.iter().try_for_each(|draft| fs::rename(draft, draft.with_extension("parquet")))?;
-            let further = (drafts.len()..).map(|part| drafts[0].with_file_name(format!("part-{part}.parquet")));
-            further.take_while(|path| path.exists()).try_for_each(fs::remove_file)?;
-        }
+        self.drafts.iter().try_for_each(|(&day, drafts)| earlier.replace(&folder_of(self.folder, day), drafts))?;
         Ok(std::mem::take(&mut self.drafts).len())
     }
 }
@@ -150,6 +148,6 @@ impl Write for Appender {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        File::options().append(true).open(&self.0)?.sync_all()
     }
 }

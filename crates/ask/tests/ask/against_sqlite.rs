@@ -137,11 +137,15 @@ async fn a_rule_finds_the_true_runs_however_far_they_reach_beyond_the_period() {
             let read = ["kind", "max_c"].into_iter().find(|label| when.contains(label)).unwrap_or("''");
             let truth = format!(
                 "WITH judged AS (SELECT *, ({}) IS TRUE AS holds, {read} AS label FROM log),
-                 marked AS (SELECT *, holds IS NOT lag(holds) OVER own OR label IS NOT lag(label) OVER own AS begins, lead(at) OVER own AS next
-                            FROM judged WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)),
+                 cuts AS (SELECT *, coalesce((SELECT min(at) FROM labels WHERE (sensor, stay) = (j.sensor, j.stay) AND at > j.logged AND {read} <> j.label),
+                                             (SELECT at FROM ends WHERE (sensor, stay) = (j.sensor, j.stay))) AS cut FROM judged j),
+                 marked AS (SELECT *, (holds, label, cut) IS NOT (lag(holds) OVER own, lag(label) OVER own, lag(cut) OVER own) AS begins,
+                                   iif((label, cut) IS (lead(label) OVER own, lead(cut) OVER own), lead(at) OVER own,
+                                       max(at, coalesce(min(cut, lead(at) OVER own), cut, lead(at) OVER own))) AS next
+                            FROM cuts WINDOW own AS (PARTITION BY sensor, stay ORDER BY at)),
                  numbered AS (SELECT *, sum(begins) OVER (PARTITION BY sensor, stay ORDER BY at) AS run FROM marked)
-                 SELECT sensor, depot, min(n.at) AS start, iif(count(next) = count(*), max(next), ends.at) AS finish, min(value), max(value)
-                 FROM numbered n LEFT JOIN ends USING (sensor, stay) WHERE holds GROUP BY sensor, stay, run
+                 SELECT sensor, depot, min(n.at) AS start, iif(count(next) = count(*), max(next), NULL) AS finish, min(value), max(value)
+                 FROM numbered n WHERE holds GROUP BY sensor, stay, run
                  HAVING max(n.at) - start >= {} AND start < {} AND coalesce(finish > {}, 1) ORDER BY start, sensor",
                 spelt_out.unwrap_or(when),
                 hours * HOUR,

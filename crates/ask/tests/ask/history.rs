@@ -21,7 +21,7 @@ const STEP: Time = 12 * HOUR;
 pub struct History {
     pub folder: TempDir,
     pub scanner: Scanner,
-    /// Its table `log` has every reading, and `ends` when each stay ended.
+    /// Its table `log` has every reading, `ends` when each stay ended, and `labels` what the fleet gave a sensor at each time.
     pub db: Connection,
 }
 
@@ -53,7 +53,8 @@ fn fleet(sensors: &[Sensor]) -> Fleet {
 pub async fn history(rng: &mut Rng) -> History {
     let (folder, db) = (tempfile::tempdir().unwrap(), Connection::open_in_memory().unwrap());
     let archive = Archive::open(&Location::of_folder(folder.path()).unwrap()).unwrap();
-    let columns = "sensor TEXT, depot TEXT, stay INT, kind TEXT, max_c TEXT, at INT, value REAL";
+    let columns = "sensor TEXT, depot TEXT, stay INT, kind TEXT, max_c TEXT, at INT, value REAL, logged INT";
+    db.execute_batch("CREATE TABLE labels (sensor TEXT, stay INT, kind TEXT, max_c TEXT, at INT)").unwrap();
     db.execute_batch(&format!("CREATE TABLE taken ({columns}); CREATE TABLE ends (sensor TEXT, stay INT, at INT)"))
         .unwrap();
     let mut sensors = [0, 0, 0, 1, 1].map(|depot| Sensor { depot: Some(depot), stay: 0, kind: "fridge", max_c: "5" });
@@ -76,6 +77,8 @@ pub async fn history(rng: &mut Rng) -> History {
             }
             _ => {}
         }
+        let row = params![format!("s{number}"), sensor.stay as i64, sensor.kind, sensor.max_c, after];
+        db.execute("INSERT INTO labels VALUES (?, ?, ?, ?, ?)", row).unwrap();
         catalog.apply_verbatim(&fleet(&sensors), after).unwrap();
         changes.extend(
             (catalog.version > before.version)
@@ -91,9 +94,17 @@ pub async fn history(rng: &mut Rng) -> History {
                     let time = (rng.i64(earliest..after + STEP) / 900_000 + 1) * 900_000;
                     let value = [-80_000, 4100, 4400, 8000, 8001, 9500, 12_000, 12_000][rng.usize(..8)];
                     if taken.insert((number, time)) {
-                        let row =
-                            params![&*entry.name, depot.name, stay as i64, kind, max_c, time, value as f64 / 1000.0];
-                        db.execute("INSERT INTO taken VALUES (?, ?, ?, ?, ?, ?, ?)", row).unwrap();
+                        let row = params![
+                            &*entry.name,
+                            depot.name,
+                            stay as i64,
+                            kind,
+                            max_c,
+                            time,
+                            value as f64 / 1000.0,
+                            after
+                        ];
+                        db.execute("INSERT INTO taken VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row).unwrap();
                         readings.push(Reading { sensor, time, value });
                     }
                 }

@@ -30,7 +30,7 @@ pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
 pub use self::spells::explain;
 use self::tracks::Tracks;
-pub use self::trial::{FoundRun, RuleTrial, RunFinder};
+pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
 use super::past_gap;
 use super::series::{LateNews, Numbered, Series, replay_stays};

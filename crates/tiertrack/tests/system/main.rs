@@ -39,6 +39,7 @@ mod past_labels;
 mod pending;
 mod plain_words;
 mod prometheus;
+mod readers;
 mod releases;
 mod renewal;
 mod roots;

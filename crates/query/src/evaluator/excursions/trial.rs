@@ -1,9 +1,10 @@
-//! Tries a rule on readings that are all at hand, and in order. Each is taken to have been logged at its own time.
+//! Tries a rule on readings that are all at hand, and in order. Each is taken to have been logged at its own time, except
+//! in a run that only the lack of a further reading could confirm.
 
-use super::{Events, Extremes, Stage, Track};
+use super::{Events, Extremes, Run, Stage, Track};
 use crate::condition::Condition;
 use crate::sql::Schema;
-use crate::{ExcursionRule, Logged, Monitor, Numbered, RuleTerms, RuleText, Sample, Time};
+use crate::{ExcursionRule, Logged, Monitor, Numbered, Profile, RuleTerms, RuleText, Sample, Time};
 
 pub struct RuleTrial {
     schema: Schema,
@@ -13,7 +14,6 @@ pub struct RuleTrial {
 
 /// Follows one sensor, for as long as no label changes that the rule reads.
 pub struct RunFinder {
-    texts: Vec<String>,
     monitor: Monitor,
     track: Track,
     events: Events,
@@ -27,6 +27,28 @@ pub struct FoundRun {
     pub extremes: Extremes,
 }
 
+/// A short run with no reading after it. Whether its sensor was silent for long enough to confirm it goes by log time.
+pub struct SilentRun {
+    pub found: FoundRun,
+    run: Run,
+    monitor: Monitor,
+    silent_to: Time,
+}
+
+impl SilentRun {
+    /// Those of its first and last reading.
+    pub fn times(&self) -> [Time; 2] {
+        [self.run.first.time, self.run.last.time]
+    }
+
+    /// Given when those two were logged.
+    pub fn is_confirmed(&self, [first, last]: [Time; 2]) -> bool {
+        let mut run = self.run;
+        (run.first.logged_at, run.last.logged_at) = (first, last);
+        run.confirmed_at(&self.monitor, 0, self.silent_to).is_some()
+    }
+}
+
 impl RuleTrial {
     pub fn new(text: &RuleText, labels: &[String]) -> Result<RuleTrial, String> {
         let schema = Schema { sensor_labels: labels.to_vec(), ..Schema::default() };
@@ -34,14 +56,19 @@ impl RuleTrial {
         Ok(RuleTrial { schema, condition: rule.condition, terms: rule.terms })
     }
 
+    /// The text columns that it reads. A change to any of them ends a run.
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        self.condition.labels().into_iter().map(|label| self.schema.name(label))
+    }
+
     /// `text` gives a sensor's text in a column. `None` if the rule cannot hold for it.
-    pub fn finder<'a>(&self, text: impl Fn(&str) -> &'a str, is_periodic: bool) -> Option<RunFinder> {
+    pub fn finder<'a>(&self, text: impl Fn(&str) -> &'a str, profile: Profile) -> Option<RunFinder> {
         let text = |label| text(self.schema.name(label));
         let predicate = Some(self.condition.residue(&text)).filter(|it| it.can_hold())?;
         let (terms, sensors, period_changes) = (self.terms, vec![0], Vec::new());
+        let (is_periodic, uploads_every) = (profile.period.is_some(), profile.uploads_every);
         Some(RunFinder {
-            texts: self.condition.labels().into_iter().map(|label| text(label).to_owned()).collect(),
-            monitor: Monitor { rule: 0, terms, predicate, is_periodic, uploads_every: None, sensors, period_changes },
+            monitor: Monitor { rule: 0, terms, predicate, is_periodic, uploads_every, sensors, period_changes },
             track: Track::default(),
             events: Events::default(),
             first_failure: None,
@@ -50,11 +77,9 @@ impl RuleTrial {
 }
 
 impl RunFinder {
-    /// Carries on under the labels that `next` was made for, unless the rule can tell them from its own.
-    pub fn carry_on_as(&mut self, next: &RunFinder) -> bool {
-        let is_alike = self.texts == next.texts;
-        self.monitor.is_periodic = if is_alike { next.monitor.is_periodic } else { self.monitor.is_periodic };
-        is_alike
+    /// Carries on with the profile that `next` was made for.
+    pub fn carry_on_as(&mut self, next: RunFinder) {
+        self.monitor = next.monitor;
     }
 
     pub fn add<S: Copy + Into<Sample>>(&mut self, previous: Option<S>, readings: &[S]) {
@@ -84,18 +109,22 @@ impl RunFinder {
         self.track.run().map(|run| run.first.time)
     }
 
-    /// There is no further reading before `time`. An excursion that is open ends there if it `is_cut`.
-    pub fn finish(mut self, time: Time, is_cut: bool) -> Vec<FoundRun> {
-        self.track.wait_until(&self.monitor, time, &mut self.events);
+    /// There is no further reading before `time`. An excursion that is open ends at the `cut`, if there is one.
+    pub fn finish(mut self, time: Time, cut: Option<Time>) -> (Vec<FoundRun>, Option<SilentRun>) {
+        let unconfirmed = self.track.run().filter(|_| self.track.due_by(&self.monitor, time).is_some());
         self.track.end(&self.monitor, time, Stage::Cut(time), &mut self.events);
         let pairs = self.events.list.windows(2).filter_map(|pair| {
             let (start, end) = match (pair[0].stage, pair[1].stage) {
                 (Stage::Confirmed(start), Stage::Ended(end)) => (start, Some(end)),
-                (Stage::Confirmed(start), _) => (start, is_cut.then_some(time)),
+                (Stage::Confirmed(start), _) => (start, cut),
                 _ => return None,
             };
             Some(FoundRun { start, end, extremes: pair[1].extremes? })
         });
-        pairs.collect()
+        let silent = unconfirmed.map(|run| {
+            let found = FoundRun { start: run.first.time, end: cut, extremes: run.extremes };
+            SilentRun { found, run, monitor: self.monitor.clone(), silent_to: time }
+        });
+        (pairs.collect(), silent)
     }
 }

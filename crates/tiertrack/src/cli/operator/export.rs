@@ -16,6 +16,7 @@ use super::text::spinner;
 use super::{ClientArgs, escape};
 use crate::client::Client;
 use crate::pki::Role;
+use crate::sheet;
 use crate::utc::{self, rfc3339};
 
 /// About 4 MB of JSON a request, so that a year's export does not tie up the root.
@@ -83,7 +84,9 @@ fn windows(root: &Client, query: &str, period: &Period) -> anyhow::Result<()> {
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
     let columns = recent.rows.first().into_iter().flat_map(|row| row.group.keys().map(String::as_str));
     let values = recent.aliases.iter().map(String::as_str).chain(recent.aliases.is_empty().then_some("value"));
-    csv.write_record(["window_start", "window_end"].into_iter().chain(columns).chain(values).chain(["lacks"]))?;
+    let own @ [first, last, lacks] = ["window_start", "window_end", "lacks"];
+    let others = sheet::headings(columns.chain(values), &own);
+    csv.write_record([first, last].into_iter().chain(others.iter().map(String::as_str)).chain([lacks]))?;
     let progress = ProgressBar::new((end - start).max(0).cast_unsigned()).with_finish(ProgressFinish::AndClear);
     progress.set_style(ProgressStyle::with_template("{wide_bar} {percent}%")?);
     let (mut written, mut unsettled, mut reached) = (0, 0, start.min(end - 1));
@@ -129,7 +132,8 @@ fn record(row: &Row, aliases: &[String], every: Millis) -> Vec<String> {
     // A zero for a window with no readings would look like compliance.
     let values = row.numbers(aliases).map(|(_, it)| it.value.filter(|_| !row.no_readings));
     let values = values.map(|value| value.map(|value| value.to_string()).unwrap_or_default());
-    times.chain(row.group.values().cloned()).chain(values).chain([row.lacks.join(" ")]).collect()
+    let text = |text: &String| sheet::text(text).into_owned();
+    times.chain(row.group.values().map(text)).chain(values).chain([text(&row.lacks.join(" "))]).collect()
 }
 
 /// A window's row counts what was covered, so the readings that never were have to be told of apart from it.

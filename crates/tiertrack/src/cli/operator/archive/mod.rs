@@ -3,6 +3,7 @@
 pub mod questions;
 pub mod record;
 pub mod report;
+mod shortfalls;
 mod verify;
 
 use std::collections::BTreeMap;

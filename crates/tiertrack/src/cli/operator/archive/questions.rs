@@ -1,6 +1,5 @@
 //! `tiertrack ask`, `rules test` and `export parquet`: the commands that read a whole fleet's past.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,9 +10,10 @@ use tiertrack_archive::{Archive, Findings, Scanner};
 use tiertrack_ask::{Excursion, Exported, Question};
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
-use super::{ArchiveArgs, block_on, stretch};
+use super::{ArchiveArgs, block_on, shortfalls, stretch};
 use crate::cli::operator::text::some_of;
 use crate::daemon::depot::parse::Thousandths;
+use crate::sheet;
 use crate::utc::{self, rfc3339};
 
 #[derive(clap::Args)]
@@ -56,7 +56,7 @@ pub struct RuleArgs {
 
 #[derive(clap::Args)]
 pub struct ParquetArgs {
-    /// It gets a folder for each day in UTC. What an earlier export wrote for those days is replaced.
+    /// It gets a folder for each day in UTC. What an earlier export wrote for the same times is replaced.
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     #[command(flatten)]
@@ -68,17 +68,18 @@ pub fn ask(AskArgs { sql, past, every, zone }: AskArgs) -> anyhow::Result<()> {
     let question = Question { sql: &sql, period: past.period(zone, every)?, every, zone };
     let answer = past.read(async |scanner, progress| tiertrack_ask::ask(scanner, &question, progress).await)?;
     let mut csv = csv::Writer::from_writer(io::stdout().lock());
-    csv.write_record(every.map(|_| "window").into_iter().chain(answer.headings()))?;
+    let own = every.map(|_| "window");
+    csv.write_record(own.map(String::from).into_iter().chain(sheet::headings(answer.headings(), own.as_slice())))?;
     for (window, fields) in answer.rows() {
         let fields = fields.into_iter().map(|field| match field {
             Field::Null => String::new(),
             Field::Number(number) => number.to_string(),
-            Field::Text(text) => text.into(),
+            Field::Text(text) => sheet::text(text).into(),
         });
         csv.write_record(window.map(|start| utc::in_zone(start, zone)).into_iter().chain(fields))?;
     }
     csv.flush()?;
-    remark_on(&answer.findings, &question.period);
+    remark_on(&answer.findings);
     Ok(())
 }
 
@@ -92,8 +93,8 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<(
     for Excursion { sensor, depot, run } in &found {
         let [min, max] = [run.extremes.min, run.extremes.max].map(|value| Thousandths(value).to_string());
         csv.write_record([
-            &**sensor,
-            depot,
+            &*sheet::text(sensor),
+            &sheet::text(depot),
             &rfc3339(run.start),
             &run.end.map(rfc3339).unwrap_or_default(),
             &min,
@@ -101,17 +102,21 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<(
         ])?;
     }
     csv.flush()?;
-    remark_on(&findings, &period);
+    remark_on(&findings);
     Ok(())
 }
 
 pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Result<()> {
-    let period = past.period(Zone::UTC, None)?;
-    let Exported { days, findings } = past.read(async |scanner, progress| {
-        tiertrack_ask::export_parquet(scanner, &folder, period.clone(), progress).await
+    let asked = past.period(Zone::UTC, None)?;
+    let Exported { days, period, findings } = past.read(async |scanner, progress| {
+        tiertrack_ask::export_parquet(scanner, &folder, asked.clone(), progress).await
     })?;
+    if period != asked {
+        let times = stretch((period.start - 1, period.end - 1));
+        eprintln!("The period overlaps a part of an earlier export, so all readings {times} were exported.");
+    }
     eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
-    remark_on(&findings, &period);
+    remark_on(&findings);
     Ok(())
 }
 
@@ -142,24 +147,8 @@ impl Past {
 }
 
 /// Says what the result may lack.
-fn remark_on(Findings { readings, depots, is_migrated, undescribed }: &Findings, period: &Range<Time>) {
-    let (mut stretches, mut tails) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    for (depot, shortfall) in depots {
-        let lost = shortfall.lost.iter().map(|times| (times, "was lost before it could be archived"));
-        let (tail, holes): (Vec<_>, Vec<_>) = shortfall.missing.iter().partition(|times| times.1 == period.end - 1);
-        let holes = holes.into_iter().map(|times| (times, "was not found. Run `tiertrack archive verify`"));
-        lost.chain(holes).for_each(|it| stretches.entry(it).or_default().push(depot));
-        // Depots that are merely a minute or two behind are named together.
-        for (after, to) in tail {
-            let (times, names) = tails.entry(after / 600_000).or_insert(((after, to), Vec::new()));
-            times.0 = after.min(times.0);
-            names.push(depot);
-        }
-    }
-    stretches.extend(tails.into_values().map(|(times, names)| ((times, "is not archived yet, or is missing"), names)));
-    for ((times, fate), names) in stretches {
-        eprintln!("What {} logged {} {fate}.", some_of(&names), stretch(times));
-    }
+fn remark_on(Findings { readings, depots, is_migrated, undescribed }: &Findings) {
+    shortfalls::tell_of(depots);
     if *readings == 0 {
         eprintln!("The archive has no readings of that period from any sensor that could count.");
     }

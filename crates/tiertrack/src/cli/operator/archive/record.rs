@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Archive, Point, Ranges, Wanted};
 
-use super::{ArchiveArgs, Period, block_on, homes, stretch};
+use super::{ArchiveArgs, Period, block_on, homes, shortfalls, stretch};
 use crate::cli::operator::ClientArgs;
 use crate::daemon::depot::parse::Thousandths;
+use crate::sheet;
 use crate::utc::Rfc3339;
 
 #[derive(clap::Args)]
@@ -77,29 +78,19 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         if doubts.may_lack_late_upload(&doubted) {
             eprintln!("Readings {} may have been uploaded late, in a stretch that is lost.", stretch((after, to)));
         }
-        let period = Ranges::of(period.start - 1, period.end - 1);
-        let archived_to = selection.coverage_of(&sensor).map(|it| it.1.known_to()).max().unwrap_or(-1);
-        let missing = doubts.missing.within(&Ranges::of(-1, archived_to));
-        for (depot, coverage) in selection.coverage_of(&sensor) {
-            for lost in coverage.lost.within(&period).iter() {
-                eprintln!("What {depot} logged {} was lost before it could be archived.", stretch(lost));
-            }
-            let (all, known_to) = (coverage.all(), coverage.known_to());
-            for hole in Ranges::of(-1, known_to).without(&all).within(&period).iter() {
-                eprintln!("What {depot} logged {} was not found. Run `tiertrack archive verify`.", stretch(hole));
-            }
-            // A record with no end ends where the archive does, but a depot that the sensor has left may owe part of it.
-            match period.without(&Ranges::of(-1, known_to)).span() {
-                Some(rest) if has_end => {
-                    eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(rest))
+        let mut depots = selection.shortfalls(&sensor).await?;
+        if !has_end {
+            // The record ends where the archive does, but one of its depots may owe a part of that.
+            let archived = Ranges::of(-1, depots.values().map(|it| it.known_to).fold(-1, i64::max));
+            for (depot, shortfall) in &mut depots {
+                let owed = shortfall.missing.within(&archived);
+                if owed.is_empty() && !shortfall.missing.is_empty() && shortfall.known_to < period.start {
+                    eprintln!("What {depot} logged then is not archived yet, or is missing.");
                 }
-                Some(_) if all.is_empty() => eprintln!("What {depot} logged then is not archived yet, or is missing."),
-                Some((after, to)) => missing.within(&Ranges::of(after, to)).iter().for_each(|stay| {
-                    eprintln!("What {depot} logged {} is not archived yet, or is missing.", stretch(stay))
-                }),
-                None => {}
+                shortfall.missing = owed;
             }
         }
+        shortfalls::tell_of(&depots);
         Ok(())
     })
 }
@@ -107,6 +98,6 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
 /// Quoted, if it needs to be.
 fn csv_field(text: &str) -> anyhow::Result<String> {
     let mut csv = csv::Writer::from_writer(Vec::new());
-    csv.write_record([text])?;
+    csv.write_record([&*sheet::text(text)])?;
     Ok(String::from_utf8(csv.into_inner()?)?.trim_end_matches('\n').into())
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tiertrack_protocol::answers::{Answer, Numbers};
 use tiertrack_query::Query;
 
+use crate::sheet;
 use crate::utc::rfc3339;
 
 const BEFORE: [&str; 2] = ["query", "window"];
@@ -23,11 +24,11 @@ impl Sheet {
 
     pub fn write(&self, with_header: bool, answers: &[Answer]) -> Vec<u8> {
         let mut csv = csv::Writer::from_writer(Vec::new());
-        let mut write = |fields: Vec<String>| csv.write_record(fields).expect("memory can be written");
+        let mut write = |fields: Vec<String>| {
+            csv.write_record(fields.iter().map(|it| sheet::text(it).into_owned())).expect("memory can be written")
+        };
         if with_header {
-            let is_taken = |name: &str| BEFORE.iter().chain(&AFTER).any(|own| own.eq_ignore_ascii_case(name));
-            let labels =
-                self.labels.iter().map(|name| if is_taken(name) { format!("label_{name}") } else { name.clone() });
+            let labels = sheet::headings(self.labels.iter().map(String::as_str), &[&BEFORE[..], &AFTER].concat());
             write(BEFORE.map(String::from).into_iter().chain(labels).chain(AFTER.map(String::from)).collect());
         }
         for (answer, row) in answers.iter().flat_map(|answer| answer.rows.iter().map(move |row| (answer, row))) {

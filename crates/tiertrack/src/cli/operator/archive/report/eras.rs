@@ -1,45 +1,86 @@
 //! Divides a sensor's record where its labels changed, so that each reading is judged by those that it was logged under.
+//!
+//! Where there are readings they decide, since a depot may hear of a change late, and a logger may upload after one. Where there are
+//! none, the fleet's eras do.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Description, Row, Selection};
+use tiertrack_archive::{self as archive, Point, Ranges, Row, Selection};
 use tiertrack_query::{Millis, Time};
 
-use super::figures::{SLOWEST, longest_wait};
-use super::subject::Sensor;
+use super::figures::{longest_wait, usual_wait};
+use super::subject::{Sensor, Subject};
+
+/// A sensor's period is guessed from this many of its first readings.
+const READINGS_TO_GUESS_FROM: usize = 1000;
 
 /// All that one name has stood for.
 pub struct Life {
     /// No two are alike, and there is at least one.
     pub guises: Vec<Sensor>,
-    descriptions: Vec<Description>,
-    /// The place in `guises` of each of those.
+    past: archive::Life,
+    /// The place in `guises` of each of its subjects.
     guise_of: Vec<usize>,
     /// That of the fleet folder, if one was given and has the sensor.
     in_folder: Option<usize>,
 }
 
-/// A guise, and the parts of the period that are under it, in order. Back-fill under new labels can make very many.
-pub type Eras = (usize, Vec<Range<Time>>);
+/// What one section of a report has of a sensor's record.
+pub struct Share {
+    pub guise: usize,
+    /// The parts of the period that are under this guise, in order. Back-fill under new labels can make very many.
+    pub own: Vec<Range<Time>>,
+    /// Those in which the fleet had it so, but whose readings have labels that the report leaves out.
+    pub withheld: Vec<Range<Time>>,
+    /// The time of the last reading before the period, if that is under this guise.
+    pub lead: Option<Time>,
+    /// The longest that is not a gap.
+    pub longest_wait: Millis,
+    pub depots: BTreeSet<Arc<str>>,
+    /// Whether any of the period is under other labels, and whether the sensor was out of the depot or the fleet for any.
+    pub has_other_labels: bool,
+    pub was_away: bool,
+}
 
-/// A guise, and the first and last of some consecutive readings under it.
+/// A guise, and the first and last of some consecutive readings under it. The fleet changed nothing between those.
 type Run = (usize, Time, Time);
 
+/// The guise that the fleet gave a sensor from a time on, or none if it was away.
+type Change = (Time, Option<usize>);
+
+/// What a pass over a sensor's readings finds.
+#[derive(Default)]
+struct Survey {
+    runs: Vec<Run>,
+    /// The guise and time of the last before the period.
+    lead: Option<(usize, Time)>,
+    /// By guise, its first readings and their depots.
+    seen: Vec<(Vec<Point>, BTreeSet<Arc<str>>)>,
+    /// An older release archived some.
+    has_undated: bool,
+}
+
 impl Life {
-    pub fn new(name: &str, descriptions: Vec<Description>, in_folder: Option<&Sensor>) -> Life {
-        let mut life = Life { guises: Vec::new(), descriptions, guise_of: Vec::new(), in_folder: None };
-        for Description { depot, labels, period, .. } in life.descriptions.clone() {
+    pub fn new(past: archive::Life, in_folder: Option<&Sensor>) -> Life {
+        let (name, subjects) = (past.name.to_string(), past.subjects.clone());
+        let mut life = Life { guises: Vec::new(), past, guise_of: Vec::new(), in_folder: None };
+        for subject in subjects {
             // The folder may have columns that were never applied.
-            let mut sensor = Sensor { name: name.into(), period, ..in_folder.cloned().unwrap_or_default() };
-            sensor.labels.extend((*labels).clone().into_iter().chain([("depot".into(), depot.to_string())]));
+            let mut sensor =
+                Sensor { name: name.clone(), period: subject.period, ..in_folder.cloned().unwrap_or_default() };
+            sensor
+                .labels
+                .extend((*subject.labels).clone().into_iter().chain([("depot".into(), subject.depot.to_string())]));
             let guise = life.add(sensor);
             life.guise_of.push(guise);
         }
         life.in_folder = in_folder.map(|sensor| life.add(sensor.clone()));
         if life.guises.is_empty() {
-            life.guises.push(Sensor { name: name.into(), ..Sensor::default() });
+            life.guises.push(Sensor { name, ..Sensor::default() });
         }
         life
     }
@@ -57,73 +98,166 @@ impl Life {
 
     /// The depots that the fleet had it at during a period.
     pub fn depots_in(&self, period: &Range<Time>) -> impl Iterator<Item = &str> {
-        let all = self.in_force();
-        let ends = Vec::from_iter(all.iter().skip(1).map(|it| it.0).chain([Time::MAX]));
-        let during = all.into_iter().zip(ends).filter(|((from, _), until)| *from < period.end && *until > period.start);
-        let described = during.filter_map(|((_, place), _)| Some(&*self.descriptions[place?].depot));
-        let in_folder = self.in_folder.filter(|_| self.descriptions.is_empty());
+        let during = self.past.eras.iter().filter(|era| era.times.start < period.end && era.times.end > period.start);
+        let in_folder = self.in_folder.filter(|_| self.past.subjects.is_empty());
+        let described = during.map(|era| &*self.past.subjects[era.subject].depot);
         described.chain(in_folder.map(|guise| self.guises[guise].labels["depot"].as_str()))
     }
 
-    /// The description that the fleet gave it from each time on, or none while it was retired.
-    fn in_force(&self) -> Vec<(Time, Option<usize>)> {
-        let mut places = Vec::from_iter(0..self.descriptions.len());
-        places.sort_by_key(|&place| self.descriptions[place].from);
-        let at_once = places.chunk_by(|&a, &b| self.descriptions[a].from == self.descriptions[b].from);
-        let working = |places: &[usize]| places.iter().copied().rfind(|&it| !self.descriptions[it].is_retired);
-        at_once.map(|places| (self.descriptions[places[0]].from, working(places))).collect()
+    /// In order, from the beginning of time. There are none if the fleet's history is silent. A sensor that is asked for by name is never away.
+    /// One that the network began with, or that has readings from before it was added, was until then what it first was.
+    fn changes(&self, subject: &Subject, first_read: Option<Time>) -> Vec<Change> {
+        let added = self.past.eras.first().map(|era| era.times.start);
+        let was_there =
+            |&added: &Time| Some(added) <= self.past.described_from() || first_read.is_some_and(|it| it < added);
+        let (mut changes, mut reached) = (Vec::new(), added.filter(was_there).unwrap_or(Time::MIN));
+        for era in &self.past.eras {
+            changes.extend((reached < era.times.start).then_some((reached, None)));
+            let is_here = subject.has_depot(&self.past.subjects[era.subject].depot);
+            changes.push((era.times.start, is_here.then_some(self.guise_of[era.subject])));
+            reached = era.times.end;
+        }
+        changes.extend((!changes.is_empty()).then_some((reached, None)));
+        changes.retain(|it| it.1.is_some() || !subject.is_by_name());
+        changes.dedup_by_key(|it| it.1);
+        changes.first_mut().into_iter().for_each(|first| first.0 = Time::MIN);
+        changes
     }
 
     fn guise_at(&self, row: &Row) -> usize {
-        let described = row.described_by(&self.descriptions).map(|place| self.guise_of[place]);
+        let described = self.past.subject_of(row).map(|place| self.guise_of[place]);
         self.in_folder.filter(|_| row.logged_at.is_none()).or(described).or(self.in_folder).unwrap_or(0)
     }
 
-    /// In order of their starts. Also whether any reading has the labels of a migration.
-    pub async fn eras(
-        &self,
-        selection: &Selection,
-        period: &Range<Time>,
-        gap: Option<Millis>,
-    ) -> anyhow::Result<(Vec<Eras>, bool)> {
-        let (mut runs, mut is_migrated) = (Vec::<Run>::new(), false);
-        let mut rows = pin!(selection.rows(&self.guises[0].name));
+    async fn survey(&self, selection: &Selection, period: &Range<Time>, changes: &[Change]) -> anyhow::Result<Survey> {
+        let (name, era_at) = (&self.guises[0].name, |time: Time| changes.partition_point(|it| it.0 <= time));
+        let stays_so = era_at(period.start) == era_at(period.end) && in_force(changes, period.start) != Some(None);
+        let is_undivided = stays_so && self.guises.len() == 1 && selection.depots_of(name).len() == 1;
+        let mut found = Survey { seen: vec![Default::default(); self.guises.len()], ..Survey::default() };
+        let mut rows = pin!(selection.rows(name));
         while let Some(rows) = rows.try_next().await? {
-            for row in rows.iter().filter(|row| period.contains(&row.point.time)) {
-                let (guise, time) = (self.guise_at(row), row.point.time);
-                match runs.last_mut().filter(|run| run.0 == guise) {
-                    Some(run) => run.2 = time,
-                    None => runs.push((guise, time, time)),
+            for row in rows {
+                let (guise, time) = (self.guise_at(&row), row.point.time);
+                let (first, depots) = &mut found.seen[guise];
+                first.extend((first.len() < READINGS_TO_GUESS_FROM).then_some(row.point));
+                if time < period.start {
+                    found.lead = Some((guise, time));
+                    continue;
                 }
-                is_migrated |= row.logged_at.is_none() && self.in_folder.is_none() && !self.descriptions.is_empty();
+                match found.runs.last_mut().filter(|run| run.0 == guise && era_at(run.2) == era_at(time)) {
+                    Some(run) => run.2 = time,
+                    None => found.runs.push((guise, time, time)),
+                }
+                found.has_undated |= row.logged_at.is_none();
+                depots.insert(row.depot);
             }
-            if self.guises.len() == 1 && !runs.is_empty() {
+            if is_undivided && !found.runs.is_empty() && found.seen[0].0.len() == READINGS_TO_GUESS_FROM {
                 break;
             }
         }
-        let changes = self.in_force().into_iter().filter_map(|(from, place)| Some((from, self.guise_of[place?])));
-        let stands_for = |guise: usize| gap.unwrap_or(longest_wait(self.guises[guise].period.or(Some(SLOWEST))));
-        Ok((by_guise(divide(period, &runs, &Vec::from_iter(changes), stands_for)), is_migrated))
+        Ok(found)
+    }
+
+    /// Those that the report is about, in order of their starts. Also whether any reading has the labels of a migration.
+    pub async fn shares(
+        &self,
+        selection: &Selection,
+        subject: &Subject,
+        period: &Range<Time>,
+        gap: Option<Millis>,
+    ) -> anyhow::Result<(Vec<Share>, bool)> {
+        let Survey { runs, lead, seen, has_undated } =
+            self.survey(selection, period, &self.changes(subject, None)).await?;
+        let mut changes = self.changes(subject, lead.map(|it| it.1).or(runs.first().map(|run| run.1)));
+        if let Some((guise, migration)) = self.in_folder.filter(|_| has_undated).zip(self.past.described_from()) {
+            let (later, then) = (changes.partition_point(|it| it.0 <= migration), in_force(&changes, migration));
+            changes[..later].iter_mut().for_each(|it| it.1 = it.1.and(Some(guise)));
+            changes.splice(later..later, then.map(|guise| (migration, guise)));
+        }
+        let usual = self.guises.iter().zip(&seen).map(|(guise, seen)| guise.period.or_else(|| usual_wait(&seen.0)));
+        let waits = Vec::from_iter(usual.map(|usual| gap.unwrap_or(longest_wait(usual))));
+        let (found, due) = (divide(period, &runs, &changes, &waits), divide(period, &[], &changes, &waits));
+
+        let is_shown = |guise: usize| subject.has_labels(&self.guises[guise]);
+        let hidden = times_of(&found, |guise| !is_shown(guise));
+        let shares = seen.into_iter().enumerate().filter(|it| is_shown(it.0)).map(|(guise, (_, depots))| {
+            let (own, withheld) =
+                (times_of(&found, |it| it == guise), times_of(&due, |it| it == guise).within(&hidden));
+            Share {
+                guise,
+                own: own.iter().map(|(start, end)| start..end).collect(),
+                withheld: withheld
+                    .iter()
+                    .filter(|it| it.1 - it.0 > waits[guise])
+                    .map(|(start, end)| start..end)
+                    .collect(),
+                lead: lead.filter(|it| it.0 == guise && found[0].0 == Some(guise)).map(|it| it.1),
+                longest_wait: waits[guise],
+                depots,
+                has_other_labels: found.iter().any(|it| it.0.is_some_and(|other| other != guise)),
+                was_away: found.iter().any(|it| it.0.is_none()),
+            }
+        });
+        let mut shares = Vec::from_iter(shares.filter(|it| !it.span().is_empty()));
+        shares.sort_by_key(|it| it.span().start);
+        Ok((shares, has_undated && self.in_folder.is_none() && !self.past.subjects.is_empty()))
     }
 }
 
-/// The readings decide, since a depot may hear of a change late. Only within a gap does the time of the change itself.
+impl Share {
+    /// From its first part to its last.
+    pub fn span(&self) -> Range<Time> {
+        let parts = self.own.iter().chain(&self.withheld).cloned();
+        parts.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+    }
+
+    /// Whether one of its own parts has all of these times.
+    pub fn owns(&self, times: Range<Time>) -> bool {
+        let part = self.own.get(self.own.partition_point(|it| it.end <= times.start));
+        part.is_some_and(|it| it.start <= times.start && times.end <= it.end)
+    }
+
+    /// The rest of its span, in order, each with whether it is withheld.
+    pub fn breaks(&self) -> Vec<(Range<Time>, bool)> {
+        let parts = Ranges::from_iter(self.own.iter().chain(&self.withheld).map(|it| (it.start, it.end)));
+        let others = Ranges::from_iter(parts.span()).without(&parts);
+        let mut all = Vec::from_iter(others.iter().map(|(start, end)| (start..end, false)));
+        all.extend(self.withheld.iter().map(|it| (it.clone(), true)));
+        all.sort_by_key(|it| it.0.start);
+        all
+    }
+}
+
+/// `None` if the fleet's history is silent.
+fn in_force(changes: &[Change], time: Time) -> Option<Option<usize>> {
+    changes[..changes.partition_point(|it| it.0 <= time)].last().map(|it| it.1)
+}
+
+fn times_of(eras: &[(Option<usize>, Range<Time>)], is_meant: impl Fn(usize) -> bool) -> Ranges {
+    eras.iter().filter(|it| it.0.is_some_and(&is_meant)).map(|(_, times)| (times.start, times.end)).collect()
+}
+
+/// The whole period, in order. `waits` has, by guise, the longest that is not a gap.
 fn divide(
     period: &Range<Time>,
     runs: &[Run],
-    changes: &[(Time, usize)],
-    stands_for: impl Fn(usize) -> Millis,
-) -> Vec<(usize, Range<Time>)> {
-    let between = |after: Time, before: Time| changes.iter().copied().filter(move |it| after < it.0 && it.0 < before);
-    let at_start = changes.iter().rfind(|it| it.0 <= period.start).or(changes.first()).map_or(0, |it| it.1);
-    let first = runs.first().filter(|run| between(period.start, run.1).next().is_none());
-    let (mut starts, mut last) = (vec![(period.start, first.map_or(at_start, |run| run.0))], None::<Run>);
+    changes: &[Change],
+    waits: &[Millis],
+) -> Vec<(Option<usize>, Range<Time>)> {
+    let (mut starts, mut last) = (Vec::new(), None::<Run>);
     for next in runs.iter().copied().map(Some).chain([None]) {
-        let (after, before) = (last.map_or(period.start, |run| run.2), next.map_or(period.end, |run| run.1));
-        if last.zip(next).is_none_or(|(run, _)| before - after > stands_for(run.0)) {
-            starts.extend(between(after, before));
+        let (from, before) = (last.map_or(period.start, |run| run.2 + 1), next.map_or(period.end, |run| run.1));
+        let between = || changes.iter().copied().filter(|it| from < it.0 && it.0 < before);
+        let near = last.or(next).map(|run| run.0);
+        let is_gap = near.is_none_or(|guise| before - from >= waits[guise]);
+        // One change between two readings takes effect with a reading.
+        if is_gap || between().count() > usize::from(last.and(next).is_some()) {
+            starts.push((from, in_force(changes, from).unwrap_or(near.or(Some(0)))));
+            starts.extend(between());
+        } else {
+            starts.push((from, near));
         }
-        starts.extend(next.map(|run| (run.1, run.0)));
+        starts.extend(next.map(|run| (run.1, Some(run.0))));
         last = next;
     }
     starts.dedup_by_key(|it| it.1);
@@ -131,30 +265,41 @@ fn divide(
     starts.iter().zip(ends).map(|(&(start, guise), end)| (guise, start..end)).collect()
 }
 
-fn by_guise(eras: Vec<(usize, Range<Time>)>) -> Vec<Eras> {
-    let mut all = Vec::<Eras>::new();
-    for (guise, era) in eras {
-        match all.iter_mut().find(|it| it.0 == guise) {
-            Some((_, own)) => own.push(era),
-            None => all.push((guise, vec![era])),
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: Option<usize> = Some(0);
+    const NEW: Option<usize> = Some(1);
+
+    fn eras(runs: &[Run]) -> Vec<(Option<usize>, Range<Time>)> {
+        divide(&(0..100), runs, &[(-5, OLD), (50, NEW)], &[10; 2])
     }
-    all
-}
 
-#[test]
-fn a_record_is_divided_at_the_first_reading_under_new_labels_or_in_a_gap_at_the_change() {
-    let eras = |runs: &[Run]| divide(&(0..100), runs, &[(-5, 0), (50, 1)], |_| 10);
-    assert_eq!(eras(&[(0, 1, 60), (1, 62, 99)]), [(0, 0..62), (1, 62..100)], "the depot heard late");
-    assert_eq!(eras(&[(0, 1, 20), (1, 80, 99)]), [(0, 0..50), (1, 50..100)]);
-    assert_eq!(eras(&[]), [(0, 0..50), (1, 50..100)], "neither owner's silence is hidden");
-    assert_eq!(eras(&[(0, 1, 20), (1, 22, 30)]), [(0, 0..22), (1, 22..100)], "they were uploaded afterwards");
-    assert_eq!(eras(&[(0, 1, 99)]), [(0, 0..100)], "the depot has yet to hear");
-}
+    #[test]
+    fn a_record_is_divided_at_the_first_reading_under_new_labels_or_in_a_gap_at_the_change() {
+        assert_eq!(
+            eras(&[(0, 1, 48), (0, 52, 60), (1, 62, 99)]),
+            [(OLD, 0..62), (NEW, 62..100)],
+            "the depot heard late"
+        );
+        assert_eq!(eras(&[(0, 1, 20), (1, 80, 99)]), [(OLD, 0..50), (NEW, 50..100)]);
+        assert_eq!(eras(&[]), [(OLD, 0..50), (NEW, 50..100)], "neither owner's silence is hidden");
+        assert_eq!(eras(&[(0, 1, 48), (0, 52, 99)]), [(OLD, 0..100)], "the depot has yet to hear");
+    }
 
-#[test]
-fn back_fill_under_new_labels_makes_one_section_for_each_set_of_labels() {
-    let runs = [(0, 1, 1), (1, 2, 9), (0, 10, 10), (1, 11, 19)];
-    let sections = by_guise(divide(&(0..100), &runs, &[(-5, 0), (50, 1)], |_| 10));
-    assert_eq!(sections, [(0, vec![0..2, 10..11]), (1, vec![2..10, 11..100])]);
+    #[test]
+    fn back_fill_has_the_new_labels_and_the_silence_after_it_those_of_its_time() {
+        assert_eq!(eras(&[(0, 1, 20), (1, 22, 30)]), [(OLD, 0..22), (NEW, 22..31), (OLD, 31..50), (NEW, 50..100)]);
+        let found = eras(&[(0, 1, 1), (1, 2, 9), (0, 10, 10), (1, 11, 19)]);
+        let [old, new] = [0, 1].map(|guise| Vec::from_iter(times_of(&found, |it| it == guise).iter()));
+        assert_eq!((old, new), (vec![(0, 2), (10, 11), (20, 50)], vec![(2, 10), (11, 20), (50, 100)]));
+    }
+
+    #[test]
+    fn a_sensor_is_away_however_briefly_and_though_its_last_reading_follows_its_move() {
+        let changes = [(-5, OLD), (22, None), (26, OLD), (50, None)];
+        let found = divide(&(0..100), &[(0, 1, 20), (0, 28, 49), (0, 51, 51)], &changes, &[10]);
+        assert_eq!(found, [(OLD, 0..22), (None, 22..26), (OLD, 26..52), (None, 52..100)]);
+    }
 }

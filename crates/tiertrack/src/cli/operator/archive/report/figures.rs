@@ -56,9 +56,10 @@ pub struct Figures {
     pub above: Outside,
     pub gaps: Vec<Range<Time>>,
     pub columns: Vec<Option<Column>>,
-    /// The parts of the period in which the sensor's readings have other labels, in order. They are in no figure.
+    /// The parts of the period in which the sensor's readings have other labels, or it was away, in order. They are in no figure.
     pub elsewhere: Vec<Range<Time>>,
-    /// How many readings there had been by the last of those.
+    /// The end of the last part that was passed over, and how many readings there had been by then.
+    resumed_at: Time,
     readings_before: u64,
     /// The time for which some reading stood.
     pub watched: Millis,
@@ -75,6 +76,7 @@ pub struct Figures {
 impl Figures {
     pub fn new(period: Range<Time>, limits: Limits, longest_wait: Millis, unknown: &Ranges) -> Figures {
         Figures {
+            resumed_at: period.start,
             period,
             limits,
             longest_wait,
@@ -120,28 +122,38 @@ impl Figures {
 
     /// Passes over a part of the period that is after every reading so far, and belongs to another section.
     pub fn skip(&mut self, times: Range<Time>) {
-        self.close(times.start);
+        self.pass_over(&times);
         self.elsewhere.push(times);
-        (self.last, self.readings_before) = (None, self.readings);
+    }
+
+    /// The same for a part whose readings are in no section, which makes it a gap.
+    pub fn withhold(&mut self, times: Range<Time>) {
+        self.pass_over(&times);
+        self.gaps.push(times.start..times.end.min(self.period.end - 1));
+    }
+
+    fn pass_over(&mut self, times: &Range<Time>) {
+        if times.start > self.resumed_at {
+            self.close(times.start);
+        }
+        (self.last, self.readings_before, self.resumed_at) = (None, self.readings, times.end);
     }
 
     pub fn finish(mut self) -> Figures {
-        self.close(self.period.end - 1);
+        if self.resumed_at < self.period.end - 1 || self.resumed_at == self.period.start {
+            self.close(self.period.end - 1);
+        }
         self
     }
 
     fn close(&mut self, end: Time) {
         // However short a part is, one with no readings at all must not look complete.
         if self.readings == self.readings_before {
-            self.gaps.push(self.resumed_at()..end);
-            self.note_gap_after_last(end - self.resumed_at());
+            self.gaps.push(self.resumed_at..end);
+            self.note_gap_after_last(end - self.resumed_at);
         } else {
             self.reach(end, false);
         }
-    }
-
-    fn resumed_at(&self) -> Time {
-        self.elsewhere.last().map_or(self.period.start, |skipped| skipped.end)
     }
 
     pub fn time_elsewhere(&self) -> Millis {
@@ -191,7 +203,7 @@ impl Figures {
 
     /// Accounts for the time since the last reading, up to the next or to the period's end. Returns whether any was a gap.
     fn reach(&mut self, time: Time, is_reading: bool) -> bool {
-        let since = self.last.map_or(self.resumed_at(), |last| last.time.max(self.period.start));
+        let since = self.last.map_or(self.resumed_at, |last| last.time.max(self.period.start));
         let until = self.last.map_or(since, |last| self.stood_until(last.time, time, is_reading).max(since));
         if let Some(last) = self.last.filter(|_| until > since) {
             let (wait, degrees) = (until - since, last.value as f64 / 1000.0);

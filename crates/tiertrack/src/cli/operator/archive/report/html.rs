@@ -1,13 +1,17 @@
 //! A report as one HTML file, with no script and nothing to fetch.
 
+use std::ops::Range;
+
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tiertrack_archive::Point;
 use tiertrack_query::{Millis, Time};
 
+use super::Report;
 use super::chart::chart;
+use super::excursions::Excursion;
 use super::figures::{Figures, Outside};
 use super::rejected::Spell;
-use super::{Cause, Excursion, Report, Section};
+use super::section::{Cause, Section};
 use crate::daemon::depot::parse::Thousandths;
 use crate::utc::rfc3339;
 
@@ -33,7 +37,7 @@ pub fn page(report: &Report) -> Markup {
                     @if *is_migrated { " Readings that a release before 0.4 archived have the labels that their sensors had at the upgrade." }
                 }
                 @if sections.len() > 1 { (summary(sections)) }
-                @for it in sections { (section(it)) }
+                @for it in sections { (section(it, period)) }
                 (method())
             }
         }
@@ -65,15 +69,15 @@ fn summary(sections: &[Section]) -> Markup {
                             None => "not asked",
                         }
                     }
-                    td.flag[!rejected.is_empty()] { (grouped(count_of(rejected))) }
+                    td.flag[!rejected.is_empty()] { (count_of(rejected)) }
                 }
             }
         }
     }
 }
 
-fn section(section: &Section) -> Markup {
-    let Section { sensor, depots, figures, causes, rejected, excursions } = section;
+fn section(section: &Section, whole: &Range<Time>) -> Markup {
+    let Section { sensor, depots, figures, why_less, causes, rejected, excursions } = section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -85,8 +89,14 @@ fn section(section: &Section) -> Markup {
         section {
             div.together {
                 h2 { (sensor.name) " " small { (about.join(" · ")) } }
+                @if figures.period != *whole {
+                    p.flag {
+                        "This section covers only " (when(figures.period.start)) " to " (when(figures.period.end - 1)) ". "
+                        "For the rest of the period, " (why_less) "."
+                    }
+                }
                 @if !figures.elsewhere.is_empty() {
-                    p.note { "For " (span(figures.time_elsewhere())) " in between, its readings have other labels, and are not in this section." }
+                    p.note { "For " (span(figures.time_elsewhere())) " in between, " (why_less) ". That time is not in this section." }
                 }
                 @if figures.readings == 0 {
                     p.flag { "No readings in this period. Nothing can be said of this sensor." }
@@ -99,18 +109,15 @@ fn section(section: &Section) -> Markup {
             @if !figures.gaps.is_empty() {
                 table {
                     thead { tr { th { "From" } th { "To" } th { "Length" } th { "What the archive shows" } } }
-                    @for (gap, cause) in figures.gaps.iter().zip(causes) {
+                    @for (gap, causes) in figures.gaps.iter().zip(causes) {
                         tr {
                             td.time { (when(gap.start)) }
                             td.time { (when(gap.end)) }
                             td.time { (span(gap.end - gap.start)) }
-                            td { @match cause {
-                                Cause::NothingLogged => "The depot logged nothing from it at that time.",
-                                Cause::Rejected => "The depot rejected readings of that time. They are listed below.",
-                                Cause::Lost => "The depot's log was lost for some or all of it.",
-                                Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
-                                Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
-                            } }
+                            td {
+                                @if causes.is_empty() { "The depot logged nothing from it at that time." }
+                                (Vec::from_iter(causes.iter().copied().map(in_words)).join(" "))
+                            }
                         }
                     }
                 }
@@ -122,6 +129,19 @@ fn section(section: &Section) -> Markup {
                 None => h3 { "Excursions: not looked up, since no control room was given" },
             }
         }
+    }
+}
+
+fn in_words(cause: Cause) -> &'static str {
+    match cause {
+        Cause::OtherLabels => {
+            "Its readings of that time were logged under other labels. A report on the sensor has them."
+        }
+        Cause::Lost => "The depot's log was lost for some or all of it.",
+        Cause::Rejected => "The depot rejected readings of that time. They are listed below.",
+        Cause::PerhapsRejected => "Some of the rejected readings that are listed below may be of that time.",
+        Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",
+        Cause::LostIfLate => "The depot logged nothing of that time, unless it came late, in a stretch that was lost.",
     }
 }
 
@@ -171,14 +191,14 @@ fn facts(section: &Section) -> Markup {
 
 fn rejected_list(spells: &[Spell]) -> Markup {
     html! {
-        h3.flag { "Rejected readings, which are in no figure above: " (grouped(count_of(spells))) }
+        h3.flag { "Rejected readings, which are in no figure above: " (count_of(spells)) }
         table {
             thead { tr { th { "From" } th { "To" } th { "Readings" } th { "Values" } th { "The depot refuses" } } }
-            @for spell @ Spell { count, dates, values, .. } in spells {
+            @for spell @ Spell { dates, values, .. } in spells {
                 tr {
                     td.time { (when(dates.0)) }
                     td.time { (when(dates.1)) }
-                    td { (grouped(*count)) }
+                    td { (count_of(std::slice::from_ref(spell))) }
                     td.time { (Thousandths(values.0)) " to " (Thousandths(values.1)) }
                     td { (spell.why()) }
                 }
@@ -187,8 +207,9 @@ fn rejected_list(spells: &[Spell]) -> Markup {
     }
 }
 
-fn count_of(spells: &[Spell]) -> u64 {
-    spells.iter().map(|spell| spell.count).sum()
+fn count_of(spells: &[Spell]) -> String {
+    let count = grouped(spells.iter().map(|spell| spell.count).sum());
+    if spells.iter().all(|spell| spell.is_exact) { count } else { format!("up to {count}") }
 }
 
 fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
@@ -197,7 +218,7 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
         @if !excursions.is_empty() {
             table {
                 thead { tr { th { "Rule" } th { "From" } th { "To" } th { "In this period" } th { "Values" } th { "Acknowledged" } } }
-                @for Excursion { rule, start, end, cut, min, max, acknowledgements } in excursions {
+                @for it @ Excursion { rule, start, end, cut, acknowledgements, is_shared, .. } in excursions {
                     tr {
                         td { (rule) }
                         td.time { (when(*start)) }
@@ -205,8 +226,13 @@ fn excursion_list(excursions: &[Excursion], figures: &Figures) -> Markup {
                         @let part = (*start).max(figures.period.start)..end.unwrap_or(Time::MAX).min(figures.period.end - 1);
                         @let unknown = figures.time_in_gaps_within(&part);
                         td.time { (span(part.end - part.start)) @if unknown > 0 { br; (span(unknown)) " of it in gaps" } }
-                        td.time { (min) " to " (max) }
-                        @if acknowledgements.is_empty() {
+                        @match it.values() {
+                            Some((min, max)) => td.time { (min) " to " (max) @if *is_shared { br; "in this section" } },
+                            None => td { "None of its readings is in this section" },
+                        }
+                        @if it.values().is_none() {
+                            td { (NONE) }
+                        } @else if acknowledgements.is_empty() {
                             td.flag { "By nobody" }
                         } @else {
                             td { @for it in acknowledgements { div { (it.by) ", " (when(it.at)) br; q { (it.note) } } } }
@@ -226,8 +252,8 @@ fn method() -> Markup {
                 "the period stands as it starts, and is then among the extremes. Nothing is assumed "
                 "about a gap: it is shaded in the chart, and left out of the means and of the time out of range. A value on "
                 "a limit is in range. The chart spans each moment's least and greatest value. Mean kinetic temperature "
-                "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Labels are as the fleet has "
-                "them now. Excursions are those of the control room's rules, whose limits may differ from the chart's. "
+                "(MKT) takes the values as °C, with an activation energy of 83.144 kJ/mol. Readings have the labels that "
+                "they were logged under. Excursions are those of the control room's rules, whose limits may differ from the chart's. "
                 "An excursion lasts until a reading ends it, across any gap, so it may be longer than the time out of range. "
                 "It keeps them for 400 days, so older ones are not listed. A rejected reading counts each time that it was "
                 "sent, and is dated by the depot if its own time is impossible. Releases before 0.4 kept no note of any."

@@ -10,7 +10,9 @@ use tiertrack_query::{Millis, Time};
 #[derive(Debug, PartialEq)]
 pub struct Spell {
     pub reason: u8,
+    /// At most so many are of the period. It is exact unless a note of several reaches beyond that.
     pub count: u64,
+    pub is_exact: bool,
     /// The first and last of the readings' own times, or of when they were refused if their clock was wrong.
     pub dates: (Time, Time),
     pub values: (i64, i64),
@@ -21,10 +23,15 @@ impl Spell {
         // A later release may have more reasons.
         postcard::from_bytes(&[self.reason]).map_or("readings that it could not take", Reason::describe)
     }
+}
 
-    pub fn touches(&self, times: &Range<Time>) -> bool {
-        self.dates.0 < times.end && self.dates.1 > times.start
-    }
+/// A note has the times of only its first and last reading.
+pub fn has_some_in(note: &Rejection, times: &Range<Time>) -> bool {
+    times.contains(&note.dates().0) || times.contains(&note.dates().1)
+}
+
+pub fn may_have_some_in(note: &Rejection, times: &Range<Time>) -> bool {
+    has_some_in(note, times) || note.count > 2 && note.dates().0 < times.start && note.dates().1 >= times.end
 }
 
 /// In order of time. A depot notes its rejections once a minute, so a probe that stays broken would otherwise fill pages.
@@ -33,15 +40,18 @@ pub fn spells(
     period: &Range<Time>,
     longest_wait: Millis,
 ) -> Vec<Spell> {
-    let spell =
-        |it: Rejection| Spell { reason: it.reason, count: it.count.into(), dates: it.dates(), values: it.values };
-    let mut spells = Vec::from_iter(rejections.into_iter().map(spell));
-    spells.retain(|it| it.dates.0 < period.end && it.dates.1 >= period.start);
+    let spell = |it: Rejection| {
+        let outside = <[Time; 2]>::from(it.dates()).iter().filter(|time| !period.contains(time)).count() as u32;
+        let (count, is_exact) = (it.count.saturating_sub(outside).into(), outside == 0 || it.count == 2);
+        Spell { reason: it.reason, count, is_exact, dates: it.dates(), values: it.values }
+    };
+    let mut spells = Vec::from_iter(rejections.into_iter().filter(|it| may_have_some_in(it, period)).map(spell));
     spells.sort_by_key(|it| (it.reason, it.dates));
     spells.dedup_by(|next, last| {
         let joins = next.reason == last.reason && next.dates.0 - last.dates.1 <= longest_wait + 60_000;
         if joins {
             (last.count, last.dates.1) = (last.count + next.count, last.dates.1.max(next.dates.1));
+            last.is_exact &= next.is_exact;
             last.values = (last.values.0.min(next.values.0), last.values.1.max(next.values.1));
         }
         joins

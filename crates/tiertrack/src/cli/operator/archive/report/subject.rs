@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use tiertrack_archive::{Archive, Selection, Wanted};
+use tiertrack_archive::{self as archive, Archive, Selection, Wanted};
 use tiertrack_query::{Fleet, Millis, Profile, Time};
 
 use super::eras::Life;
@@ -56,6 +56,22 @@ impl Sensor {
 }
 
 impl Subject {
+    /// Takes `--label depot=NAME` for `--depot NAME`.
+    pub fn with_one_depot(mut self) -> anyhow::Result<Subject> {
+        for (_, depot) in self.labels.extract_if(.., |(column, _)| column == "depot") {
+            ensure!(*self.depot.get_or_insert(depot.clone()) == depot, "a report can be about only one depot");
+        }
+        Ok(self)
+    }
+
+    pub fn is_by_name(&self) -> bool {
+        !self.sensors.is_empty()
+    }
+
+    pub fn has_depot(&self, depot: &str) -> bool {
+        self.depot.as_ref().is_none_or(|it| it == depot)
+    }
+
     /// Those that are named, if there is no fleet to say where they are.
     pub fn sensors_without_fleet(&self) -> &[String] {
         if self.fleet.is_none() { &self.sensors } else { &[] }
@@ -78,34 +94,43 @@ impl Subject {
         let mut at_depot = BTreeSet::new();
         if let Some(depot) = &self.depot {
             at_depot = archive.sensors_at(depot).await?;
+            // One that came after the period may have uploaded readings of it.
+            let described = history.iter().filter(|(_, life)| life.subjects.iter().any(|it| *it.depot == **depot));
+            at_depot.extend(described.map(|it| it.0.clone()));
             names.extend(at_depot.iter().cloned());
         }
-        let life = |name: &String| Life::new(name, history.remove(name).unwrap_or_default(), fleet.get(name));
-        let may_be_meant = |life: &Life| {
-            let is_here =
-                self.depot.is_none() || at_depot.contains(&life.guises[0].name) || self.expects(life, &period);
-            is_here && life.guises.iter().any(|guise| self.has_labels(guise))
+        let mut life = |name: &str| {
+            Life::new(history.remove(name).unwrap_or_else(|| archive::Life::unknown(name)), fleet.get(name))
         };
-        let lives = Vec::from_iter(names.iter().filter(|name| is_named(name)).map(life).filter(may_be_meant));
+        let has_labels = |life: &Life| life.guises.iter().any(|guise| self.has_labels(guise));
+        let is_here = |life: &Life| {
+            self.depot.is_none() || at_depot.contains(&life.guises[0].name) || self.expects(life, &period)
+        };
+        let all = names.iter().filter(|name| is_named(name)).map(|name| life(name)).filter(has_labels);
+        let (mut lives, others): (Vec<_>, Vec<_>) = all.partition(is_here);
         let guises = || lives.iter().flat_map(|life| &life.guises);
         for given in [&self.min, &self.max].into_iter().flatten().filter(|given| number(given).is_none()) {
             let is_column = lives.is_empty() || guises().any(|guise| guise.labels.contains_key(given));
             ensure!(is_column, "the limit `{given}` is neither a number nor a label");
         }
 
-        let names = guises().map(|guise| guise.name.clone()).collect();
-        let wanted = self.depot.clone().map_or(Wanted::Sensors(names), Wanted::Depot);
+        let meant = guises().map(|guise| guise.name.clone()).collect();
+        let wanted = self.depot.clone().map_or(Wanted::Sensors(meant), Wanted::Depot);
         let slowest = guises().filter_map(|guise| guise.period).fold(SLOWEST, Millis::max);
         let start = (period.start - gap.unwrap_or(longest_wait(Some(slowest)))).max(0);
         homes.extend(guises().filter_map(|it| Some((it.name.clone(), fleet.get(&it.name)?.labels["depot"].clone()))));
-        Ok((archive.select_with_homes(wanted, start..period.end, homes).await?, lives))
+        let selection = archive.select_with_homes(wanted, start..period.end, homes).await?;
+        // Readings can reach the archive before the change of fleet that they are under.
+        let read = BTreeSet::from_iter(selection.sensors());
+        lives.extend(others.into_iter().filter(|life| read.contains(life.guises[0].name.as_str())));
+        lives.extend(read.into_iter().filter(|name| !names.contains(*name)).map(life).filter(has_labels));
+        Ok((selection, lives))
     }
 
     /// Whether it must be listed even if it has no readings.
     pub fn expects(&self, life: &Life, period: &Range<Time>) -> bool {
         let is_unknown = life.guises[0].labels.is_empty();
-        let is_here = |depot: &str| self.depot.as_ref().is_none_or(|it| it == depot);
-        !self.sensors.is_empty() || is_unknown || life.depots_in(period).any(is_here)
+        self.is_by_name() || is_unknown || life.depots_in(period).any(|depot| self.has_depot(depot))
     }
 
     pub fn has_labels(&self, sensor: &Sensor) -> bool {

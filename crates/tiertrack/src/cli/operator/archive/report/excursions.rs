@@ -1,0 +1,79 @@
+//! A sensor's excursions, as the control room lists them.
+
+use std::ops::Range;
+
+use serde::Deserialize;
+use tiertrack_archive::Point;
+use tiertrack_query::Time;
+
+use crate::cli::operator::escape;
+use crate::client::Client;
+
+#[derive(Deserialize)]
+pub struct Excursion {
+    pub rule: String,
+    pub start: Time,
+    pub end: Option<Time>,
+    pub cut: bool,
+    min: Option<f64>,
+    max: Option<f64>,
+    pub acknowledgements: Vec<Acknowledgement>,
+    /// Some of it may have labels that the report leaves out, so its values are only those of its section.
+    #[serde(skip)]
+    pub is_shared: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Acknowledgement {
+    pub by: String,
+    pub at: Time,
+    pub note: String,
+}
+
+impl Excursion {
+    pub fn times(&self) -> Range<Time> {
+        self.start..self.end.unwrap_or(Time::MAX)
+    }
+
+    pub fn values(&self) -> Option<(f64, f64)> {
+        self.min.zip(self.max)
+    }
+
+    pub fn share(&mut self) {
+        (self.is_shared, self.min, self.max) = (true, None, None);
+    }
+
+    /// Call with each of the section's readings, if it is shared.
+    pub fn add(&mut self, Point { time, value }: Point) {
+        if self.times().contains(&time) {
+            let value = value as f64 / 1000.0;
+            (self.min, self.max) =
+                (Some(value.min(self.min.unwrap_or(value))), Some(value.max(self.max.unwrap_or(value))));
+        }
+    }
+}
+
+/// Oldest first.
+pub fn excursions(
+    root: &Client,
+    sensor: &str,
+    depot: Option<&str>,
+    period: &Range<Time>,
+) -> anyhow::Result<Vec<Excursion>> {
+    let path = format!("/api/v1/excursions?sensor={}&from={}&to={}", escape(sensor), period.start, period.end - 1);
+    let path = path + &depot.map(|depot| format!("&depot={}", escape(depot))).unwrap_or_default();
+    let (mut found, mut after) = (Vec::new(), String::new());
+    loop {
+        let mut reply = root.get(&format!("{path}{after}"))?;
+        found.extend(serde_json::from_value::<Vec<Excursion>>(reply["excursions"].take())?);
+        after = match &reply["next"] {
+            serde_json::Value::Null => break,
+            next => format!("&after={}", escape(&next.as_str().map_or_else(|| next.to_string(), String::from))),
+        };
+    }
+    // One that only touches an end of the period belongs to the next report, or to the last.
+    let (first, last) = (period.start, period.end - 1);
+    found.retain(|it| first == last || (it.start < last && it.end.is_none_or(|end| end > first || it.start == first)));
+    found.reverse();
+    Ok(found)
+}

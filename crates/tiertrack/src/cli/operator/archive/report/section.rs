@@ -1,0 +1,128 @@
+//! One sensor's part of a report, under one set of labels.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use anyhow::Context;
+use futures_util::TryStreamExt;
+use tiertrack_archive::{Doubts, Ranges, Rejection, Selection};
+use tiertrack_query::Time;
+
+use super::eras::{Life, Share};
+use super::excursions::{Excursion, excursions};
+use super::figures::Figures;
+use super::rejected::{Spell, has_some_in, may_have_some_in, spells};
+use super::subject::{Sensor, Subject};
+use crate::client::Client;
+
+pub struct Section {
+    pub sensor: Sensor,
+    pub depots: Vec<String>,
+    pub figures: Figures,
+    /// Why it has less than the whole period, if it has.
+    pub why_less: String,
+    /// For each of the gaps. With none, nothing was logged.
+    pub causes: Vec<Vec<Cause>>,
+    pub rejected: Vec<Spell>,
+    /// `None` if no root was asked.
+    pub excursions: Option<Vec<Excursion>>,
+}
+
+/// What the archive knows about a gap. It judges by log time, which is the readings' own unless they came late.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    OtherLabels,
+    Lost,
+    Rejected,
+    PerhapsRejected,
+    NotArchived,
+    LostIfLate,
+}
+
+pub struct Sources<'a> {
+    pub selection: &'a Selection,
+    pub root: Option<&'a Client>,
+    pub subject: &'a Subject,
+    /// The whole report's.
+    pub period: &'a Range<Time>,
+}
+
+impl Sources<'_> {
+    pub async fn section(&self, life: &Life, share: Share) -> anyhow::Result<Section> {
+        let (sensor, span) = (self.subject.with_limits(&life.guises[share.guise])?, share.span());
+        // An era's last reading stands until the next era begins, and no further.
+        let (name, period) = (&sensor.name, span.start..self.period.end.min(span.end + 1));
+        let mut excursions =
+            self.excursions(life, &share, &period).context("cannot get the excursions from the root")?;
+        let mut shared = Vec::from_iter(excursions.iter_mut().flatten().filter(|it| it.is_shared));
+        let mut doubts = self.selection.doubts(name);
+        doubts.missing = doubts.missing.union(&Ranges::of(doubts.reach, Time::MAX));
+        let mut figures = Figures::new(period, sensor.limits, share.longest_wait, &doubts.lost.union(&doubts.missing))
+            .beside_others(&doubts.beside_others);
+
+        let mut breaks = share.breaks().into_iter().peekable();
+        let mut pass_breaks = |figures: &mut Figures, time: Time| {
+            while let Some((times, is_withheld)) = breaks.next_if(|it| it.0.start <= time) {
+                if is_withheld { figures.withhold(times) } else { figures.skip(times) }
+            }
+        };
+        let mut readings = pin!(self.selection.readings(name));
+        while let Some(points) = readings.try_next().await? {
+            for point in points.into_iter().filter(|it| Some(it.time) == share.lead || share.owns(it.time..it.time + 1))
+            {
+                pass_breaks(&mut figures, point.time);
+                figures.add(point);
+                shared.iter_mut().for_each(|it| it.add(point));
+            }
+        }
+        pass_breaks(&mut figures, Time::MAX);
+        let figures = figures.finish();
+        excursions.iter_mut().for_each(|all| all.retain(|it| !figures.is_elsewhere(it.times())));
+
+        let mut notes = Vec::from_iter(self.selection.rejections(name).await?);
+        notes.retain(|it| !figures.is_elsewhere(it.dates().0..it.dates().1 + 1));
+        let away = if self.subject.depot.is_some() { "it was not at this depot" } else { "it was not in the fleet" };
+        let reasons =
+            [share.has_other_labels.then_some("its readings have other labels"), share.was_away.then_some(away)];
+        Ok(Section {
+            sensor: sensor.clone(),
+            depots: share
+                .depots
+                .iter()
+                .map(|it| it.to_string())
+                .chain(self.subject.depot.clone().filter(|_| share.depots.is_empty()))
+                .collect(),
+            why_less: Vec::from_iter(reasons.into_iter().flatten()).join(", or "),
+            causes: figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes)).collect(),
+            rejected: spells(notes, &figures.period, figures.longest_wait),
+            figures,
+            excursions,
+        })
+    }
+
+    fn excursions(&self, life: &Life, share: &Share, period: &Range<Time>) -> anyhow::Result<Option<Vec<Excursion>>> {
+        let Some(root) = self.root else { return Ok(None) };
+        let (name, depot) = (&life.guises[0].name, self.subject.depot.as_deref());
+        let mut found = tokio::task::block_in_place(|| excursions(root, name, depot, period))?;
+        if !life.guises.iter().all(|guise| self.subject.has_labels(guise)) {
+            found.iter_mut().filter(|it| !share.owns(it.times())).for_each(Excursion::share);
+        }
+        Ok(Some(found))
+    }
+}
+
+/// Each that bears on any of it, since one would hide the others.
+fn causes(gap: &Range<Time>, share: &Share, doubts: &Doubts, notes: &[Rejection]) -> Vec<Cause> {
+    let touches = |times: &Ranges| !Ranges::of(gap.start, gap.end).within(times).is_empty();
+    let (between, is_lost) = (gap.start + 1..gap.end, touches(&doubts.lost));
+    let is_rejected = notes.iter().any(|it| has_some_in(it, &between));
+    let all = [
+        (Cause::OtherLabels, share.withheld.binary_search_by_key(&gap.start, |it| it.start).is_ok()),
+        (Cause::Lost, is_lost),
+        (Cause::Rejected, is_rejected),
+        (Cause::PerhapsRejected, !is_rejected && notes.iter().any(|it| may_have_some_in(it, &between))),
+        (Cause::NotArchived, touches(&doubts.missing)),
+        (Cause::LostIfLate, !is_lost && touches(&doubts.lost_if_late)),
+    ];
+    all.into_iter().filter_map(|(cause, applies)| applies.then_some(cause)).collect()
+}

@@ -1,0 +1,6 @@
+//! `record`, `report`, `ask`, `rules test` and `export parquet`, on archives of fleets that change.
+
+mod agreement;
+mod past;
+mod questions;
+mod reports;

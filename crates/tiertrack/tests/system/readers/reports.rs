@@ -1,0 +1,124 @@
+//! Single stories of `report`.
+
+use std::ops::Range;
+
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::json;
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_query::{Record, Time};
+
+use super::past::{MINUTE, Past, assert_has, hour, steady};
+use crate::common::RUNTIME;
+
+const ACME: &str = "sensor,depot,customer,period s,d0,acme,15m";
+const BULK: &str = "sensor,depot,customer,period s,d0,bulk,15m";
+
+/// The only section of one customer's report, with a root that lists an excursion from 9 to 30 degrees in these hours.
+fn with_excursion(past: &Past, customer: &str, hours: Range<i64>, period: &Range<Time>) -> String {
+    let list = json!({"next": null, "excursions": [{"rule": "heat", "start": hour(hours.start), "end": hour(hours.end),
+        "cut": false, "min": 9, "max": 30, "acknowledgements": [{"by": "acme", "at": 0, "note": "Stock destroyed"}]}]});
+    let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (url, token) = (format!("http://{}", listener.local_addr().unwrap()), tempfile::NamedTempFile::new().unwrap());
+    RUNTIME.spawn(axum::serve(listener, Router::new().route("/api/v1/excursions", get(Json(list)))).into_future());
+    std::fs::write(&token, "token").unwrap();
+    let options =
+        ["--label", &format!("customer={customer}"), "--url", &url, "--token-file", token.path().to_str().unwrap()];
+    let [section] = past.report(&options, period).try_into().unwrap();
+    section
+}
+
+#[test]
+fn days_that_were_uploaded_after_a_relabel_are_a_gap_for_the_former_owner() {
+    // The first two are of days before the network began.
+    for (start, uploaded, on_record) in
+        [(-240, 72, "30.00%"), (-240, 0, "No readings in this period"), (0, 72, "30.00%")]
+    {
+        let (mut past, end) = (Past::new(ACME), start + 240);
+        past.upload("s", hour(72), steady(start..start + uploaded, 4));
+        past.apply(hour(241), BULK);
+        past.upload("s", hour(242), steady(start + uploaded..end, 9));
+        past.archive_to(hour(243));
+        let section = with_excursion(&past, "acme", start + 100..end, &(hour(start)..hour(end)));
+        assert_has(&section, &[on_record, "logged under other labels", "None of its readings is in this section"]);
+        assert!(!section.contains("9 to 30") && !section.contains("Stock"), "{section}");
+    }
+}
+
+#[test]
+fn a_report_has_no_value_of_the_last_customers() {
+    let mut past = Past::new(ACME);
+    past.upload("s", hour(2), steady(0..2, 30).chain([(hour(2), 30)]));
+    past.apply(hour(2) + MINUTE, BULK);
+    past.upload("s", hour(4), steady(2..3, 9).skip(1).chain(steady(3..4, 4)));
+    past.archive_to(hour(4));
+    let section = with_excursion(&past, "bulk", 0..3, &(hour(2) + 2 * MINUTE..hour(4)));
+    assert_has(&section, &["Greatest 9 ", "Time above 8 45 min", "9 to 9 in this section"]);
+    let section = with_excursion(&past, "acme", 0..3, &(hour(0)..hour(4)));
+    assert_has(
+        &section,
+        &[
+            "30 to 30 in this section",
+            "to 2026-12-01 02:15:00. For the rest of the period, its readings have other labels",
+        ],
+    );
+}
+
+#[test]
+fn a_depots_report_has_what_a_new_logger_uploaded_of_the_time_before() {
+    let mut past = Past::new(ACME);
+    past.apply(hour(25), &format!("{ACME} new,d0,acme,15m spare,d0,acme,15m"));
+    past.upload("new", hour(26), steady(0..24, 15));
+    past.archive_to(hour(27));
+    let [new, old] = past.report(&["--depot", "d0"], &(hour(0)..hour(24))).try_into().unwrap();
+    assert_has(&new, &["new depot d0", "Readings 96 Period on record 100.00%"]);
+    assert_has(&old, &["s depot d0", "No readings in this period"]);
+    let [new, _, spare] = past.report(&["--depot", "d0"], &(hour(0)..hour(27))).try_into().unwrap();
+    assert_has(&new, &["3 h 15 min in gaps"]);
+    assert_has(&spare, &["covers only 2026-12-02 01:00:00 to"]);
+}
+
+#[test]
+fn a_depots_report_has_a_moved_sensor_for_just_the_time_that_it_was_there() {
+    let mut past = Past::new(ACME);
+    past.upload("s", hour(4) - 1, steady(0..4, 4));
+    past.apply(hour(4), &ACME.replace("d0", "d1"));
+    past.upload("s", hour(10) - 1, steady(6..10, 12));
+    past.apply(hour(10), ACME);
+    past.upload("s", hour(12), steady(10..12, 5));
+    past.archive_to(hour(12));
+    let at_d0 =
+        ["Greatest 5 ", "Readings 24 Period on record 100.00%", "For 6 h 0 min in between, it was not at this depot"];
+    let at_d1 = ["Least 12 ", "2 h 0 min in gaps", "covers only 2026-12-01 04:00:00 to 2026-12-01 10:00:00"];
+    for (depot, expected) in [("d0", at_d0), ("d1", at_d1)] {
+        for subject in [["--depot", depot], ["--label", &format!("depot={depot}")]] {
+            let [section] = past.report(&subject, &(hour(0)..hour(12))).try_into().unwrap();
+            assert_has(&section, &expected);
+        }
+    }
+}
+
+/// A depot joins rejections that are days apart if it has very many. Release 0.4.0 always did.
+#[test]
+fn a_gap_is_blamed_on_rejections_only_if_one_is_known_to_be_of_its_time() {
+    let stories = [
+        (2, hour(1), "The depot logged nothing from it at that time. Excursions"),
+        (3, hour(1), "may be of that time. Rejected readings, which are in no figure above: up to 1"),
+        (
+            2,
+            hour(31),
+            "The depot rejected readings of that time. They are listed below. Rejected readings, which are in no figure above: 1",
+        ),
+    ];
+    for (count, first, expected) in stories {
+        let (mut past, reason) = (Past::new(ACME), Reason::InvalidValue as u8);
+        past.upload("s", hour(72), steady(0..30, 4).chain(steady(35..72, 4)));
+        past.note(
+            "d0",
+            hour(72),
+            Record::Rejected { sensor: 0, reason, count, first, last: hour(70), least: 0, greatest: 0 },
+        );
+        past.archive_to(hour(72));
+        assert_has(&past.report(&["--sensor", "s"], &(hour(24)..hour(48)))[0], &[expected]);
+    }
+}
