@@ -10,6 +10,8 @@ use crate::{Catalog, DepotId, SensorNo, Time};
 impl Catalog {
     /// Gives each sensor that has changed depots the stays of one move. `moved_at` is given each depot that it has left, and the latest holds.
     pub fn note_earlier_moves(&mut self, moved_at: impl Fn(DepotId) -> Time) {
+        // Those of a change that has been replayed have a `moved_at` which its release knew nothing of.
+        self.depots.iter_mut().filter(|it| !it.stays.is_empty()).for_each(|it| it.stays.clear());
         let mut places = BTreeMap::<String, Vec<_>>::new();
         let added = self.depots.iter().flat_map(|it| &it.sensors).filter(|it| it.added > 0);
         for (depot, no) in self.places_of(added.map(|it| it.name.as_str())) {

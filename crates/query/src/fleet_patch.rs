@@ -114,7 +114,12 @@ impl Catalog {
 
     fn relabels(&self, depot: &DepotEntry, row: &FleetDepot, columns: &[String]) -> bool {
         let old = |column| self.schema.depot_labels.iter().zip(&depot.labels).find(|it| it.0 == column);
-        columns.iter().zip(&row.labels).any(|(column, text)| old(column).is_some_and(|old| old.1 != text))
+        // A column that comes back has its old texts, unless a row gives another.
+        let dropped = || depot.dropped_labels.iter().flat_map(|(labels, _)| labels);
+        columns.iter().zip(&row.labels).any(|(column, text)| match old(column) {
+            Some((_, old)) => old != text,
+            None => dropped().any(|(name, old)| name.eq_ignore_ascii_case(column) && old != text),
+        })
     }
 
     fn flaws_of(&self, patch: &FleetPatch) -> Vec<String> {

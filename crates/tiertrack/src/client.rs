@@ -106,6 +106,16 @@ impl Client {
         self.call(revision.into_iter().fold(request, |request, it| request.header(IF_MATCH, format!("\"{it}\""))))
     }
 
+    /// Puts `new`, or else deletes. It is refused with 412 unless what is there has the revision `old`, or with none, unless nothing is.
+    pub fn replace(&self, path: &str, old: Option<&String>, new: Option<&Value>) -> Result<Value, Error> {
+        let request =
+            new.map_or_else(|| self.request(Method::DELETE, path), |it| self.request(Method::PUT, path).json(it));
+        self.call(match old {
+            Some(revision) => request.header(IF_MATCH, format!("\"{revision}\"")),
+            None => request.header(reqwest::header::IF_NONE_MATCH, "*"),
+        })
+    }
+
     /// `json` is a text. It is refused with 412 unless what is there has this revision.
     pub fn patch_if(&self, path: &str, json: Vec<u8>, revision: &str) -> Result<Value, Error> {
         self.call(self.request(Method::PATCH, path).body(json).header(IF_MATCH, format!("\"{revision}\"")))

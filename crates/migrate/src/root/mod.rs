@@ -47,7 +47,7 @@ pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     if release == Release::V0_2 {
         state.keep_excursion_ids();
     }
-    state.note_earlier_moves();
+    state.note_earlier_moves(&BTreeMap::new());
     state.begin_history();
     let mut state = state.rederived();
     state.hold_remnants(&remnants, &earlier);
@@ -102,6 +102,7 @@ pub fn state_of_folder(
             replay.state.keep_excursion_ids();
         }
     }
+    replay.state.note_earlier_moves(&replay.newest);
     replay.state.begin_history();
     match restore_id {
         Some(restore_id) if replay.state.is_founded() => replay.state.branch(restore_id),
@@ -115,6 +116,8 @@ pub fn state_of_folder(
 struct Replay {
     state: State,
     reached: BTreeMap<DepotId, Reached>,
+    /// The own time of the newest reading that each depot has reported.
+    newest: BTreeMap<DepotId, Time>,
     /// What has happened since the snapshot that no depot can send again.
     beyond_recall: BTreeSet<String>,
     /// How many versions of the catalog were made by depots' offers of sensors, as far as is known.
@@ -165,6 +168,8 @@ impl Replay {
                 self.beyond_recall.insert(format!("depot {} was reset", entry.name));
             }
             self.note_version(member.copy("cursor.version")?);
+            let newest = self.newest.entry(depot).or_insert(-1);
+            *newest = member.copy::<Time>("cursor.newest")?.max(*newest);
             let (covered_to, archived_to) = (member.copy("cursor.time")?, member.copy("cursor.archival.to")?);
             let reached = self.reached.entry(depot).or_insert(Reached { covered_to, archived_to });
             reached.covered_to = reached.covered_to.max(covered_to);

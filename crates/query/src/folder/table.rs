@@ -62,7 +62,9 @@ impl Table {
                 // An empty row, or a title.
             } else if number < header.above {
                 problems.push(at(&table.path, line, "this row is above the header; move it below, or delete it"));
-            } else if let Some(problem) = header.flaw_of(&record) {
+            } else if header.is_repeated_by(&record) {
+                // Two files have been joined.
+            } else if let Some(problem) = header.flaw_of(&record, records.last_as_written()) {
                 problems.push(at(&table.path, line, problem));
             } else {
                 table.lines.push(line);
@@ -87,12 +89,28 @@ impl Header {
         None
     }
 
-    fn flaw_of(&self, record: &StringRecord) -> Option<String> {
+    fn is_repeated_by(&self, record: &StringRecord) -> bool {
+        let is_same = |(name, field)| trimmed(name).eq_ignore_ascii_case(trimmed(field));
+        record.len() == self.names.len() && self.names.iter().zip(record).all(is_same)
+    }
+
+    /// The reader takes the next field's opening quote for a missing closing one, and the text after it for more of the same field.
+    fn has_unclosed_quote(&self, written: &[u8]) -> bool {
+        let pieces = Vec::from_iter(written.split(|&byte| byte == b'"'));
+        let ends_field = |after: &[u8]| {
+            after.iter().find(|&&it| it != b' ').is_none_or(|it| [self.separator, b'\n', b'\r'].contains(it))
+        };
+        let spans_lines = |quoted: &[u8]| quoted.iter().any(|byte| b"\n\r".contains(byte));
+        pieces[1..].chunks_exact(2).any(|pair| spans_lines(pair[0]) && !ends_field(pair[1]))
+    }
+
+    fn flaw_of(&self, record: &StringRecord, written: &[u8]) -> Option<String> {
         let wanted = 1 + self.fixed[0].max(self.fixed[1]).max(self.others.last().copied().unwrap_or(0));
         let separator = char::from(self.separator);
         let is_a_row = |line: &str| line.matches(separator).count() + 1 >= wanted;
         if record.as_slice().contains(['\n', '\r'])
-            && record.iter().any(|it| it.split(['\n', '\r']).skip(1).any(is_a_row))
+            && (self.has_unclosed_quote(written)
+                || record.iter().any(|it| it.split(['\n', '\r']).skip(1).any(is_a_row)))
         {
             return Some("a quote here is not closed, so its field takes in the rows below; close or delete it".into());
         }
@@ -142,5 +160,9 @@ impl<'a> Records<'a> {
         let start = stopped + self.text[stopped..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
         self.counted = (start, self.counted.1 + super::line_ends(&self.text[self.counted.0..start]));
         Some(self.counted.1)
+    }
+
+    fn last_as_written(&self) -> &'a [u8] {
+        &self.text[self.counted.0..self.reader.position().byte() as usize]
     }
 }

@@ -8,7 +8,8 @@ use crate::{DEPOTS, fleet};
 fn a_sensor_that_was_moved_and_then_relabelled_gets_the_stays_of_its_move() {
     let with = |truck, fridge| fleet(&DEPOTS, &[truck, fridge]);
     let mut catalog = Catalog::found(&with("truck d1 t a", "fridge d2 t a"), &[].into()).unwrap();
-    catalog.apply_verbatim(&with("truck d2 t a", "fridge d2 t a"), 10).unwrap();
+    let mut moved = catalog.apply_verbatim(&with("truck d2 t a", "fridge d2 t a"), 10).unwrap();
+    catalog.note_moves(&mut moved, |_| 10);
     catalog.apply_verbatim(&with("truck d2 t b", "fridge d2 t b"), 20).unwrap();
     catalog.note_earlier_moves(|depot| [500, 900][depot as usize]);
 

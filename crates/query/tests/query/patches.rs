@@ -108,3 +108,15 @@ fn a_catalogs_own_files_found_the_same_fleet_and_change_nothing() {
     let written = WrittenFleet::read(second.path()).unwrap();
     assert!(written.compare(&catalog, (&Queries::new(), &Default::default()), false).unwrap().diff.is_empty());
 }
+
+#[test]
+fn a_depots_column_that_comes_back_with_another_text_relabels_its_sensors() {
+    let with = crate::fleet(&["d1 h1 north"], &["s1 d1 temperature dairy"]);
+    let (mut catalog, mut without) = (Catalog::found(&with, &[].into()).unwrap(), with.clone());
+    (without.depot_labels, without.depots[0].labels) = (Vec::new(), Vec::new());
+    catalog.apply_verbatim(&without, 0).unwrap();
+    let depots = crate::fleet(&["d1 h1 south"], &[]).depots;
+    let patch = FleetPatch { depot_labels: Some(with.depot_labels), depots, ..FleetPatch::default() };
+    catalog.apply_patch(patch, 0).unwrap();
+    assert_eq!(Vec::from_iter(catalog.depots[0].sensors.iter().map(|it| it.retired.is_some())), [true, false]);
+}

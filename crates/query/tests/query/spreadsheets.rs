@@ -43,6 +43,7 @@ fn every_ordinary_way_to_save_a_file_gives_the_same_fleet() {
         SENSORS.replace(',', ";"),
         SENSORS.replace(',', "\t"),
         SENSORS.replace(',', "|"),
+        SENSORS.replace("fridge 2", "\u{feff}Sensor,Depot,kind,period\nfridge 2"),
         SENSORS.replace(',', ", "),
         SENSORS.replace(',', "\u{a0} ;").replace('\n', " \r\n"),
         SENSORS.replace('\n', "\r"),
@@ -237,4 +238,12 @@ fn padding_that_a_running_fleet_has_keeps_its_meaning_until_the_file_is_mended()
     let nodes = catalog.hubs.iter().map(|hub| &*hub.name).chain(catalog.depots.iter().map(|depot| &*depot.name));
     let again = load_founded(dir(SENSORS).path(), nodes).unwrap();
     assert_eq!((again.hubs, &*again.depots[2].name), (written(sensors).hubs, "york "));
+}
+
+#[test]
+fn a_quote_that_the_next_row_would_close_is_named_and_a_label_of_two_lines_is_not() {
+    let text = |place| format!("sensor,depot,place,kind\na,leeds,{place},temperature\nb,leeds,\"South\",door\n");
+    let problems = read("sensors.csv", text("\"North")).unwrap_err();
+    assert!(problems[0].starts_with("sensors.csv:2: a quote here is not closed"), "{problems:?}");
+    assert_eq!(read("sensors.csv", text("\"North\n\"\"hall\"\"\"")).unwrap().0.sensors.len(), 2);
 }

@@ -75,7 +75,7 @@ impl State {
         parts.cohorts.into_iter().filter(|it| !it.members.is_empty()).for_each(|it| state.add_orphan(it));
         state.fill_ledger(ledger, last_ran);
         (0..state.depots.len()).for_each(|depot| state.hold_forgotten_windows(depot as _, 0));
-        state.note_earlier_moves();
+        state.note_earlier_moves(&Default::default());
         state.begin_history();
         state.publish();
         state.rederived()

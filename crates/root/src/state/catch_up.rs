@@ -54,10 +54,13 @@ impl State {
         self.apply(command).outcome
     }
 
-    /// Makes a move of each change of depot under an earlier release, dated after all that has counted.
-    pub fn note_earlier_moves(&mut self) {
+    /// Makes a move of each change of depot under an earlier release, dated after all that has counted. `newest` has the
+    /// last reading of each depot whose reports have been left out.
+    pub fn note_earlier_moves(&mut self, newest: &BTreeMap<DepotId, Time>) {
         let (now, depots) = (self.ticked_at.unwrap_or(0), &self.depots);
-        self.catalog.note_earlier_moves(|left| depots[left as usize].reported.cursor.newest.max(now));
+        self.catalog.note_earlier_moves(|left| {
+            depots[left as usize].reported.cursor.newest.max(now).max(newest.get(&left).map_or(-1, |&it| it))
+        });
     }
 
     fn pass_over(&mut self) -> Outcome {

@@ -47,8 +47,12 @@ impl State {
             _ => {}
         }
         let outcome = self.apply(command).outcome;
-        if let Outcome::Query { id, .. } = outcome {
-            self.catalog.queries[&id].check_for_slips()?;
+        match &outcome {
+            Outcome::Query { id, .. } => self.catalog.queries[id].check_for_slips()?,
+            Outcome::Fleet(diff) => {
+                diff.hubs_added.iter().chain(&diff.depots_added).try_for_each(|it| self.check_name(it))?
+            }
+            _ => {}
         }
         match outcome {
             Outcome::Refused(problems) => Err(problems),
@@ -58,6 +62,11 @@ impl State {
             _ if may_grow && self.catalog.version != before.version => self.check_layouts(&before),
             _ => Ok(()),
         }
+    }
+
+    fn check_name(&self, node: &str) -> Result<(), Problems> {
+        let refusal = |_| Err(Problems(vec![format!("`{node}` is a root's name; give that hub or depot another")]));
+        self.root_facts(node).map_or(Ok(()), refusal)
     }
 
     /// Whether every depot could take its part of a catalog that a network is to be founded with.
@@ -149,6 +158,19 @@ mod tests {
         let (catalog, mut state) = (Catalog::found(&fleet(sensors), &Default::default()).unwrap(), State::default());
         state.apply(Command::Found { catalog: catalog.into(), tuning: Tuning::default(), admin: ADMIN, time: T });
         state
+    }
+
+    #[test]
+    fn a_new_hub_with_a_roots_name_or_too_long_an_address_is_refused() {
+        let mut state = founded(1);
+        state.apply(Command::Registry(RegistryChange::RootFacts { root: "r1".into(), facts: Default::default() }));
+        let is_taken = |(name, length): (&str, usize)| {
+            let mut fleet = fleet(1);
+            fleet.hubs.push(FleetHub { name: name.into(), address: Some("x".repeat(length)) });
+            let change = Change::ApplyFleet(fleet.into());
+            state.duplicate().rehearse(Command::Admin { who: String::new(), time: T, change }).is_ok()
+        };
+        assert_eq!([("r2", 300), ("r1", 300), ("r2", 301)].map(is_taken), [true, false, false]);
     }
 
     fn admin(change: Change) -> Command {

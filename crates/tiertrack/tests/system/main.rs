@@ -8,6 +8,7 @@ mod archive;
 mod archive_commands;
 mod archive_gaps;
 mod archive_identity;
+mod colleagues;
 mod command_line;
 mod contract;
 mod control_room;

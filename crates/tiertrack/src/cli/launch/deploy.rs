@@ -137,7 +137,7 @@ fn place(args: &Args, lines: &[Line], earlier: Vec<Site>) -> anyhow::Result<Plan
     let fleet = super::plan::read_fleet(&args.fleet, &earlier)?;
     let roots = lines.iter().filter(|line| line.role == Role::Root).count();
     ensure!(roots > 0, "{} has no root: add a line `HOST root`", args.hosts.display());
-    let members = members(&fleet, roots);
+    let members = members(&fleet, roots, &earlier);
     for Line { role, node, .. } in lines {
         let Some(node) = node else { continue };
         let known = members.iter().any(|member| member.0 == *role && member.1 == *node);

@@ -115,11 +115,15 @@ pub(super) fn read_fleet(dir: &Path, sites: &[Site]) -> anyhow::Result<Fleet> {
 }
 
 /// The role, name and home hub of every node that `fleet` needs, in the order of [`Plan::sites`].
-pub(super) fn members(fleet: &Fleet, roots: usize) -> Vec<(Role, String, Option<String>)> {
+/// Roots keep their `earlier` names, since one under a new name would have no data.
+pub(super) fn members(fleet: &Fleet, roots: usize, earlier: &[Site]) -> Vec<(Role, String, Option<String>)> {
     let hubs = fleet.hubs.iter().map(|hub| (Role::Hub, hub.name.clone(), None));
     let depots = fleet.depots.iter().map(|depot| (Role::Depot, depot.name.clone(), Some(depot.hub.clone())));
     let below: Vec<_> = hubs.chain(depots).collect();
-    let names = (1..).map(|number| format!("r{number}")).filter(|name| below.iter().all(|(_, taken, _)| taken != name));
+    let is_for_a_root = |name: &String| {
+        earlier.iter().any(|site| site.role == Role::Root && site.name == *name) || below.iter().all(|it| it.1 != *name)
+    };
+    let names = (1..).map(|number| format!("r{number}")).filter(is_for_a_root);
     let mut members: Vec<_> = names.take(roots).map(|name| (Role::Root, name, None)).collect();
     members.extend(below);
     members
@@ -213,5 +217,19 @@ impl Node {
                 *word = format!("{name}={address}");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_root_keeps_its_name_when_a_hub_is_given_the_same() {
+        let fleet =
+            Fleet { hubs: vec![tiertrack_query::FleetHub { name: "r1".into(), address: None }], ..Fleet::default() };
+        let (name, ip) = (String::from("r1"), [127, 0, 0, 1].into());
+        let root = Site { name, role: Role::Root, home: None, host: String::new(), bind: ip, http_bind: ip, port: 1 };
+        assert_eq!([&[][..], &[root]].map(|earlier| members(&fleet, 1, earlier).remove(0).1), ["r2", "r1"]);
     }
 }

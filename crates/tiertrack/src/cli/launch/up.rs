@@ -197,10 +197,11 @@ fn plan_here(args: &Args, fleet: &Path, earlier: Option<Plan>, ports: &mut Ports
         args.data.display()
     );
     earlier.iter().try_for_each(|site| ports.reclaim(site.port))?;
+    let members = members(&fleet, roots, &earlier);
     let earlier: HashMap<_, _> = earlier.into_iter().map(|site| ((site.role, site.name.clone()), site)).collect();
 
     let mut sites = Vec::new();
-    for (role, name, home) in members(&fleet, roots) {
+    for (role, name, home) in members {
         let (ip, port) = match earlier.get(&(role, name.clone())) {
             Some(site) => (site.bind, site.port),
             None => {

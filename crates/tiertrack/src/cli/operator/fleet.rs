@@ -19,6 +19,7 @@ use super::text::{confirmed, up_to};
 use super::{ClientArgs, escape};
 use crate::client::{Client, Error};
 use crate::daemon::root::api::fleet::MOST_FLEET_BYTES;
+use crate::daemon::root::revision;
 
 /// Names listed for each kind of change. The rest are counted.
 const NAMES_SHOWN: usize = 20;
@@ -69,13 +70,15 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     let (queries_in_file, rules_in_file) = load_queries_and_rules(&dir)?;
     ensure!(!rules || rules_in_file.is_some(), "{} has no rules.toml", dir.display());
     let client = client.connect()?;
+    // This comes first, so that its version is no later than what is compared.
+    let running = fetch(&client, exported.as_ref())?;
     let (mut queries_then, _) = Edits::running::<QueryText>(&client, "queries")?;
     let (mut rules_then, running_warnings) = Edits::running::<RuleText>(&client, "rules")?;
     let files = [
         Edits::between("queries", &mut queries_then, Some(queries_in_file), queries)?,
         Edits::between("rules", &mut rules_then, rules_in_file, rules)?,
     ];
-    let (running, has_edits) = (fetch(&client, exported.as_ref())?, files.iter().any(Edits::will_be_made));
+    let has_edits = files.iter().any(Edits::will_be_made);
     let difference = written.compare(&running.catalog, (&queries_then, &rules_then), has_edits)?;
     let (planned, mut exported) = (difference.diff.clone(), exported.filter(|it| it.is_of(&running)));
     let edited = files[0].wanted().map(Item::Query).chain(files[1].wanted().map(Item::Rule));
@@ -94,7 +97,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         return Ok(());
     }
     ensure!(is_idle || yes || confirmed("Apply?")?, "nothing was changed; to apply it, answer `y` or give --yes");
-    let mut version = running.catalog.version;
+    let compared_at = running.catalog.version;
+    let mut version = compared_at;
     if !planned.is_empty() {
         let made = send(&client, &dir, exported.as_ref(), running, difference)?;
         report(&made, planned);
@@ -104,9 +108,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     for edits in files.iter().filter(|edits| edits.will_be_made() || edits.is_empty()) {
         if edits.will_be_made() {
             edits.make(&client)?;
-            version += edits.wanted().count() as Version;
         }
-        exported.iter_mut().for_each(|it| it.note_current(&dir, edits.kind, version));
+        if let Some(exported) = &mut exported {
+            let now = edits.will_be_made().then(|| fetch(&client, Some(exported))).transpose()?;
+            let version =
+                now.filter(|now| edits.are_alone(now, compared_at)).map_or(compared_at, |it| it.catalog.version);
+            exported.note_current(&dir, edits.kind, version);
+        }
     }
     Ok(())
 }
@@ -164,6 +172,8 @@ struct Edits {
     deleted: Vec<String>,
     /// Of those that are added or changed.
     texts: BTreeMap<String, Value>,
+    /// Of the running ones, as they were compared.
+    revisions: BTreeMap<String, String>,
 }
 
 impl Edits {
@@ -182,7 +192,8 @@ impl Edits {
         file: Option<BTreeMap<String, T>>,
         is_wanted: bool,
     ) -> anyhow::Result<Edits> {
-        let mut edits = Edits { kind, is_wanted, ..Edits::default() };
+        let revisions = running.iter().map(|(name, text)| (name.clone(), revision(text))).collect();
+        let mut edits = Edits { kind, is_wanted, revisions, ..Edits::default() };
         let Some(file) = file else { return Ok(edits) };
         for (name, text) in file.iter().filter(|&(name, text)| running.get(name) != Some(text)) {
             if running.contains_key(name) { &mut edits.changed } else { &mut edits.added }.push(name.clone());
@@ -208,6 +219,14 @@ impl Edits {
         self.texts.keys().chain(&self.deleted).filter(|_| self.is_wanted).cloned()
     }
 
+    /// Whether no other of their kind has been changed since a version.
+    fn are_alone(&self, now: &CatalogCopy, since: Version) -> bool {
+        now.changes.iter().filter(|(version, _)| *version > since).all(|(_, item)| match (self.kind, item) {
+            ("queries", Item::Query(name)) | ("rules", Item::Rule(name)) => self.wanted().any(|own| own == *name),
+            _ => true,
+        })
+    }
+
     fn describe(&self) -> String {
         let Edits { kind, added, changed, deleted, .. } = self;
         let indent = if self.is_wanted { "" } else { "  " };
@@ -228,10 +247,10 @@ impl Edits {
         let path = |name: &str| format!("/api/v1/{}/{}", self.kind, escape(name));
         let failure = || format!("{}.toml is only partly applied; mend it, and apply again", self.kind);
         for (name, text) in &self.texts {
-            client.put(&path(name), text).with_context(failure)?;
+            client.replace(&path(name), self.revisions.get(name), Some(text)).with_context(failure)?;
         }
         for name in &self.deleted {
-            client.delete(&path(name)).with_context(failure)?;
+            client.replace(&path(name), self.revisions.get(name), None).with_context(failure)?;
         }
         println!("applied {}.toml", self.kind);
         Ok(())

@@ -48,6 +48,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+pub(crate) use self::api::preconditions::revision;
 pub use self::handle::{Root, Sure};
 use self::hubs::Hubs;
 use self::leader::{Founding, Leadership, SharedStatus};

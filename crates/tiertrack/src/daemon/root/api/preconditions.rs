@@ -15,7 +15,7 @@ use tiertrack_root::Change;
 use crate::http::ApiError;
 
 /// Names the text of a query, with its alarm, or of a rule.
-pub(super) fn revision(text: &impl Serialize) -> String {
+pub(crate) fn revision(text: &impl Serialize) -> String {
     let hash = digest(&SHA256, &serde_json::to_vec(text).expect("a text can be serialised"));
     hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
 }
