@@ -22,7 +22,7 @@ const RULES_READ: Millis = 2 * 86_400_000;
 /// How long a report waits for a look back to tell which runs are excursions. With a beat, that leaves a depot fresh for 2.8 s more.
 const DECISION_WAIT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Pace {
     /// About how many readings are read in one step. It is at most twice as many, and those of one log time.
     pub slice: u64,

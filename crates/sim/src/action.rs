@@ -17,7 +17,7 @@ use super::roster::{Node, Roster};
 use super::sensors::Temper;
 use super::world::World;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::Subcommand)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::Subcommand, serde::Serialize, serde::Deserialize)]
 pub enum Action {
     /// Kill a process, so that its connections are closed and dials to it refused. A root keeps the time for its next one.
     Kill {

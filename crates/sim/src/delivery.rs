@@ -9,7 +9,7 @@ use super::plan::Plan;
 
 const MOST_WAITING: usize = 300;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Disorder {
     /// A logger sends what it reads now, and later its memory, newest first and a few at a time.
     BackFill,

@@ -22,7 +22,7 @@ const SILENT_AFTER: Millis = 10_000;
 /// By then the roots' clock has ended an explanation, however far its depot is covered.
 const EXPIRES_WITHIN: Millis = 12_000;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Unless {
     pub condition: Condition,
     /// Otherwise all of a depot's sensors are of one unit.

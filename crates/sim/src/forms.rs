@@ -23,7 +23,7 @@ const CLOCKS_CHANGE: Time = EPOCH + MINUTE;
 /// Before and after that. Local midnight is then a minute later.
 const OFFSETS: [Millis; 2] = [-541 * MINUTE, -482 * MINUTE];
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Forms {
     /// Selected after the first, under the same bound.
     pub beside: Vec<Aggregate>,
@@ -43,7 +43,7 @@ pub fn zone() -> Zone {
     serde_json::from_value(serde_json::json!({ "history": history, "standing": "SIM8:02" })).expect("it is a zone")
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Filter {
     Jumps,
     IsPrompt,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
     /// a limit that docs/ingest.md states, and that `a_wrong_clock_that_the_root_shares_rejects_true_readings` shows

@@ -20,7 +20,7 @@ const SMALL: Limits = Limits { bytes: 2 << 20, ..Limits::DEFAULT };
 /// How often an idle store looks for damage, and a paused hub is offered its replies.
 const IDLE: Millis = 1000;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum DiskFault {
     /// Take an image of it.
     Backup,

@@ -30,6 +30,7 @@ pub mod hostile;
 mod hub_copies;
 mod hub_disks;
 mod ingress;
+mod kept;
 mod ledger;
 mod look_backs;
 mod mixtures;
@@ -66,6 +67,7 @@ mod wrong_boots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -98,6 +100,12 @@ pub struct Args {
     /// Leave out the actions that a violation does not need.
     #[arg(long)]
     pub shrink: bool,
+    /// Write each plan that has been shrunk into this folder.
+    #[arg(long, value_name = "DIR", requires = "shrink")]
+    pub keep: Option<PathBuf>,
+    /// Play these kept plans, each under up to `--seeds` timings. The first timing that fails is written into its file.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "shrink")]
+    pub plans: Vec<PathBuf>,
     /// Count this known gap as a violation, to find and shrink the seeds that meet it.
     #[arg(long, value_name = "GAP")]
     pub forbid: Vec<Gap>,
@@ -133,6 +141,10 @@ pub fn run(args: Args) -> Result<bool> {
     let seeds = (0..usize::try_from(args.seeds)?).into_par_iter().with_max_len(1);
     let seeds = seeds.filter_map(|place| args.first.checked_add(place as u64));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(cores).build()?;
+    if !args.plans.is_empty() {
+        let verdicts = args.plans.par_iter().with_max_len(1).map(|path| kept::play(path, args.seeds, args.trace));
+        return pool.install(|| verdicts.try_reduce(|| true, |a, b| Ok(a && b)));
+    }
     let outcome = pool.install(|| seeds.map(|seed| run_seed(&args, seed)).reduce(Outcome::default, Outcome::and));
 
     let tuning: String = args.tune.iter().map(|setting| format!(" --tune {setting}")).collect();
@@ -240,6 +252,10 @@ fn run_plan(args: &Args, mut plan: Plan, earlier: &[(u64, Violation)]) -> Outcom
             trial::run(&plan, false).err().filter(|it| earlier.iter().all(|earlier| earlier.1.kind != it.kind));
         let Some(violation) = violation else { return Outcome::default() };
         plan = trial::shrink(plan, &violation.kind);
+        let kept = kept::Kept { kind: violation.kind, plan: plan.clone() };
+        if let Some(Err(error)) = args.keep.as_ref().map(|folder| kept.write(&folder.join(kept.file_name()))) {
+            eprintln!("{error:#}");
+        }
     }
     if args.trace || args.shrink {
         println!("{plan}");
@@ -260,9 +276,11 @@ mod tests {
     use super::*;
 
     pub(super) fn assert_passes(first: u64) {
-        let (trace, shrink, forbid, without, only_quiet, tune, cores) = Default::default();
-        let outcome =
-            run_seed(&Args { seeds: 1, first, trace, shrink, forbid, without, only_quiet, tune, cores }, first);
+        let (trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores) = Default::default();
+        let outcome = run_seed(
+            &Args { seeds: 1, first, trace, shrink, keep, plans, forbid, without, only_quiet, tune, cores },
+            first,
+        );
         let is_met =
             |it: &&expected::ExpectedFailure| it.seed == first && outcome.expected_failures.contains_key(it.issue);
         let set_aside = expected::EXPECTED_FAILURES.iter().filter(is_met).map(|it| it.kind.to_owned());

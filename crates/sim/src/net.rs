@@ -120,7 +120,7 @@ impl End {
 /// A link's number, and which end: the dialler is 0.
 type Side = (u64, usize);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Weather {
     /// The most that a healthy path takes one way.
     pub latency: Millis,

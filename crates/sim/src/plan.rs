@@ -22,7 +22,7 @@ use super::question::{Aggregate, Bound, Column, Question};
 use super::roster::{Node, Roster};
 use super::sensors::Temper;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Ending {
     /// There were no faults, so nothing may ever be stale or held.
     Calm,
@@ -32,7 +32,7 @@ pub enum Ending {
     Unhealed,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Plan {
     pub seed: u64,
     pub roots: usize,

@@ -14,7 +14,7 @@ use super::pick;
 use super::roster::{KINDS, Labels, REGIONS};
 use super::truth::Fact;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Aggregate {
     Count,
     Sum,
@@ -62,13 +62,13 @@ impl fmt::Display for Aggregate {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Ranking {
     pub limit: usize,
     pub descending: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Column {
     Region,
     Kind,
@@ -96,7 +96,7 @@ impl Column {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Bound {
     Absolute(f64),
     Percent(f64),
@@ -108,13 +108,13 @@ pub const LONGEST_FOR: Millis = 19_000;
 /// Every constant in a condition is a whole number in this range.
 const CONSTANTS: std::ops::RangeInclusive<i64> = -2..=6;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Condition {
-    Is(Column, &'static str),
-    Value(Ordering, i64),
-    Previous(Ordering, i64),
+    Is(Column, #[serde(deserialize_with = "crate::kept::word")] crate::kept::Word),
+    Value(#[serde(with = "crate::kept::Order")] Ordering, i64),
+    Previous(#[serde(with = "crate::kept::Order")] Ordering, i64),
     /// `value` against the sensor's own limit.
-    Limit(Ordering),
+    Limit(#[serde(with = "crate::kept::Order")] Ordering),
     Between(i64, i64),
     Not(Box<Condition>),
     And(Box<[Condition; 2]>),
@@ -186,7 +186,7 @@ impl fmt::Display for Condition {
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Question {
     pub aggregate: Aggregate,
     /// `None` over `latest`.

@@ -14,7 +14,7 @@ pub const REGIONS: [&str; 3] = ["north", "south", ""];
 pub const LIMITS: [&str; 4] = ["2", "-1", "", "5"];
 pub const KINDS: [&str; 3] = ["temperature", "door", "pallets"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Node {
     Root(usize),
     Hub(usize),
@@ -63,17 +63,20 @@ impl FromStr for Node {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Labels {
-    pub region: &'static str,
-    pub kind: &'static str,
-    pub limit: &'static str,
+    #[serde(deserialize_with = "crate::kept::word")]
+    pub region: crate::kept::Word,
+    #[serde(deserialize_with = "crate::kept::word")]
+    pub kind: crate::kept::Word,
+    #[serde(deserialize_with = "crate::kept::word")]
+    pub limit: crate::kept::Word,
     pub depot: String,
     pub sensor: String,
 }
 
 /// Stands for a sensor's name: where it first joined the fleet.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct SensorId {
     pub depot: usize,
     pub number: usize,
@@ -85,7 +88,7 @@ impl fmt::Debug for SensorId {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Sensor {
     pub id: SensorId,
     pub name: String,
@@ -109,10 +112,11 @@ impl Sensor {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Depot {
     pub home: usize,
-    pub region: &'static str,
+    #[serde(deserialize_with = "crate::kept::word")]
+    pub region: crate::kept::Word,
     pub stale_after: StaleAfter,
     pub sensors: Vec<Sensor>,
     pub retired: bool,
@@ -145,7 +149,7 @@ impl Depot {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Roster {
     /// By hub, whether it is still in the fleet.
     pub hubs: Vec<bool>,

@@ -11,7 +11,7 @@ use super::pick;
 const MEMORY: usize = 60;
 
 /// How a sensor's value moves, in and around the range that conditions test.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Temper {
     Still,
     Walk,

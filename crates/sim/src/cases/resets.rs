@@ -260,6 +260,8 @@ fn an_image_from_just_before_a_reset_archives_only_what_counted() {
 #[test]
 fn an_image_archives_none_of_its_later_readings_with_the_log_that_it_shares() {
     let args = crate::Args {
+        keep: None,
+        plans: Vec::new(),
         only_quiet: false,
         without: Vec::new(),
         seeds: 1,

@@ -9,7 +9,7 @@ use crate::plan::{Ending, Plan};
 use crate::question::{Condition, LONGEST_FOR};
 use crate::roster::{KINDS, LIMITS, Labels, REGIONS};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Rule {
     pub condition: Condition,
     pub held_for: Millis,
