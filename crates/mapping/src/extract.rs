@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use serde_json::Value;
 
 use crate::path::{Path, Scope};
+use crate::repeats::{self, WithRepeats};
 use crate::unread::{Seen, is_blank, is_container, parts};
 use crate::{Captures, Codec, Mapping, ValueRule, quote_non_numbers, time};
 
@@ -43,6 +44,8 @@ pub struct Extraction {
     pub readings: Vec<Result<Extracted, BadReading>>,
     /// What was passed over: by its sensor's name if it would have one, and otherwise by its path or topic. These are not errors.
     pub extras: BTreeSet<String>,
+    /// Those of them that would be readings, if the depot had their sensors.
+    pub strangers: Vec<Extracted>,
 }
 
 /// Why one value of a message is not a reading.
@@ -62,6 +65,8 @@ pub enum BadReading {
     RepeatedHour,
     #[error("the value is not a number, a boolean, or one of the mapping's words")]
     Value,
+    #[error("the message has two values under one key, and only the last is read; give each probe a key of its own")]
+    RepeatedKey,
 }
 
 /// Why nothing in a message can be read.
@@ -98,12 +103,12 @@ impl Mapping {
         if captures.topic.is_empty() || self.could_be_for(site, captures, Scope::of(&Value::Null)) {
             return Err(unusable);
         }
-        Ok(Extraction { readings: Vec::new(), extras: [format!("topic {}", captures.topic)].into() })
+        Ok(Extraction { extras: [format!("topic {}", captures.topic)].into(), ..Extraction::default() })
     }
 
     pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
-        let (found, seen) = Default::default();
-        let mut reader = Reader { mapping: self, captures, site, found, seen, values: 0 };
+        let (found, seen, read) = Default::default();
+        let mut reader = Reader { mapping: self, captures, site, found, seen, read, values: 0 };
         let whole = Scope::of(message);
         let list = match &self.each {
             Some(path) => path.get(whole),
@@ -118,7 +123,8 @@ impl Mapping {
         list.into_iter().for_each(|list| reader.seen.note_keyed(list));
         items.iter().try_for_each(|&item| reader.read_item(item))?;
 
-        let Reader { mut found, seen, .. } = reader;
+        let Reader { mut found, seen, read, .. } = reader;
+        found.readings.extend(std::iter::repeat_n(Err(BadReading::RepeatedKey), repeats::hidden(message, &read)));
         let paths = match self.payload() {
             None => seen.rest([message].into_iter(), ""),
             Some(path) => seen.rest(items.iter().filter_map(|&item| path.get(item)), path.as_str()),
@@ -144,7 +150,7 @@ impl Mapping {
 
 fn parse(message: &[u8]) -> serde_json::Result<Value> {
     let mended = || serde_json::from_str(&quote_non_numbers(str::from_utf8(message).ok()?)?).ok();
-    serde_json::from_slice(message).or_else(|error| mended().ok_or(error))
+    serde_json::from_slice(message).or_else(|error| mended().ok_or(error)).map(|WithRepeats(json)| json)
 }
 
 struct Reader<'a> {
@@ -153,6 +159,8 @@ struct Reader<'a> {
     site: Site<'a>,
     found: Extraction,
     seen: Seen,
+    /// The values that were meant as readings.
+    read: HashSet<*const Value>,
     values: usize,
 }
 
@@ -238,6 +246,8 @@ impl Reader<'_> {
         has_other_use: bool,
     ) {
         let may_leave_out = rule.known_only || rule.path.is_wildcard();
+        let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
+        let reading = |sensor| Ok(Extracted { sensor, time: time?, may_repeat_time, value: rule.decimal(value)? });
         match name {
             // Zigbee2MQTT clears an action so.
             _ if value == "" => {}
@@ -246,12 +256,11 @@ impl Reader<'_> {
                 if has_other_use {
                     return;
                 }
+                self.found.strangers.extend(reading(name.clone()));
                 self.found.extras.extend((!is_blank(value)).then_some(name));
             }
             name => {
-                let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
-                let reading =
-                    |sensor| Ok(Extracted { sensor, time: time?, may_repeat_time, value: rule.decimal(value)? });
+                self.read.insert(value);
                 self.found.readings.push(name.and_then(reading));
             }
         }

@@ -7,6 +7,7 @@ mod extract;
 mod file;
 mod lines;
 mod path;
+mod repeats;
 mod scalar;
 mod template;
 mod time;

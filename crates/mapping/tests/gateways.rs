@@ -33,7 +33,7 @@ fn outcome(table: &str, topic: &str, message: impl ToString) -> String {
     describe(read_at(T, table, topic, message).unwrap())
 }
 
-fn describe(Extraction { readings, extras }: Extraction) -> String {
+fn describe(Extraction { readings, extras, .. }: Extraction) -> String {
     let readings = readings.into_iter().map(|reading| match reading {
         Ok(it) => {
             let time = it.time.map_or("arrival".to_owned(), |time| ((time - T) / MINUTE).to_string());

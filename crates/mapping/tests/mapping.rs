@@ -64,7 +64,7 @@ fn chirpstack_gives_the_fields_of_uplinks_and_ignores_other_events() {
         mappings.webhook("lora").unwrap().extract(&Captures::default(), events[event].to_string().as_bytes(), SITE)
     };
     assert_eq!(post("up"), Ok(found));
-    let passed_over = Extraction { readings: Vec::new(), extras: ["messages without rxInfo".into()].into() };
+    let passed_over = Extraction { extras: ["messages without rxInfo".into()].into(), ..Extraction::default() };
     assert_eq!(["join", "status", "ack"].map(post), [(); 3].map(|()| Ok(passed_over.clone())));
     assert_eq!(post("up_without_codec"), Err(Unusable::Undecoded("object".into())));
 }
