@@ -179,6 +179,7 @@ pub struct Depot<L> {
     pending: PendingIndex,
     judging: Judging,
     errands: Errands,
+    twins: moves::Twins,
     answering: Answering,
     releasing: Releasing,
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
@@ -250,6 +251,7 @@ impl<L: Log> Depot<L> {
             pending: PendingIndex::default(),
             judging: Judging::default(),
             errands: Errands::default(),
+            twins: Default::default(),
             answering: Answering::default(),
             releasing: Releasing::default(),
             note_replies: BTreeMap::new(),

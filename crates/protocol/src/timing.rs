@@ -356,7 +356,7 @@ pub const CHECK_TIMEOUT: Duration = secs(5);
 pub const RELAY_TIMEOUT: Duration = secs(20);
 /// It asks again after the first of these if nothing came of that, and then ever less often, up to the second.
 pub const RELAY_RETRY: (Duration, Duration) = (secs(1), secs(16));
-/// A moved sensor's old depot waits this long for its broker's queue. What comes later is passed on to the new depot.
+/// A moved sensor's old depot waits this long for its broker's queue, or for more of it. What comes later is passed on to the new depot.
 pub const RELEASE_WAIT: Duration = secs(20);
 /// A depot that has not given a history by then may be dead, so the archive is asked too.
 pub const ASK_ARCHIVE_AFTER: Duration = secs(2);

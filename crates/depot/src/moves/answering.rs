@@ -81,11 +81,16 @@ impl<L: Log> Depot<L> {
         let is_here = |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none());
         let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
         let numbers = Vec::from_iter(parcel.names.iter().map(number));
-        let readings = points
-            .iter()
-            .filter_map(|&(name, Point { time, value })| Some(Reading { sensor: numbers[name]?, time, value }));
+        let mut readings = Vec::new();
+        for &(name, point @ Point { time, value }) in &points {
+            if let Some(sensor) = numbers[name]
+                && !self.has_twin(&parcel.names[name], point)?
+            {
+                readings.push(Reading { sensor, time, value });
+            }
+        }
         // One that is left pending is taken too. If it turns out to have counted elsewhere, nothing here will remember that.
-        self.take_acknowledged(now, &Vec::from_iter(readings), Origin::Passed)?;
+        self.take_acknowledged(now, &readings, Origin::Passed)?;
         let outcomes = points.iter().map(|it| if numbers[it.0].is_some() { Outcome::Taken } else { Outcome::Unknown });
         let reply = message.reply(&Vec::from_iter(outcomes));
         let through = self.log.tip().last_logged_at().unwrap_or(-1);
@@ -119,6 +124,10 @@ impl<L: Log> Depot<L> {
         };
         let is_near = |it: &&(usize, Point)| it.0 == name && (it.1.time - first.time).abs() <= SEARCHED_AT_ONCE;
         for (_, point) in readings[outcomes.len()..].iter().take_while(is_near) {
+            if self.has_twin(&parcel.names[name], *point)? {
+                outcomes.push(Outcome::of(point.value, Some(point.value)));
+                continue;
+            }
             outcomes.push(match self.log.find(self.numbering.all_of_name(&parcel.names[name]), point.time)? {
                 Found::There(logged) => Outcome::of(point.value, Some(logged.value)),
                 Found::Absent => Outcome::Absent,

@@ -35,8 +35,9 @@ pub struct Releasing {
 
 impl<L: Log> Depot<L> {
     /// Call if it has a broker: with zero at the start, and then whenever it has taken all that was queued when it heard of a fleet.
+    /// Call again with the same at each sign that the queue goes on, and it waits for the broker afresh.
     pub fn note_queue_taken(&mut self, fleet: Version) {
-        self.releasing.queue_taken = Some(fleet);
+        (self.releasing.queue_taken, self.releasing.until) = (Some(fleet), None);
     }
 
     /// Returns when to call again.

@@ -6,6 +6,7 @@
 mod answering;
 mod errands;
 mod leaving;
+mod twins;
 
 use tiertrack_protocol::Now;
 use tiertrack_protocol::time::Mono;
@@ -14,6 +15,7 @@ use tiertrack_query::{Doubt, Log, SensorNo, Stay, Time};
 pub(super) use self::answering::Answering;
 pub(super) use self::errands::Errands;
 pub(super) use self::leaving::Releasing;
+pub(super) use self::twins::Twins;
 use super::numbering::Numbering;
 use super::{Depot, Origin};
 
