@@ -14,14 +14,21 @@ and the round trip in which one filter takes over from another.
 
 | Rule | Fails when |
 |---|---|
-| Keep the copy of the highest filter that matches | The highest goes. Dropping it and promoting the next are two packets, and a message between them is lost or doubled |
-| Drop a message that equals the one before and came by another filter | The depot crashes between two copies. Or a pulse by the old filter is followed, however much later, by an equal one by the new |
-| **The first as a rule, and the second only while the set changes** | Chosen. Each id stands for the rule that was in force when the broker queued the message, so a queue is read rightly however late |
+| Keep the copy of the highest filter that matches | The broker [sends only one copy](bugs/brokers-only-copy-dropped.md). Or the highest goes: dropping it and promoting the next are two packets |
+| Drop a message that equals the one before and came by another filter | The depot crashes between two copies. Or a pulse by the old filter is followed by an equal one by the new |
+| The first as a rule, and the second while the set changes, with a table of what each id stands for | Release 0.4.0 did so. It has the first's fault, and the table [goes with the disk](bugs/queued-copies-after-a-lost-disk.md) |
+| Subscribe to `#`, so that there are no copies | The broker's queue fills with other traffic, or it refuses. It is used only where there are no ids |
+| **The second, with its two faults mended** | Chosen. It drops nothing whose original it has not seen |
+
+Its verdicts and its recent messages are saved with the times of unacknowledged messages, in a write that was made anyway. That mends the crash.
+
+The other fault is real: copies by the filters A, B, A, B, A, B are three messages if the broker had both throughout, and four if B replaced A and its copies come first. So an id has 16 bits for its filter, and 12 that say which others
+it overlapped when it was asked for. The first A then had no B beside it, and cannot be the original of one. One time in twelve, a third filter has set B's bit already.
 
 A unit test publishes after every packet of every change between subsets of five filters. Against Mosquitto, 1,500 equal pulses count once through three kills, and a stream of 1,000 messages a second through four changes of topic.
 
-**What is left** lies inside the round trip of a change, and needs more besides: a crash between one message's two copies, or equal messages between two packets that were written together. A depot that upgrades with filters that already overlap
-gets copies with no ids for the first round trip.
+**What is left** needs equal messages within half a minute on both sides of a change of filters, and also one between two packets that were written together, or that shared bit. One of them is then taken for a copy, or several if both filters have such a bit.
+A copy that comes over 15 s or 4,096 messages after its original may count again. A depot that first speaks MQTT 5 with filters that already overlap gets copies with no ids for a round trip.
 
 ## A repeat that left the spool early
 

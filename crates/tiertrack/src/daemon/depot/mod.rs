@@ -21,6 +21,7 @@ pub mod offline;
 pub mod parse;
 mod sending;
 mod siren;
+mod strangers;
 mod task;
 mod unreported;
 pub mod vocabulary;
@@ -113,10 +114,13 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
                 let identity = dialer.identity.clone();
                 tokio::spawn(renew_own(dialer, hubs));
                 let dead_letters = DeadLetters::new(&node.data);
-                let routes = api::router(handle.clone(), dead_letters.clone()).merge(super::page::router(true));
+                let strangers = strangers::Strangers::open(&node.data);
+                tokio::spawn(strangers.clone().tend(handle.clone()));
+                let routes = api::router(handle.clone(), dead_letters.clone(), strangers.clone())
+                    .merge(super::page::router(true));
                 siren::start(siren, &handle, broker.as_ref())?;
                 if let Some(broker) = broker {
-                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, &node.data)?);
+                    tokio::spawn(mqtt::subscribe(broker, handle.clone(), dead_letters, strangers, &node.data)?);
                 }
                 let operations = http::operations(registry, move || handle.is_working());
                 server.serve(routes.merge(http::unready_if_damaged(operations, identity))).await;

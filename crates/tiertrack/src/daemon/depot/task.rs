@@ -317,6 +317,11 @@ impl Handle {
         self.call(move |task| task.depot.note_queue_taken(fleet)).await;
     }
 
+    /// See [`Depot::note_undated`].
+    pub async fn note_undated(&self, sensors: Vec<(String, Option<Time>)>) {
+        self.call(move |task| sensors.into_iter().for_each(|(name, since)| task.depot.note_undated(name, since))).await;
+    }
+
     /// See [`Depot::list_loss`].
     pub async fn list_loss(&self) -> Result<(), IntakeError> {
         self.call(|task| task.depot.list_loss(clock::now())).await

@@ -13,6 +13,8 @@ pub struct Vocabulary {
     pub retired: BTreeMap<String, usize>,
     /// When each that has been moved away from here last was.
     pub moved_at: BTreeMap<String, Time>,
+    /// The time of each move that has brought one here, in order.
+    pub came: BTreeMap<String, Vec<Time>>,
     /// The last version of the fleet that moved one away.
     pub last_move: Version,
     pub mappings: Mappings,
@@ -26,12 +28,17 @@ impl Vocabulary {
         let retired = layout.sensors.iter().enumerate().filter(|(_, sensor)| !working.contains(&sensor.name));
         let name_of = |no| Some(layout.sensors.get(usize::from(no))?.name.clone());
         let moved_at = layout.stays.iter().filter_map(|(&no, stay)| Some((name_of(no)?, stay.left.as_ref()?.moved_at)));
+        let mut came = BTreeMap::<_, Vec<_>>::new();
+        for (name, time) in layout.stays.iter().filter_map(|(&no, stay)| name_of(no).zip(stay.came)) {
+            came.entry(name).or_default().push(time);
+        }
         let (mappings, problems) = Mappings::load(layout.mappings.iter().map(|text| &**text));
         problems.iter().for_each(|problem| tracing::error!("a mapping cannot be used: {problem:.300}"));
         Vocabulary {
             retired: retired.map(|(no, sensor)| (sensor.name.clone(), no)).collect(),
             working,
             moved_at: moved_at.collect(),
+            came,
             last_move: layout.departures().map(|it| it.version).max().unwrap_or(0),
             mappings,
         }
@@ -39,6 +46,11 @@ impl Vocabulary {
 
     pub fn is_sensor(&self, name: &str) -> bool {
         self.working.contains(name)
+    }
+
+    /// When it was last moved here, if it ever was.
+    pub fn last_came(&self, name: &str) -> Option<Time> {
+        self.came.get(name)?.last().copied()
     }
 
     pub fn has_sensor_starting(&self, start: &str) -> bool {

@@ -4,6 +4,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use tiertrack_mapping::Captures;
+use tiertrack_query::Time;
 
 use super::access::MaySend;
 use super::readings::{Key, Receipt, log_batch};
@@ -35,15 +36,26 @@ pub async fn receive(
         return Err(ApiError::new(StatusCode::NOT_FOUND, why));
     };
     let now = api.task.time_for_readings().await?;
+    let read_with = vocabulary.clone();
     let parse = move |body: &[u8]| {
         let source = (&mapping, &Captures::default());
-        let batch = parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_sensor(name))?;
+        let was_here = |name: &str, time: Option<Time>| Some(&time.unwrap_or(now)) <= vocabulary.moved_at.get(name);
+        let is_meant = |name: &str, time| vocabulary.is_sensor(name) || was_here(name, time);
+        let batch = parse::mapped(source, body, now, &vocabulary, &is_meant)?;
         // A device goes on sending a field that has been retired, so that is an error only if it has no other reading.
         if batch.iter().len() > 0 || vocabulary.retired.is_empty() {
             return Ok(batch);
         }
         parse::mapped(source, body, now, &vocabulary, &|name, _| vocabulary.is_or_was_sensor(name))
     };
-    let (batch, account) = body::read_batch(&api, request, parse).await?;
-    log_batch(&api, batch, account).await
+    let has_key = body::key_of(&request).is_some();
+    let (mut batch, account) = body::read_batch(&api, request, parse).await?;
+    let mut strangers = std::mem::take(&mut batch.strangers);
+    // A key is not kept with them, so a repeat of the request would be dated anew.
+    strangers.retain(|it| !(has_key && it.is_undated()));
+    api.strangers.date(&mut strangers, now, None);
+    api.strangers.admit(&api.task).await;
+    let reply = log_batch(&api, batch, account).await?;
+    api.strangers.keep(&api.task, &read_with, strangers).await;
+    Ok(reply)
 }

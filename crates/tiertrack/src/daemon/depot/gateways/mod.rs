@@ -8,7 +8,7 @@
 mod changes;
 mod keys;
 mod measurements;
-mod side_file;
+pub(super) mod side_file;
 
 use std::collections::HashMap;
 use std::io;

@@ -50,9 +50,9 @@ pub struct Args {
 
 pub type Connection = Framed<Either<TcpStream, Box<TlsStream<TcpStream>>>, Framing>;
 
-/// Whether the session needs the subscription ids of MQTT 5, to tell [copies](super::copies) from messages.
+/// Whether a connection needs MQTT 5, as for the subscription ids that tell [copies](super::copies) from messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Ids {
+pub enum Version5 {
     Needless,
     Wanted,
     InUse,
@@ -62,6 +62,7 @@ pub struct Broker {
     pub address: String,
     tls: Option<(ClientConfig, ServerName<'static>)>,
     connect: Connect,
+    sirens_suffix: u16,
     /// The depot's own filters. The fleet's mappings bring more.
     pub topics: Vec<String>,
     /// What the depot publishes on. A filter may match that, and its messages are no readings.
@@ -116,41 +117,44 @@ impl Broker {
         };
         let (client_id, keep_alive) = (format!("tiertrack-{depot}"), KEEP_ALIVE.as_secs() as u16);
         let connect = Connect { keep_alive, client_id, clean_session: false, last_will: None, auth };
-        Ok(Some(Broker { address, tls, connect, topics: args.topics, own_topic }))
+        Ok(Some(Broker { address, tls, connect, sirens_suffix: rand::random(), topics: args.topics, own_topic }))
     }
 
     /// Connects, and says whether the broker still had our session.
     ///
     /// Its certificate is judged at `log_time`, which is right even when the machine's clock is not.
-    pub async fn connect(&self, log_time: Time, ids: Ids) -> anyhow::Result<(Connection, bool)> {
-        let mut is_resumed = true;
-        if ids != Ids::Needless {
-            match self.connect_as(self.connect.clone(), log_time, true).await? {
+    pub async fn connect(&self, log_time: Time, version_5: Version5) -> anyhow::Result<(Connection, bool)> {
+        self.open(self.connect.clone(), log_time, version_5).await
+    }
+
+    /// A connection under a name of its own. It outlasts a takeover of the session, but not a fault of the broker or the way to it.
+    pub async fn connect_bystander(&self, log_time: Time) -> anyhow::Result<Connection> {
+        self.connect_aside(rand::random(), log_time, Version5::Needless).await
+    }
+
+    /// The siren's connections share a name, so that the broker ends each before it takes a message on the next.
+    pub async fn connect_for_siren(&self, log_time: Time) -> anyhow::Result<Connection> {
+        self.connect_aside(self.sirens_suffix, log_time, Version5::Wanted).await
+    }
+
+    async fn connect_aside(&self, suffix: u16, log_time: Time, version_5: Version5) -> anyhow::Result<Connection> {
+        let client_id = format!("{}-{suffix:04x}", self.connect.client_id);
+        let connect =
+            Connect { client_id, clean_session: true, keep_alive: 2 * self.connect.keep_alive, ..self.connect.clone() };
+        Ok(self.open(connect, log_time, version_5).await?.0)
+    }
+
+    async fn open(&self, connect: Connect, log_time: Time, version_5: Version5) -> anyhow::Result<(Connection, bool)> {
+        if version_5 != Version5::Needless {
+            match self.connect_as(connect.clone(), log_time, true).await? {
                 (connection, Some(reply)) if reply.code == ConnectReturnCode::Success => {
                     return Ok((connection, reply.session_present));
                 }
-                // A broker that has MQTT 5 but not its ids has by now begun a session, if it had none.
-                (_, Some(reply)) if reply.code == ConnectReturnCode::ServiceUnavailable => {
-                    is_resumed = reply.session_present;
-                }
                 // Some old brokers just hang up. One that has had the ids is only unwell, and its queue cannot be read without them.
-                (_, None) if ids == Ids::InUse => bail!("the broker did not answer as MQTT 5 does"),
+                (_, None) if version_5 == Version5::InUse => bail!("the broker did not answer as MQTT 5 does"),
                 _ => {}
             }
         }
-        let (connection, is_present) = self.connect_in_3_1_1(self.connect.clone(), log_time).await?;
-        Ok((connection, is_present && is_resumed))
-    }
-
-    /// An idle connection under a name of its own. It outlasts a takeover of the session, but not a fault of the broker or the way to it.
-    pub async fn connect_bystander(&self, log_time: Time) -> anyhow::Result<Connection> {
-        let client_id = format!("{}-{:04x}", self.connect.client_id, rand::random::<u16>());
-        let connect =
-            Connect { client_id, clean_session: true, keep_alive: 2 * self.connect.keep_alive, ..self.connect.clone() };
-        Ok(self.connect_in_3_1_1(connect, log_time).await?.0)
-    }
-
-    async fn connect_in_3_1_1(&self, connect: Connect, log_time: Time) -> anyhow::Result<(Connection, bool)> {
         let (connection, reply) = self.connect_as(connect, log_time, false).await?;
         let reply = reply.context("the broker did not answer as MQTT 3.1.1 does")?;
         ensure!(reply.code == ConnectReturnCode::Success, "the broker refused us: {:?}", reply.code);
@@ -166,6 +170,10 @@ impl Broker {
     ) -> anyhow::Result<(Connection, Option<ConnAck>)> {
         let tcp = TcpStream::connect(&self.address).await?;
         tcp.set_nodelay(true)?;
+        // The kernel must not go on sending what has been given up, even by a process that was killed. It may be an old all clear.
+        if connect.clean_session {
+            tcp.set_zero_linger()?;
+        }
         let stream = match &self.tls {
             Some((config, name)) => {
                 let mut config = config.clone();

@@ -1,258 +1,123 @@
 //! Reads a message once, though the broker sends a copy for each filter that it matches.
 //!
-//! Two copies of a message without a time are just like two messages. Under MQTT 5 each carries the id that its filter was asked
-//! for with, and here that id stands for a [`Tag`].
+//! Two copies of a message without a time are just like two messages. But under MQTT 5 each carries the id that its filter was asked
+//! for with, and no filter brings a message twice. So a message is a copy if an equal one has just come by other filters alone.
+//! None is dropped on the strength of a copy that has not come, since a broker may send only one.
 //!
-//! As a rule filters are *ranked*, by their text, and a copy is dropped if a higher filter matches its topic. That needs no memory of
-//! other messages, so it holds whatever is lost with a connection or a crash.
+//! An id says all that is needed of it, so a queue can be read after the filters have changed, and after the disk is lost:
 //!
-//! But no one request can change two filters' ranks, or drop one and promote another. So while the set changes, all are *level*,
-//! and a copy is known by being just like the message before it, from another filter. They are made level from the highest down,
-//! before any is added, and ranked from the lowest up, after any has gone. At every step, then, each filter that is ranked has all
-//! the higher ones that its tag names, and those that are level are the highest.
+//! ```text
+//! 16 bits that stand for the filter │ 12 bits, of which one is set for each filter that it overlaps
+//! ```
+//!
+//! The second part keeps a message from before a filter was added from passing for the original of a later one. For that, those that
+//! the broker has get their new ids before any is added.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rumqttc::{Publish, SubAck, Subscribe, SubscribeReasonCode};
+use ring::digest::{SHA256, digest};
+use rumqttc::Publish;
 use serde::{Deserialize, Serialize};
-use tiertrack_mapping::{includes, overlap};
-use tokio_util::bytes::Bytes;
+use tiertrack_mapping::overlap;
 
-use super::framing::Outgoing;
+const OVERLAP_BITS: usize = 12;
+/// Makes an id one whose filter may overlap any other.
+pub const ANY_OVERLAP: usize = (1 << OVERLAP_BITS) - 1;
+/// Marks an id of release 0.4.0. Such ids go only with each other, since one may stand for the same filter as a new one.
+pub const OLD: usize = 1 << 28;
+/// A broker queues a message's copies together, so only a few other messages can come between them.
+const MOST_ORIGINALS: usize = 4096;
 
-/// The ids of its own requests lie above those of [`super::subscriptions`].
-const FIRST_PACKET_ID: u16 = 1 << 15;
-/// Filters are level for a round trip, so few topics have a message then.
-const MOST_RUNS: usize = 4096;
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-enum Tag {
-    Level(String),
-    /// The higher filters that share a topic with it.
-    Below(Vec<String>),
+/// The id for each of the filters that a session may have.
+pub fn ids_for(filters: &BTreeSet<String>) -> BTreeMap<&str, usize> {
+    let (mut numbers, mut taken) = (BTreeMap::new(), BTreeSet::from([0]));
+    for filter in filters {
+        let hash = crc32fast::hash(filter.as_bytes()) as u16;
+        let free = (hash..=u16::MAX).chain(0..hash).find(|&number| taken.insert(number));
+        numbers.insert(filter.as_str(), usize::from(free.unwrap_or(u16::MAX)));
+    }
+    let id = |(&filter, &number): (&&str, &usize)| {
+        let others = numbers.iter().filter(|it| *it.0 != filter && overlap(it.0, filter));
+        others.fold(number << OVERLAP_BITS, |id, (_, &other)| id | bit_of(other))
+    };
+    numbers.iter().map(|entry| (*entry.0, id(entry))).collect()
 }
 
-/// What has to outlast a restart, since the broker's queue does.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tags {
-    /// Each that has been used. Its id is its checksum, so one that is forgotten is never taken for another.
-    by_id: BTreeMap<usize, Tag>,
-    /// The filters, if the broker is known to have just these, and ranked.
-    ranked: Option<BTreeSet<String>>,
+fn bit_of(number: usize) -> usize {
+    1 << (number % OVERLAP_BITS)
 }
 
-impl Tags {
-    pub fn are_in_use(&self) -> bool {
-        !self.by_id.is_empty()
-    }
+/// Whether one message can have come under both ids.
+fn go_together(one: usize, other: usize) -> bool {
+    let (own, others) = (one >> OVERLAP_BITS, other >> OVERLAP_BITS);
+    own != others && one & OLD == other & OLD && one & bit_of(others) != 0 && other & bit_of(own) != 0
 }
 
-/// Equal messages on one topic from different filters: each one's subscription and packet id. The first was read.
-struct Run {
-    payload: u32,
-    copies: Vec<(usize, u16)>,
+/// A message that was read.
+#[derive(Serialize, Deserialize)]
+struct Original {
+    /// Of its topic and payload.
+    hash: [u8; 8],
+    /// Its own, and those of its copies so far.
+    ids: Vec<usize>,
+    #[serde(skip)]
+    is_old: bool,
 }
 
-/// A request for several filters, which goes as a packet for each.
-struct Request {
-    pkid: u16,
-    /// Each filter, the id of its packet, and the answer to that.
-    parts: Vec<(String, u16, Option<SubscribeReasonCode>)>,
-}
+/// The messages of which copies may yet come, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Originals(VecDeque<Original>);
 
-#[derive(Default)]
-pub struct Copies {
-    pub tags: Tags,
-    packets_sent: u16,
-    request: Option<Request>,
-    /// Those that were granted, until they have been asked for again with their ranks.
-    to_rank: Option<BTreeSet<String>>,
-    /// Those that have been, until the last of those packets is answered.
-    ranking: Option<(u16, BTreeSet<String>)>,
-    runs: HashMap<Bytes, Run>,
-}
-
-impl Copies {
-    pub fn new(tags: Tags) -> Copies {
-        Copies { tags, ..Copies::default() }
-    }
-
-    /// The packets that stand for a request. The broker may have any of `held`.
-    pub fn subscribe(&mut self, Subscribe { pkid, filters }: Subscribe, held: &[String]) -> Vec<Outgoing> {
-        let asked = BTreeSet::from_iter(filters.iter().map(|filter| filter.path.clone()));
-        let held = BTreeSet::from_iter(held.iter().cloned());
-        self.tags.ranked.take_if(|ranked| *ranked != asked || held != asked);
-        let (mut packets, mut ids) = (Vec::new(), HashMap::new());
-        for filter in held.iter().chain(asked.difference(&held)) {
-            let tag = self.tags.ranked.as_ref().map_or_else(|| Tag::Level(filter.clone()), |all| rank(filter, all));
-            packets.push(self.packet(filter, tag, asked.contains(filter)));
-            ids.insert(filter, self.last_packet_id());
-        }
-        let parts = filters.into_iter().map(|filter| (ids[&filter.path], filter.path)).map(|(id, it)| (it, id, None));
-        (self.request, self.to_rank, self.ranking) = (Some(Request { pkid, parts: parts.collect() }), None, None);
-        packets
-    }
-
-    /// The answer to the whole request, once this completes it.
-    pub fn answered(&mut self, reply: SubAck) -> Option<SubAck> {
-        if let Some((_, filters)) = self.ranking.take_if(|(last, _)| *last == reply.pkid) {
-            self.tags.ranked = Some(filters);
-        }
-        let request = self.request.as_mut()?;
-        request.parts.iter_mut().find(|part| part.1 == reply.pkid)?.2 = reply.return_codes.first().copied();
-        let return_codes = request.parts.iter().map(|part| part.2).collect::<Option<_>>()?;
-        let Request { pkid, parts } = self.request.take()?;
-        let granted = parts.into_iter().filter(|part| part.2 != Some(SubscribeReasonCode::Failure)).map(|part| part.0);
-        self.to_rank = Some(granted.collect()).filter(|granted| self.tags.ranked.as_ref() != Some(granted));
-        Some(SubAck { pkid, return_codes })
-    }
-
-    /// The packets that rank the filters. Call once the broker has no others.
-    pub fn rank(&mut self) -> Vec<Outgoing> {
-        let Some(all) = self.to_rank.take() else { return Vec::new() };
-        let packets = all.iter().rev().map(|filter| self.packet(filter, rank(filter, &all), false)).collect();
-        (self.tags.ranked, self.ranking) = (None, Some((self.last_packet_id(), all)));
-        packets
-    }
-
-    fn packet(&mut self, filter: &str, tag: Tag, wants_retained: bool) -> Outgoing {
-        // An id is from 1 to 2^28 - 1.
-        let id = (crc32fast::hash(serde_json::json!(tag).to_string().as_bytes()) >> 4).max(1) as usize;
-        self.tags.by_id.insert(id, tag);
-        self.packets_sent = self.packets_sent.wrapping_add(1);
-        Outgoing::Subscription { pkid: self.last_packet_id(), filter: filter.to_owned(), id, wants_retained }
-    }
-
-    fn last_packet_id(&self) -> u16 {
-        FIRST_PACKET_ID | self.packets_sent
-    }
-
-    /// Call for each message in turn, with the ids that it carries. A broker that sends no copies gives it all of them.
+impl Originals {
+    /// Call once for each message in turn, with the ids that it carries. A broker that sends no copies gives it all of them.
     pub fn is_copy(&mut self, message: &Publish, ids: &[usize]) -> bool {
         // A retained message comes only for the filter that has just been asked for.
-        if ids.is_empty() || message.retain {
+        if message.retain || ids.iter().all(|id| id & ANY_OVERLAP == 0) {
             return false;
         }
-        let topic = String::from_utf8_lossy(&message.topic);
-        let is_outranked = |id: &usize| match self.tags.by_id.get(id) {
-            Some(Tag::Below(higher)) => higher.iter().any(|filter| includes(filter, &topic)),
-            _ => false,
-        };
-        match ids.iter().filter(|id| !is_outranked(id)).min() {
-            None => true,
-            Some(&id) => matches!(self.tags.by_id.get(&id), Some(Tag::Level(_))) && self.continues_run(message, id),
+        let whole = digest(&SHA256, &[&message.topic[..], &[0], &message.payload[..]].concat());
+        let hash = *whole.as_ref().first_chunk().expect("SHA-256 is long enough");
+        let lacks_it = |it: &Original| it.ids.iter().all(|&seen| ids.iter().all(|&id| go_together(seen, id)));
+        if let Some(original) = self.0.iter_mut().rfind(|it| it.hash == hash && lacks_it(it)) {
+            original.ids.extend(ids);
+            return true;
         }
-    }
-
-    fn continues_run(&mut self, message: &Publish, id: usize) -> bool {
-        let (payload, own) = (crc32fast::hash(&message.payload), (id, message.pkid));
-        if let Some(run) = self.runs.get_mut(&message.topic).filter(|run| run.payload == payload) {
-            match run.copies.iter().position(|copy| copy.0 == id) {
-                Some(place) if message.dup && run.copies[place] == own => return place > 0,
-                Some(_) => {}
-                None => {
-                    run.copies.push(own);
-                    return true;
-                }
-            }
-        }
-        if self.runs.len() >= MOST_RUNS {
-            self.runs.clear();
-        }
-        self.runs.insert(Bytes::copy_from_slice(&message.topic), Run { payload, copies: vec![own] });
+        self.0.drain(..self.0.len().saturating_sub(MOST_ORIGINALS - 1));
+        self.0.push_back(Original { hash, ids: ids.to_vec(), is_old: false });
         false
     }
-}
 
-fn rank(filter: &str, all: &BTreeSet<String>) -> Tag {
-    Tag::Below(all.iter().filter(|other| other.as_str() < filter && overlap(other, filter)).cloned().collect())
+    /// Forgets those from before the last call. The broker must have had ample time since to send their copies.
+    pub fn age(&mut self) {
+        self.0.retain_mut(|it| !std::mem::replace(&mut it.is_old, true));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use rumqttc::{QoS, SubscribeFilter};
+    use rumqttc::QoS;
 
     use super::*;
 
-    const TOPIC: &str = "dock/door";
-
-    /// A broker's filters with their ids. After each packet that it is sent, a message is published on [`TOPIC`].
-    #[derive(Default)]
-    struct Broker {
-        filters: BTreeMap<String, usize>,
-        is_reversed: bool,
-        published: usize,
-    }
-
-    impl Broker {
-        fn publish(&mut self, copies: &mut Copies) {
-            self.published += 1;
-            let message = Publish::new(TOPIC, QoS::AtMostOnce, self.published.to_string());
-            let mut ids = Vec::from_iter(self.filters.iter().filter(|it| includes(it.0, TOPIC)).map(|it| *it.1));
-            if self.is_reversed {
-                ids.reverse();
-            }
-            let read = ids.iter().filter(|&&id| !copies.is_copy(&message, &[id])).count();
-            assert_eq!(read, ids.len().min(1), "with {:?}", self.filters);
-        }
-
-        fn take(&mut self, copies: &mut Copies, packets: Vec<Outgoing>, refused: &str) {
-            for packet in packets {
-                let Outgoing::Subscription { pkid, filter, id, .. } = packet else { panic!("another packet") };
-                let is_granted = filter != refused;
-                self.filters.extend(is_granted.then_some((filter, id)));
-                let code = if is_granted {
-                    SubscribeReasonCode::Success(QoS::AtLeastOnce)
-                } else {
-                    SubscribeReasonCode::Failure
-                };
-                copies.answered(SubAck { pkid, return_codes: vec![code] });
-                self.publish(copies);
-            }
-        }
-
-        fn change_to(&mut self, copies: &mut Copies, wanted: &[&str], refused: &str) {
-            let held = Vec::from_iter(self.filters.keys().cloned());
-            let filters = wanted.iter().map(|&it| SubscribeFilter::new(it.to_owned(), QoS::AtLeastOnce)).collect();
-            let packets = copies.subscribe(Subscribe { pkid: 1, filters }, &held);
-            self.take(copies, packets, refused);
-            for gone in held.iter().filter(|it| !wanted.contains(&it.as_str())) {
-                self.filters.remove(gone);
-                self.publish(copies);
-            }
-            let packets = copies.rank();
-            self.take(copies, packets, refused);
-        }
+    /// Each message is a filter, `a` or `b`, and a payload. Returns the payloads that are read.
+    fn read(messages: &str) -> String {
+        let (filters, mut originals) = (["dock/#", "+/door"].map(String::from).into(), Originals::default());
+        let ids = Vec::from_iter(ids_for(&filters).into_values());
+        let is_read = |(filter, payload): &(&str, &str)| {
+            let message = Publish::new("dock/door", QoS::AtMostOnce, payload.to_string());
+            !originals.is_copy(&message, &[ids[usize::from(*filter == "b")]])
+        };
+        messages.split(' ').map(|it| it.split_at(1)).filter(is_read).map(|it| it.1).collect()
     }
 
     #[test]
-    fn a_message_is_read_once_at_every_step_of_any_change_of_filters() {
-        let all = ["#", "+/door", "dock/#", "dock/+", "other/#"];
-        let set = |bits: usize| Vec::from_iter((0..all.len()).filter(|bit| bits >> bit & 1 == 1).map(|bit| all[bit]));
-        for (from, to) in (1..32).flat_map(|from| (1..32).map(move |to| (from, to))) {
-            for (is_reversed, refused) in [(false, ""), (true, ""), (false, "+/door")] {
-                let (mut broker, mut copies) = (Broker { is_reversed, ..Broker::default() }, Copies::default());
-                broker.change_to(&mut copies, &set(from), refused);
-                broker.change_to(&mut copies, &set(to), refused);
-                // Once they are ranked, a restart between two copies changes nothing.
-                let message = Publish::new(TOPIC, QoS::AtMostOnce, "1");
-                let ids = Vec::from_iter(broker.filters.iter().filter(|it| includes(it.0, TOPIC)).map(|it| *it.1));
-                let read = ids.iter().filter(|&&id| !Copies::new(copies.tags.clone()).is_copy(&message, &[id]));
-                assert_eq!(read.count(), ids.len().min(1));
-                assert!(!copies.is_copy(&message, &ids), "a broker that makes no copies has its one dropped");
-            }
+    fn a_message_is_read_once_whichever_of_its_copies_come_and_in_any_order() {
+        for messages in ["a1 a1 a0", "b1 b1 b0", "a1 b1 a1 b1 a0 b0", "b1 a1 a1 b1 b0", "a1 a1 a0 b1 b1 b0"] {
+            assert_eq!(read(messages), "110", "{messages}");
         }
-    }
-
-    #[test]
-    fn while_filters_are_level_equal_messages_each_count_and_a_repeat_is_judged_as_before() {
-        let mut copies = Copies::default();
-        copies.tags.by_id.extend([1, 2].map(|id| (id, Tag::Level(id.to_string()))));
-        let sent =
-            [(1, 1, false), (2, 2, false), (1, 3, false), (2, 4, false), (2, 4, true), (1, 3, true), (2, 5, false)];
-        let are_copies = sent.map(|(id, pkid, dup)| {
-            copies.is_copy(&Publish { pkid, dup, ..Publish::new(TOPIC, QoS::AtLeastOnce, "1") }, &[id])
-        });
-        assert_eq!(are_copies, [false, true, false, true, true, false, false]);
     }
 }

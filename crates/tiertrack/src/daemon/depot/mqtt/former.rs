@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_mapping::{includes, joined};
 use tiertrack_query::Time;
 
+use crate::daemon::depot::strangers::Stranger;
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
 use crate::files::{self, Readers};
@@ -22,6 +23,9 @@ struct Record {
     /// has been taken, since a reading in it may have no time.
     #[serde(default)]
     departures: BTreeMap<String, (usize, Time)>,
+    /// See [`tiertrack_depot::Depot::note_undated`].
+    #[serde(default)]
+    undated_since: BTreeMap<String, Time>,
 }
 
 impl Record {
@@ -40,6 +44,8 @@ pub struct Former {
     own_filters: Vec<String>,
     record: Record,
     is_saved: bool,
+    /// The changes to `undated_since` that the depot has yet to be told of.
+    untold: Vec<(String, Option<Time>)>,
     may_have_queue: bool,
     /// What it has caught up with.
     vocabulary: Arc<Vocabulary>,
@@ -48,14 +54,16 @@ pub struct Former {
 impl Former {
     pub fn open(own_filters: Vec<String>, data: &Path) -> Former {
         let path = data.join("mqtt-fleet");
-        let record = fs::read(&path).ok().and_then(|file| {
+        let record: Option<Record> = fs::read(&path).ok().and_then(|file| {
             let (json, checksum) = file.split_last_chunk()?;
             serde_json::from_slice(json).ok().filter(|_| crc32fast::hash(json).to_le_bytes() == *checksum)
         });
+        let record = record.unwrap_or_default();
         Former {
             path,
             own_filters,
-            record: record.unwrap_or_default(),
+            untold: record.undated_since.iter().map(|(name, &time)| (name.clone(), Some(time))).collect(),
+            record,
             is_saved: true,
             may_have_queue: true,
             vocabulary: Default::default(),
@@ -70,10 +78,27 @@ impl Former {
 
     /// A broker that is shared goes on sending a moved sensor's readings, and a device goes on sending a field that has been retired.
     /// Those are no errors. But one that had been waiting for this depot must count, be passed on or be rejected.
-    pub fn is_meant(&self, name: &str, time: Option<Time>) -> bool {
+    pub fn is_meant(&self, name: &str, time: Time) -> bool {
         let heard_at = self.record.departures.get(name).map(|it| it.1);
-        self.vocabulary.is_sensor(name)
-            || Some(time.unwrap_or(Time::MAX)) <= heard_at.max(self.vocabulary.moved_at.get(name).copied())
+        self.vocabulary.is_sensor(name) || Some(time) <= heard_at.max(self.vocabulary.moved_at.get(name).copied())
+    }
+
+    /// Remembers which sensors' messages have no times. [`Former::vocabulary`] saves that, and tells the depot.
+    pub fn note_datings(&mut self, readings: &[Stranger]) {
+        for reading in readings.iter().filter(|it| self.vocabulary.is_or_was_sensor(&it.sensor)) {
+            let (known, name) = (&mut self.record.undated_since, &reading.sensor);
+            if known.contains_key(name) != reading.is_undated() {
+                let since = known.remove(name).is_none().then_some(reading.time);
+                known.extend(since.map(|time| (name.clone(), time)));
+                self.untold.push((name.clone(), since));
+                self.is_saved = false;
+            }
+        }
+    }
+
+    /// Whether such a sensor is to leave at a time that has yet to come.
+    pub fn awaits_a_move(&self, now: Time) -> bool {
+        self.vocabulary.moved_at.iter().any(|(name, &at)| now <= at && self.record.undated_since.contains_key(name))
     }
 
     /// Remembers a filter that no mapping calls for by itself. [`Former::vocabulary`] saves it.
@@ -98,6 +123,9 @@ impl Former {
             record.filters.extend(joined(self.own_filters.iter().cloned().chain(vocabulary.mappings.filters())));
             self.is_saved &= self.record == record;
             (self.record, self.vocabulary) = (record, vocabulary);
+        }
+        if !self.untold.is_empty() {
+            task.note_undated(std::mem::take(&mut self.untold)).await;
         }
         if !self.is_saved {
             let (path, mut file) = (self.path.clone(), serde_json::json!(self.record).to_string().into_bytes());

@@ -4,13 +4,15 @@
 //! for ever, and nothing behind it would arrive. So its start is passed on, to be kept as a dead letter and acknowledged, and the rest
 //! is dropped as it comes.
 
+use std::time::Duration;
+
 use anyhow::{bail, ensure};
-use rumqttc::mqttbytes::Error;
-use rumqttc::{Packet, Publish, QoS};
+use mqttbytes_core::primitives::{Error, parse_fixed_header};
+use rumqttc::{Packet, Publish, QoS, Subscribe};
 use tokio_util::bytes::{Buf, BytesMut};
 use tokio_util::codec::{Decoder, Encoder};
 
-use super::version_5;
+use super::{KEEP_ALIVE, message, version_5};
 
 /// About 2,000 readings, and longer than any topic.
 pub const MAX_PACKET: usize = 128 << 10;
@@ -18,30 +20,48 @@ pub const MAX_PACKET: usize = 128 << 10;
 pub enum Frame {
     /// With the ids of the subscriptions that brought it, which only MQTT 5 has.
     Message(Publish, Vec<usize>),
-    /// With only the start of its payload.
-    Oversized(Publish),
+    /// The same, with only the start of its payload.
+    Oversized(Publish, Vec<usize>),
     Other(Packet),
 }
 
 pub enum Outgoing {
     Plain(Packet),
-    /// Only in MQTT 5.
+    /// MQTT 3.1.1 has no ids, and always sends what is retained.
     Subscription {
         pkid: u16,
         filter: String,
-        id: usize,
+        id: Option<usize>,
         wants_retained: bool,
     },
 }
 
+/// What a broker offers and demands. Only one that speaks MQTT 5 says.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub has_ids: bool,
+    /// It hangs up on a client that is silent for much longer.
+    pub keep_alive: Duration,
+    pub retains: bool,
+    /// It takes messages at QoS 1.
+    pub acknowledges: bool,
+}
+
+impl Default for Terms {
+    fn default() -> Terms {
+        Terms { has_ids: false, keep_alive: KEEP_ALIVE, retains: true, acknowledges: true }
+    }
+}
+
 pub struct Framing {
-    pub is_version_5: bool,
+    is_version_5: bool,
+    pub terms: Terms,
     skipping: usize,
 }
 
 impl Framing {
     pub fn new(is_version_5: bool) -> Framing {
-        Framing { is_version_5, skipping: 0 }
+        Framing { is_version_5, terms: Terms::default(), skipping: 0 }
     }
 }
 
@@ -54,33 +74,27 @@ impl Decoder for Framing {
         buffer.advance(skipped);
         self.skipping -= skipped;
         // Both versions begin a packet alike.
-        let length = match rumqttc::check(buffer.iter(), MAX_PACKET) {
-            Ok(head) if self.is_version_5 => return version_5::decode(buffer.split_to(head.frame_length())).map(Some),
-            Ok(_) => {
-                return Ok(Some(match Packet::read(buffer, MAX_PACKET)? {
-                    Packet::Publish(message) => Frame::Message(message, Vec::new()),
-                    packet => Frame::Other(packet),
-                }));
-            }
+        let head = match parse_fixed_header(buffer.iter()) {
+            Ok(head) => head,
             Err(Error::InsufficientBytes(_)) => return Ok(None),
-            Err(Error::PayloadSizeLimitExceeded(length)) => length,
             Err(error) => bail!(error),
         };
-        if buffer.len() < MAX_PACKET {
+        let (is_message, fits) = (head.byte1 >> 4 == message::PUBLISH, head.remaining_len <= MAX_PACKET);
+        ensure!(is_message || fits, "the broker sent a packet of {} bytes", head.remaining_len);
+        let length = if fits { head.frame_length() } else { MAX_PACKET };
+        if buffer.len() < length {
             return Ok(None);
         }
-        // The type and flags; a length of seven bits a byte; the topic; and above QoS 0, the packet's id. MQTT 5's properties
-        // follow, and are kept with the payload.
-        let mut start = buffer.split_to(MAX_PACKET).freeze();
-        let kind = start.get_u8();
-        ensure!(kind >> 4 == 3, Error::PayloadSizeLimitExceeded(length));
-        while start.get_u8() & 0x80 != 0 {}
-        self.skipping = length - start.len();
-        let topic_length = start.get_u16().into();
-        let topic = start.split_to(topic_length);
-        let (qos, pkid) = if kind & 0b110 == 0 { (QoS::AtMostOnce, 0) } else { (QoS::AtLeastOnce, start.get_u16()) };
-        let (dup, retain) = (kind & 0b1000 != 0, kind & 1 != 0);
-        Ok(Some(Frame::Oversized(Publish { dup, qos, retain, topic, pkid, payload: start })))
+        let mut packet = buffer.split_to(length);
+        self.skipping = head.frame_length() - length;
+        Ok(Some(if is_message {
+            let (message, ids) = message::read(packet.freeze(), self.is_version_5)?;
+            if fits { Frame::Message(message, ids) } else { Frame::Oversized(message, ids) }
+        } else if self.is_version_5 {
+            Frame::Other(version_5::decode(packet, &mut self.terms)?)
+        } else {
+            Frame::Other(Packet::read(&mut packet, MAX_PACKET)?)
+        }))
     }
 }
 
@@ -88,10 +102,14 @@ impl Encoder<Outgoing> for Framing {
     type Error = anyhow::Error;
 
     fn encode(&mut self, packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
-        match packet {
-            Outgoing::Plain(packet) if !self.is_version_5 => Ok(packet.write(buffer, usize::MAX).map(drop)?),
-            packet => version_5::encode(packet, buffer),
-        }
+        let packet = match packet {
+            packet if self.is_version_5 => return version_5::encode(packet, buffer),
+            Outgoing::Plain(packet) => packet,
+            Outgoing::Subscription { pkid, filter, .. } => {
+                Packet::Subscribe(Subscribe { pkid, ..Subscribe::new(filter, QoS::AtLeastOnce) })
+            }
+        };
+        Ok(packet.write(buffer, usize::MAX).map(drop)?)
     }
 }
 
@@ -126,7 +144,7 @@ mod tests {
                 loop {
                     match framing.decode(&mut buffer) {
                         Ok(Some(Frame::Message(..) | Frame::Other(_))) => whole += 1,
-                        Ok(Some(Frame::Oversized(_))) => oversized += 1,
+                        Ok(Some(Frame::Oversized(..))) => oversized += 1,
                         Ok(None) => break,
                         Err(_) => break 'link,
                     }

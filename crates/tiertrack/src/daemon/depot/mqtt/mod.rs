@@ -14,10 +14,12 @@ mod copies;
 mod dead_letters;
 mod former;
 mod framing;
+mod message;
 mod old_spool;
 mod publishing;
 mod queue_end;
 mod redeliveries;
+mod refusals;
 mod store;
 mod subscriptions;
 mod takeovers;
@@ -30,22 +32,25 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::{Packet, PubAck, Publish, QoS};
 use tiertrack_depot::IntakeError;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use self::broker::{Args, Broker};
-use self::broker::{Connection, Ids};
+use self::broker::{Connection, Version5};
 pub use self::dead_letters::{DeadLetters, Unusable};
 use self::former::Former;
 use self::framing::{Frame, MAX_PACKET, Outgoing};
 use self::queue_end::QueueEnd;
 use self::redeliveries::Redeliveries;
 use self::store::Store;
+pub use self::store::log;
 use self::subscriptions::Subscriptions;
 use self::takeovers::Takeovers;
+use self::version_5::Dismissed;
+use super::strangers::Strangers;
 use super::task::Handle;
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
@@ -77,6 +82,7 @@ pub fn subscribe(
     broker: Arc<Broker>,
     task: Handle,
     dead_letters: DeadLetters,
+    strangers: Strangers,
     data: &Path,
 ) -> std::io::Result<impl Future<Output = ()> + use<>> {
     let (spool, redeliveries) = (old_spool::Part::all(data)?, Redeliveries::open(data));
@@ -86,11 +92,13 @@ pub fn subscribe(
         topics,
         own_topic: broker.own_topic.clone(),
         dead_letters,
+        strangers,
         redeliveries,
         former,
         unkept,
         twins: Vec::new(),
         has_all_topics: false,
+        has_old_readings: false,
     };
     let subscriptions = Subscriptions::new(broker.topics.clone(), data);
     let spool = old_spool::take_all(spool, task.clone());
@@ -105,8 +113,9 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
             sleep(RETRY).await;
             continue;
         }
+        let connecting = broker.connect_bystander(task.log_time());
         let bystander = match takeovers.are_suspected() {
-            true => timeout(2 * RETRY, broker.connect_bystander(task.log_time())).await.ok().and_then(Result::ok),
+            true => timeout(2 * RETRY, connecting).await.ok().and_then(Result::ok),
             false => None,
         };
         let mut held = VecDeque::new();
@@ -121,9 +130,12 @@ async fn keep_connected(broker: Arc<Broker>, task: Handle, mut store: Store, mut
         }
         last_complaint = complaint;
         store.former.set_queue(true);
+        let (is_refusal, refused) = subscriptions.ended(Instant::now(), error.is::<HungUp>());
+        held.push_back(Vec::from_iter(refused));
         take_unrepeated(&mut store, held).await;
         let is_alone = outlasts_retry(bystander).await;
-        let must_give_way = takeovers.ended(Instant::now(), is_alone && error.is::<HungUp>());
+        let is_unexplained = error.is::<HungUp>() && !error.is::<Dismissed>() && !is_refusal;
+        let must_give_way = takeovers.ended(Instant::now(), is_alone && is_unexplained);
         if takeovers.are_too_many() {
             task.note_shared_session(broker.address.clone()).await;
         }
@@ -162,32 +174,41 @@ async fn session(
     takeovers: &mut Takeovers,
     held: &mut VecDeque<Vec<Message>>,
 ) -> anyhow::Result<Infallible> {
-    let ids = subscriptions.ids(&*store.vocabulary().await);
+    let version_5 = subscriptions.version_5(&*store.vocabulary().await);
     let (mut connection, resumed) =
-        timeout(KEEP_ALIVE, broker.connect(task.log_time(), ids)).await.context("no answer")??;
-    let (mut ping_at, mut heard) = (Instant::now() + KEEP_ALIVE / 2, true);
+        timeout(KEEP_ALIVE, broker.connect(task.log_time(), version_5)).await.context("no answer")??;
+    let terms = connection.codec().terms;
+    // A broker may want pings more often than the depot wants answers.
+    let (mut ping_at, mut check_at, mut heard) =
+        (Instant::now() + terms.keep_alive / 2, Instant::now() + KEEP_ALIVE / 2, true);
     if !resumed && subscriptions.has_had_a_session() {
         store.note_lost_session(&broker.address).await;
     }
-    subscriptions.reconnected(resumed, connection.codec().is_version_5);
+    subscriptions.reconnected(resumed, terms);
     store.redeliveries.connected(resumed);
     takeovers.connected(Instant::now());
     // What the broker has kept comes before its answer to the subscription.
     let (queue_is_in_at, queue_ends_at) = (Instant::now() + QUEUE_WITHIN, Instant::now() + QUEUE_LASTS);
     let (mut replies, mut queue_end, mut quiet_at) =
-        (Vec::new(), QueueEnd::default(), Instant::now() + RETAINED_WITHIN);
+        (Vec::new(), QueueEnd::new(Instant::now()), Instant::now() + RETAINED_WITHIN);
     // When to try again with dead letters that the disk had no room for.
     let mut rewrite_at = Instant::now();
     // The acknowledgements of what is held, and its size.
     let (mut unsent, mut held_bytes) = (Vec::new(), 0);
     loop {
-        store.twins.drain(..).for_each(|topic| subscriptions.note_twins(topic));
+        for topic in std::mem::take(&mut store.twins).into_iter().filter(|topic| subscriptions.may_copy(topic)) {
+            let why = "a message without a time may have counted twice, since two filters match it and the broker lacks MQTT 5";
+            task.note_malformed(why.to_owned(), topic).await;
+        }
         let vocabulary = store.vocabulary().await;
-        if ids == Ids::Needless && !subscriptions.are_for(&vocabulary) {
-            ensure!(subscriptions.ids(&vocabulary) == Ids::Needless, WantsIds);
+        if version_5 == Version5::Needless && !subscriptions.are_for(&vocabulary) {
+            ensure!(subscriptions.version_5(&vocabulary) == Version5::Needless, WantsIds);
         }
         let (last_move, queue_taken) = (vocabulary.last_move, queue_end.taken);
-        replies.extend(subscriptions.packets(vocabulary));
+        replies.extend(subscriptions.packets(Instant::now(), vocabulary));
+        if subscriptions.are_in_place() {
+            task.metrics.mqtt_connected.set(1);
+        }
         store.set_all_topics(subscriptions.has_all_topics()).await;
         if let Some(save) = subscriptions.save()
             && let Err(error) = task.background.run(save).await
@@ -202,14 +223,13 @@ async fn session(
 
         // It wakes now and then, to see whether the mappings have changed.
         let wake_at = ping_at.min(Instant::now() + RETRY / 2);
-        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end, task);
+        let receiving = receive(&mut connection, subscriptions, &mut store.redeliveries, &mut queue_end);
         let mut has_retained = false;
         if held_bytes >= MOST_HELD {
             drop(receiving);
             sleep_until(wake_at).await;
-        } else if let Ok(messages) = timeout_at(wake_at, receiving).await {
+        } else if let Ok((Received { mut messages, owed }, outcome)) = timeout_at(wake_at, receiving).await {
             heard = true;
-            let (mut messages, owed) = messages?;
             unsent.extend(owed.into_iter().map(|pkid| Outgoing::Plain(Packet::PubAck(PubAck::new(pkid)))));
             held_bytes += messages.iter().map(|(message, _)| size_of::<Message>() + message.size()).sum::<usize>();
             // A retained message of a topic that the session had is a copy of one that it gets anyway. If it jumped the
@@ -221,6 +241,7 @@ async fn session(
                 Some(last) => last.append(&mut messages),
                 None => held.extend((!messages.is_empty()).then_some(messages)),
             }
+            outcome?;
         }
         let may_take = takeovers.may_take(Instant::now(), task.metrics.connected.get() == 1)
             && (subscriptions.is_granted() || Instant::now() >= queue_is_in_at);
@@ -229,8 +250,12 @@ async fn session(
                 Err(error) if is_not_ready(&error) => break,
                 outcome => outcome?,
             }
-            store.redeliveries.taken(messages);
             held.pop_front();
+        }
+        // What has no time belongs here until the time of the move, so the stay cannot end before that.
+        let awaits_a_move = store.former.awaits_a_move(task.date());
+        if !(may_take && held.is_empty() && unsent.is_empty() && subscriptions.is_granted()) || awaits_a_move {
+            queue_end.note_busy(Instant::now());
         }
         if may_take && held.is_empty() {
             if has_retained || !subscriptions.is_granted() {
@@ -239,6 +264,7 @@ async fn session(
                 subscriptions.retained_are_taken();
             }
             store.former.set_queue(Instant::now() < queue_ends_at);
+            store.redeliveries.acknowledged();
             replies.append(&mut unsent);
             held_bytes = 0;
         } else {
@@ -248,17 +274,22 @@ async fn session(
             store.keep_unusable(Vec::new()).await;
             rewrite_at = Instant::now() + RETRY;
         }
-        if queue_end.taken != queue_taken {
+        store.tidy().await;
+        let goes_on = std::mem::take(&mut store.has_old_readings) || awaits_a_move;
+        if goes_on && queue_end.goes_on(Instant::now(), last_move) || queue_end.taken != queue_taken {
             task.note_queue_taken(queue_end.taken).await;
         }
-        let is_ping_due = Instant::now() >= ping_at;
-        if is_ping_due {
+        let now = Instant::now();
+        if now >= check_at {
             ensure!(heard || held_bytes >= MOST_HELD, "the broker fell silent");
-            (ping_at, heard) = (Instant::now() + KEEP_ALIVE / 2, false);
+            (ping_at, check_at, heard) = (now, now + KEEP_ALIVE / 2, false);
+            if held.is_empty() {
+                store.redeliveries.age();
+            }
         }
-        let has_taken_all = may_take && held.is_empty() && subscriptions.is_granted();
-        if is_ping_due || store.redeliveries.wants_ping() || (has_taken_all && queue_end.wants_ping(last_move)) {
-            queue_end.ping_sent(has_taken_all.then_some(last_move));
+        if now >= ping_at || store.redeliveries.wants_ping() || queue_end.wants_ping(now, last_move) {
+            ping_at = now + terms.keep_alive / 2;
+            queue_end.ping_sent(now, last_move);
             store.redeliveries.ping_sent();
             replies.push(Outgoing::Plain(Packet::PingReq));
         }
@@ -272,48 +303,50 @@ fn hung_up_if_reset(error: impl Into<anyhow::Error>) -> anyhow::Error {
     if error.chain().filter_map(|it| it.downcast_ref()).any(is_reset) { error.context(HungUp) } else { error }
 }
 
+#[derive(Default)]
+struct Received {
+    /// Without their copies.
+    messages: Vec<Message>,
+    /// The packet ids to acknowledge.
+    owed: Vec<u16>,
+}
+
 /// Waits for one packet, and takes any more that are at hand. It waits only before the first, so it is safe to cancel.
-/// Returns the messages without their copies, and the packet ids to acknowledge.
+/// What came before a failure is returned with that, since a message at QoS 0 does not come again.
 async fn receive(
     connection: &mut Connection,
     subscriptions: &mut Subscriptions,
     redeliveries: &mut Redeliveries,
     queue_end: &mut QueueEnd,
-    task: &Handle,
-) -> anyhow::Result<(Vec<Message>, Vec<u16>)> {
-    let (mut messages, mut owed, mut bytes) = (Vec::<Message>::new(), Vec::new(), 0);
-    let mut next = Some(connection.next().await.context(HungUp)?);
+) -> (Received, anyhow::Result<()>) {
+    let (mut received, mut bytes) = (Received::default(), 0);
+    let mut next = Some(connection.next().await.unwrap_or_else(|| Err(HungUp.into())));
     while let Some(frame) = next {
-        let frame = frame.map_err(hung_up_if_reset)?;
-        if let Frame::Message(message, _) | Frame::Oversized(message) = &frame {
-            bytes += message.size();
-            queue_end.message_came();
-            owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
-        }
+        let is_oversized = matches!(frame, Ok(Frame::Oversized(..)));
         match frame {
-            Frame::Message(message, ids) if subscriptions.copies.is_copy(&message, &ids) => {}
-            Frame::Message(message, _) => messages.push((message, None)),
-            Frame::Oversized(message) => {
-                messages.push((message, Some(format!("the message is over {} KiB", MAX_PACKET >> 10))));
-            }
-            Frame::Other(Packet::SubAck(reply)) => {
-                if let Some(reply) = subscriptions.whole_answer(reply) {
-                    for filter in subscriptions.granted(&reply)? {
-                        let why = "the broker refuses to let the depot subscribe to this filter".to_owned();
-                        messages.push((Publish::new(filter, QoS::AtMostOnce, ""), Some(why)));
-                    }
-                    task.metrics.mqtt_connected.set(1);
+            Ok(Frame::Message(message, mut ids) | Frame::Oversized(message, mut ids)) => {
+                bytes += message.size();
+                queue_end.note_busy(Instant::now());
+                received.owed.extend((message.qos != QoS::AtMostOnce).then_some(message.pkid));
+                subscriptions.modernise(&mut ids);
+                if !redeliveries.came(&message, &ids) {
+                    let trouble = is_oversized.then(|| format!("the message is over {} KiB", MAX_PACKET >> 10));
+                    received.messages.push((message, trouble));
                 }
             }
-            Frame::Other(Packet::UnsubAck(reply)) => subscriptions.unsubscribed(reply.pkid),
-            Frame::Other(Packet::PingResp) => {
+            Ok(Frame::Other(Packet::SubAck(reply))) => {
+                received.messages.extend(subscriptions.answered(Instant::now(), &reply));
+            }
+            Ok(Frame::Other(Packet::UnsubAck(reply))) => subscriptions.unsubscribed(reply.pkid),
+            Ok(Frame::Other(Packet::PingResp)) => {
                 redeliveries.ping_answered();
                 queue_end.ping_answered();
             }
-            Frame::Other(_) => bail!("the broker sent a packet that it should not"),
+            Ok(Frame::Other(_)) => return (received, Err(anyhow!("the broker sent a packet that it should not"))),
+            Err(error) => return (received, Err(hung_up_if_reset(error))),
         }
-        let room = messages.len() < MAX_GROUP && bytes < MAX_PACKET;
+        let room = received.messages.len() < MAX_GROUP && bytes < MAX_PACKET;
         next = room.then(|| connection.next().now_or_never().flatten()).flatten();
     }
-    Ok((messages, owed))
+    (received, Ok(()))
 }

@@ -1,21 +1,26 @@
 //! Publishes the siren's state. It has a connection of its own, since that of the readings stands still while they cannot be logged.
+//!
+//! That is in MQTT 5 if the broker has it. In 3.1.1, a broker may acknowledge a message that it has refused.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use rumqttc::{Packet, Publish, QoS};
 use tiertrack_query::Time;
 use tokio::time::{sleep, timeout};
 
+use super::HungUp;
 use super::broker::{Broker, Connection};
-use super::framing::{Frame, Outgoing};
-use super::{HungUp, KEEP_ALIVE};
+use super::framing::{Frame, Outgoing, Terms};
 use crate::daemon::depot::siren::State;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// What the broker does not retain is published again so often, for a siren that has only just subscribed.
+const REPEAT_EVERY: Duration = Duration::from_secs(2);
 
 impl Broker {
     /// Publishes the present state, and then each new one. A broker that restarts may forget it, so that ends this too.
@@ -25,27 +30,71 @@ impl Broker {
         log_time: Time,
         mut state: State,
     ) -> anyhow::Result<Infallible> {
-        let mut connection =
-            timeout(TIMEOUT, self.connect_bystander(log_time)).await.context("it does not answer")??;
+        let mut connection = self.connect_publisher(log_time).await?;
+        let Terms { retains, keep_alive, .. } = connection.codec().terms;
         state.mark_changed();
         loop {
-            let packet = tokio::select! {
-                changed = state.changed() => {
-                    changed?;
-                    let message = Publish::from_bytes(&*topic, QoS::AtLeastOnce, state.borrow_and_update().clone());
-                    Packet::Publish(Publish { retain: true, pkid: 1, ..message })
+            tokio::select! {
+                changed = state.changed() => changed?,
+                () = sleep(REPEAT_EVERY.min(keep_alive / 2)), if !retains => {}
+                () = sleep(keep_alive / 2), if retains => {
+                    exchange(&mut connection, Packet::PingReq).await?;
+                    continue;
                 }
-                () = sleep(KEEP_ALIVE) => Packet::PingReq,
                 _ = connection.next() => bail!(HungUp),
-            };
-            timeout(TIMEOUT, exchange(&mut connection, packet)).await.context("it does not answer")??;
+            }
+            let body = state.borrow_and_update().clone();
+            if let Err(error) = publish(&mut connection, &topic, body.clone(), true).await {
+                if self.publish_what_it_takes(&topic, log_time, body).await.is_ok_and(|is_taken| is_taken) {
+                    timeout(REPEAT_EVERY / 2, state.changed()).await.ok();
+                }
+                return Err(error);
+            }
         }
+    }
+
+    /// The list may be too long for the broker, which would go on giving out the last that fitted. Or it may allow no retained message,
+    /// and not say so. The siren must sound all the same. Returns whether the broker took anything.
+    async fn publish_what_it_takes(&self, topic: &str, log_time: Time, body: Bytes) -> anyhow::Result<bool> {
+        let short = shortened(&body);
+        let tries = [(short.clone(), true), (Some(body), false), (short, false)];
+        for (body, retain) in tries.into_iter().filter_map(|(body, retain)| Some((body?, retain))) {
+            if publish(&mut self.connect_publisher(log_time).await?, topic, body, retain).await.is_ok() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn connect_publisher(&self, log_time: Time) -> anyhow::Result<Connection> {
+        timeout(TIMEOUT, self.connect_for_siren(log_time)).await.context("it does not answer")?
     }
 }
 
+/// The state with one excursion in place of several: one that has no note, if any has none.
+fn shortened(body: &[u8]) -> Option<Bytes> {
+    let state: serde_json::Value = serde_json::from_slice(body).ok()?;
+    let open = state["open"].as_array().filter(|open| open.len() > 1)?;
+    let one = open.iter().find(|it| it["acknowledged"].is_null()).unwrap_or(&open[0]);
+    Some(serde_json::json!({ "open": [one], "more": open.len() - 1 }).to_string().into())
+}
+
+async fn publish(connection: &mut Connection, topic: &str, body: Bytes, retain: bool) -> anyhow::Result<()> {
+    let Terms { retains, acknowledges, .. } = connection.codec().terms;
+    let message = Publish { retain: retain && retains, ..Publish::from_bytes(topic, QoS::AtMostOnce, body) };
+    if acknowledges {
+        return exchange(connection, Packet::Publish(Publish { qos: QoS::AtLeastOnce, pkid: 1, ..message })).await;
+    }
+    connection.feed(Outgoing::Plain(Packet::Publish(message))).await?;
+    exchange(connection, Packet::PingReq).await
+}
+
 async fn exchange(connection: &mut Connection, packet: Packet) -> anyhow::Result<()> {
-    connection.send(Outgoing::Plain(packet)).await?;
-    match connection.next().await.transpose()? {
+    let reply = async {
+        connection.send(Outgoing::Plain(packet)).await?;
+        connection.next().await.transpose()
+    };
+    match timeout(TIMEOUT, reply).await.context("it does not answer")?? {
         Some(Frame::Other(Packet::PubAck(_) | Packet::PingResp)) => Ok(()),
         _ => bail!(HungUp),
     }

@@ -1,35 +1,81 @@
 //! Tells when a broker has handed over all that it had queued, so that the stay of a sensor that has moved away can be released.
 //!
-//! MQTT does not mark the end of a queue. But a broker sends more as soon as what it has sent is acknowledged, and answers a ping in
-//! its turn. So the queue is empty if a ping that follows the last acknowledgement is answered with no message before that.
+//! MQTT does not mark the end of a queue. Some brokers hand one over at their own pace, and answer a ping in the midst of it. So the
+//! queue is empty only once the broker has had every acknowledgement, has sent nothing for a while, and then answers a ping with no
+//! message before that.
+//!
+//! A busy broker is never so quiet. The depot then stops waiting by itself, a while after the last sign that the queue goes on.
+
+use std::time::Duration;
 
 use tiertrack_query::Version;
+use tokio::time::Instant;
 
-#[derive(Default)]
+/// Thirty times the gap between the messages of a queue at AWS IoT Core, which sends ten a second.
+const QUIET: Duration = Duration::from_secs(3);
+/// A sensor whose clock is slow looks like a queue that never ends.
+const LONGEST: Duration = Duration::from_secs(600);
+
 pub struct QueueEnd {
     unanswered_pings: u32,
+    /// When the depot last owed the broker anything.
+    busy_at: Instant,
     /// The fleet that the depot had heard of when such a ping went, unless a message has come since.
     probed: Option<Version>,
+    /// The move that there have been signs of a queue from before, and when the first came.
+    first_sign: Option<(Version, Instant)>,
     /// All that was queued before the depot heard of this fleet has been taken.
     pub taken: Version,
 }
 
 impl QueueEnd {
-    pub fn wants_ping(&self, last_move: Version) -> bool {
-        self.taken < last_move && self.unanswered_pings == 0
+    pub fn new(now: Instant) -> QueueEnd {
+        QueueEnd { unanswered_pings: 0, busy_at: now, probed: None, first_sign: None, taken: 0 }
     }
 
-    /// Give the `fleet` if every message has been acknowledged.
-    pub fn ping_sent(&mut self, fleet: Option<Version>) {
-        (self.unanswered_pings, self.probed) = (self.unanswered_pings + 1, fleet);
+    pub fn wants_ping(&self, now: Instant, last_move: Version) -> bool {
+        self.taken < last_move && self.unanswered_pings == 0 && now >= self.busy_at + QUIET
     }
 
-    pub fn message_came(&mut self) {
-        self.probed = None;
+    pub fn ping_sent(&mut self, now: Instant, last_move: Version) {
+        self.probed = self.wants_ping(now, last_move).then_some(last_move);
+        self.unanswered_pings += 1;
+    }
+
+    /// Call when a message comes, and until it has been acknowledged.
+    pub fn note_busy(&mut self, now: Instant) {
+        (self.probed, self.busy_at) = (None, now);
     }
 
     pub fn ping_answered(&mut self) {
         self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
-        self.taken = self.probed.take_if(|_| self.unanswered_pings == 0).unwrap_or(self.taken);
+        self.taken = self.probed.take().unwrap_or(self.taken);
+    }
+
+    /// Call when a reading has come that is dated before the last move. Returns whether the depot should wait afresh.
+    pub fn goes_on(&mut self, now: Instant, last_move: Version) -> bool {
+        self.first_sign.take_if(|(fleet, _)| *fleet != last_move);
+        self.taken < last_move && now < self.first_sign.get_or_insert((last_move, now)).1 + LONGEST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ping_that_is_answered_between_two_messages_of_a_slow_queue_does_not_end_it() {
+        let start = Instant::now();
+        let mut end = QueueEnd::new(start);
+        for now in (1..100).map(|seconds| start + Duration::from_secs(seconds)) {
+            end.ping_sent(now, 1);
+            end.ping_answered();
+            end.note_busy(now);
+            assert!(end.taken == 0 && end.goes_on(now, 1));
+        }
+        assert!(!end.goes_on(start + 2 * LONGEST, 1));
+        end.ping_sent(start + 2 * LONGEST, 1);
+        end.ping_answered();
+        assert_eq!(end.taken, 1);
     }
 }

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rumqttc::{Publish, QoS};
+use tiertrack_depot::IntakeError;
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{Route, includes, joined};
 use tiertrack_protocol::rejections::Reason;
 use tiertrack_query::Millis;
 
 use super::former::Former;
-use super::redeliveries::Redeliveries;
+use super::redeliveries::{Name, Redeliveries};
 use super::subscriptions::ALL_TOPICS;
 use super::{DeadLetters, MAX_GROUP, Message, RETRY, Unusable};
 use crate::daemon::depot::parse::{self, BadBody, Batch};
+use crate::daemon::depot::strangers::{Stranger, Strangers};
 use crate::daemon::depot::task::Handle;
 use crate::daemon::depot::vocabulary::Vocabulary;
 
@@ -29,12 +31,15 @@ pub struct Store {
     /// What the depot itself publishes on.
     pub own_topic: Option<String>,
     pub dead_letters: DeadLetters,
+    pub strangers: Strangers,
     pub redeliveries: Redeliveries,
     pub former: Former,
     /// The topics of messages without times that were just like the one before them.
     pub twins: Vec<String>,
     /// The broker may have a filter for all topics.
     pub has_all_topics: bool,
+    /// It has taken a reading that is dated before the last move away from here, so the broker's queue may go on.
+    pub has_old_readings: bool,
     /// Dead letters that the disk had no room for: the latest `MAX_GROUP`.
     pub unkept: Vec<Unusable>,
 }
@@ -58,7 +63,8 @@ impl Store {
         let task = self.task.clone();
         // For each item of the batch, the message that it came in.
         let (mut batch, mut sources) = (Batch::default(), Vec::new());
-        let (vocabulary, mut malformed) = (self.vocabulary().await, Vec::new());
+        let (vocabulary, mut malformed, mut strangers) = (self.vocabulary().await, Vec::new(), BTreeMap::new());
+        self.strangers.admit(&task).await;
         for (source, (message, trouble)) in messages.iter_mut().enumerate() {
             let excerpt = || format!("{}: {}", parse::excerpt(&message.topic), parse::excerpt(&message.payload));
             // A filter that was refused is told of in an empty message.
@@ -82,6 +88,7 @@ impl Store {
                     batch.append(&items)?;
                     batch.attribute(excerpt);
                     sources.resize(batch.iter().len(), source);
+                    strangers.insert(source, items.strangers);
                 }
                 Err(why) => malformed.push((trouble.insert(why).clone(), excerpt())),
             }
@@ -96,12 +103,20 @@ impl Store {
         self.twins.extend(twins.map(|(one, _)| String::from_utf8_lossy(&one.topic).into_owned()));
         for &source in undated.iter().filter(|_| self.redeliveries.reuses_ids) {
             let (message, trouble) = &mut messages[source];
-            if self.redeliveries.times_of(message).is_some() {
+            if message.dup && !self.redeliveries.times_of(message).is_empty() {
                 let why = "it is taken for a repeat, but may be new, since this broker uses packet ids again at once";
                 task.note_malformed(trouble.insert(why.to_owned()).clone(), parse::excerpt(&message.topic)).await;
             }
         }
-        let batch = self.date_for_good(batch, &sources, &messages).await?;
+        let batch = self.date_for_good(batch, &mut strangers, &sources, &messages).await?;
+        let all = Vec::from_iter(strangers.into_values().flatten().chain(batch.as_strangers()));
+        let moved_at = vocabulary.moved_at.values().max();
+        self.has_old_readings |= all.iter().any(|it| Some(&it.time) <= moved_at);
+        self.former.note_datings(&all);
+        self.vocabulary().await;
+        // Its publisher is not told of a rejection, so one that is rejected for its sensor is kept too.
+        let unknown = all.into_iter().filter(|it| !vocabulary.is_sensor(&it.sensor));
+        self.strangers.keep(&task, &vocabulary, unknown.collect()).await;
         if !sources.is_empty() || !batch.extras.is_empty() {
             for (index, reason) in log(&task, batch).await? {
                 messages[sources[index]].1.get_or_insert(reason);
@@ -137,12 +152,17 @@ impl Store {
         let topic = String::from_utf8_lossy(&message.topic);
         match vocabulary.mappings.route(&topic) {
             Route::Mapped(mapping, captures) => {
-                let is_meant = |name: &str, time| self.former.is_meant(name, time);
-                let batch =
-                    parse::mapped((mapping, &captures), &message.payload, self.task.date(), vocabulary, &is_meant)?;
+                let now = self.task.date();
+                let is_meant = |name: &str, time: Option<_>| self.former.is_meant(name, time.unwrap_or(now));
+                let mut batch = parse::mapped((mapping, &captures), &message.payload, now, vocabulary, &is_meant)?;
+                batch.strangers.retain(|it| !(message.retain && it.is_undated()));
                 // A `*` takes `time` and `value` for fields that are not used.
                 if batch.iter().len() == 0 && !batch.extras.is_empty() {
-                    return Ok(self.own_json(message, |name| vocabulary.is_or_was_sensor(name)).unwrap_or(batch));
+                    let own = self.own_json(message).unwrap_or_default();
+                    if own.iter().flatten().any(|reading| vocabulary.is_or_was_sensor(reading.sensor)) {
+                        return Ok(own);
+                    }
+                    batch.strangers.extend(own.as_strangers());
                 }
                 // A retained message may be years old, so it must not be dated now.
                 if message.retain && (0..batch.iter().len()).any(|index| batch.is_undated(index)) {
@@ -163,15 +183,15 @@ impl Store {
     fn left_to_own_json(&self, message: &Publish, vocabulary: &Vocabulary) -> Option<Batch> {
         let topic = String::from_utf8_lossy(&message.topic);
         self.topics.iter().find(|it| includes(it, &topic) && !vocabulary.mappings.singles_out(&topic, it))?;
-        self.own_json(message, |_| true)
+        self.own_json(message)
     }
 
-    /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading of such a sensor.
-    fn own_json(&self, message: &Publish, is_sensor: impl Fn(&str) -> bool) -> Option<Batch> {
+    /// The message as the depot's own JSON, if it is on one of the depot's own topics and has a reading.
+    fn own_json(&self, message: &Publish) -> Option<Batch> {
         let topic = String::from_utf8_lossy(&message.topic);
         self.topics.iter().find(|filter| includes(filter, &topic))?;
         let batch = parse::json(&message.payload, topic.rsplit('/').next()).ok();
-        batch.filter(|batch| batch.iter().flatten().any(|reading| is_sensor(reading.sensor)))
+        batch.filter(|batch| batch.iter().any(|item| item.is_ok()))
     }
 
     /// What a broker sends to nobody again: the messages at QoS 0. Those that came before them for the same sensors
@@ -197,30 +217,42 @@ impl Store {
     async fn date_for_good(
         &mut self,
         mut batch: Batch,
+        strangers: &mut BTreeMap<usize, Vec<Stranger>>,
         sources: &[usize],
         messages: &[Message],
     ) -> anyhow::Result<Batch> {
-        let mut movable = BTreeMap::<usize, Vec<usize>>::new();
-        batch.movable().for_each(|(index, _)| movable.entry(sources[index]).or_default().push(index));
-        if movable.is_empty() {
-            return Ok(batch);
-        }
+        let mut movable = BTreeMap::<usize, Vec<(usize, Name)>>::new();
+        batch
+            .movable()
+            .for_each(|(index, it)| movable.entry(sources[index]).or_default().push((index, Name::of(it.sensor))));
         let stated = Vec::from_iter(batch.movable().map(|(_, reading)| reading.time));
-        movable.retain(|&source, _| messages[source].0.qos != QoS::AtMostOnce);
-        for (&source, indexes) in &movable {
-            let times = self.redeliveries.times_of(&messages[source].0).unwrap_or_default();
-            indexes.iter().zip(times).for_each(|(&index, &time)| batch.fix_date(index, time));
+        for (&source, readings) in &movable {
+            let mut recall = self.redeliveries.recall(&messages[source].0);
+            readings
+                .iter()
+                .for_each(|&(index, name)| recall(name).into_iter().for_each(|it| batch.fix_date(index, it)));
         }
-        let mut batch = self.task.dated(batch).await?;
-        (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
-        self.keep_pace(&batch).await;
-        for (&source, indexes) in &movable {
-            let times = Vec::from_iter(indexes.iter().map(|&index| batch.time_of(index)));
-            self.redeliveries.note(&messages[source].0, times);
+        if !movable.is_empty() {
+            batch = self.task.dated(batch).await?;
+            (0..sources.len()).for_each(|index| batch.fix_date(index, batch.time_of(index)));
+            self.keep_pace(&batch).await;
         }
         // A message that kept its own times is known by them, until a changed value follows it under the same ones.
-        let has_moved = !batch.movable().map(|(_, reading)| reading.time).eq(stated);
-        if has_moved && !self.redeliveries.is_saved() {
+        let mut has_moved = !batch.movable().map(|(_, reading)| reading.time).eq(stated);
+        for (source, strangers) in strangers {
+            let message = &messages[*source].0;
+            let readings = movable.get(source).into_iter().flatten();
+            let mut times = Vec::from_iter(readings.map(|&(index, name)| (name, batch.time_of(index))));
+            let names = Vec::from_iter(strangers.iter().filter(|it| it.is_undated()).map(|it| Name::of(&it.sensor)));
+            let before = names.iter().copied().find_map(self.redeliveries.recall(message));
+            let given = self.strangers.date(strangers, self.task.date(), before);
+            times.extend(names.into_iter().filter_map(|name| Some((name, given?))));
+            has_moved |= given.is_some();
+            if !times.is_empty() {
+                self.redeliveries.note(message, times);
+            }
+        }
+        if has_moved && self.redeliveries.has_unsaved_times() {
             self.task.background.run(self.redeliveries.save()).await.context("cannot save the times of messages")?;
             self.redeliveries.saved();
         }
@@ -236,6 +268,14 @@ impl Store {
         }
         if let Some(most) = counts.into_values().max() {
             tokio::time::sleep(Duration::from_millis(most)).await;
+        }
+    }
+
+    /// What is left in the file after a failure does harm only if the broker uses those ids again at once, for equal messages.
+    pub async fn tidy(&mut self) {
+        if self.redeliveries.needs_tidying() {
+            self.task.background.run(self.redeliveries.save()).await.ok();
+            self.redeliveries.saved();
         }
     }
 
@@ -265,13 +305,13 @@ impl Store {
 }
 
 /// Logs a batch, in parts if it is too wide for one. Returns the items that were rejected.
-pub async fn log(task: &Handle, mut batch: Batch) -> anyhow::Result<Vec<(usize, String)>> {
+pub async fn log(task: &Handle, mut batch: Batch) -> Result<Vec<(usize, String)>, IntakeError> {
     (batch.is_divisible, batch.is_from_broker) = (true, true);
     let (mut rejected, mut done) = (Vec::new(), 0);
     loop {
         let receipt = match task.ingest(batch.clone(), ()).await {
             Ok((receipt, ())) => receipt,
-            Err(error) if done == 0 => return Err(error.into()),
+            Err(error) if done == 0 => return Err(error),
             // The broker would send the earlier parts again too, and readings without a time would count twice.
             Err(_) => {
                 tokio::time::sleep(RETRY).await;

@@ -1,29 +1,33 @@
-//! MQTT 5 on the wire, for a client that thinks in 3.1.1. It uses nothing of it but the ids of subscriptions.
+//! MQTT 5 on the wire, for a client that thinks in 3.1.1. It uses the ids of subscriptions, the broker's terms and its reasons.
+
+use std::time::Duration;
 
 use anyhow::bail;
-use rumqttc::{ConnAck, ConnectAuth, ConnectReturnCode, Packet, Publish, SubAck, SubscribeReasonCode, UnsubAck};
+use rumqttc::{
+    ConnAck, ConnectAuth, ConnectReturnCode, Packet, PubAck, Publish, SubAck, SubscribeReasonCode, UnsubAck,
+};
 use rumqttc_v5 as v5;
 use tokio_util::bytes::BytesMut;
 
-use super::HungUp;
-use super::framing::{Frame, Outgoing};
+use super::framing::{Outgoing, Terms};
+use super::{HungUp, KEEP_ALIVE};
 
-/// Decodes one whole packet. A broker that accepts the connection, and has no ids, is said to be `ServiceUnavailable`.
-pub fn decode(mut bytes: BytesMut) -> anyhow::Result<Frame> {
+/// The broker has said why it hangs up, and that is not for another client's sake.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?}")]
+pub struct Dismissed(v5::DisconnectReasonCode);
+
+/// Decodes one whole packet that is no message. The one that accepts a connection sets the `terms`.
+pub fn decode(mut bytes: BytesMut, terms: &mut Terms) -> anyhow::Result<Packet> {
     // A broker that lacks MQTT 5 says so in 3.1.1.
     if let [0x20, 2, _, _] = bytes[..] {
         return Ok(connack(false, ConnectReturnCode::RefusedProtocolVersion));
     }
     Ok(match v5::Packet::read(&mut bytes, None)? {
-        v5::Packet::Publish(v5::Publish { dup, qos, retain, topic, pkid, payload, properties }) => {
-            let ids = properties.map_or_else(Vec::new, |it| it.subscription_identifiers);
-            Frame::Message(Publish { dup, qos, retain, topic, pkid, payload }, ids)
-        }
         v5::Packet::ConnAck(v5::ConnAck { session_present, code, properties }) => {
-            let has_ids = properties.is_none_or(|it| it.subscription_identifiers_available != Some(0));
+            *terms = terms_of(properties.as_ref());
             match code {
-                v5::ConnectReturnCode::Success if has_ids => connack(session_present, ConnectReturnCode::Success),
-                v5::ConnectReturnCode::Success => connack(session_present, ConnectReturnCode::ServiceUnavailable),
+                v5::ConnectReturnCode::Success => connack(session_present, ConnectReturnCode::Success),
                 v5::ConnectReturnCode::UnsupportedProtocolVersion => {
                     connack(false, ConnectReturnCode::RefusedProtocolVersion)
                 }
@@ -35,17 +39,38 @@ pub fn decode(mut bytes: BytesMut) -> anyhow::Result<Frame> {
                 v5::SubscribeReasonCode::Success(qos) => SubscribeReasonCode::Success(qos),
                 _ => SubscribeReasonCode::Failure,
             });
-            Frame::Other(Packet::SubAck(SubAck { pkid, return_codes: return_codes.collect() }))
+            Packet::SubAck(SubAck { pkid, return_codes: return_codes.collect() })
         }
-        v5::Packet::UnsubAck(reply) => Frame::Other(Packet::UnsubAck(UnsubAck::new(reply.pkid))),
-        v5::Packet::PingResp => Frame::Other(Packet::PingResp),
-        v5::Packet::Disconnect(farewell) => return Err(anyhow::anyhow!("{:?}", farewell.reason_code).context(HungUp)),
+        v5::Packet::PubAck(v5::PubAck { pkid, reason, .. }) => match reason {
+            v5::PubAckReason::Success | v5::PubAckReason::NoMatchingSubscribers => Packet::PubAck(PubAck::new(pkid)),
+            reason => bail!("the broker refused the message: {reason:?}"),
+        },
+        v5::Packet::UnsubAck(reply) => Packet::UnsubAck(UnsubAck::new(reply.pkid)),
+        v5::Packet::PingResp => Packet::PingResp,
+        v5::Packet::Disconnect(farewell) => {
+            use v5::DisconnectReasonCode::{NormalDisconnection, SessionTakenOver, UnspecifiedError};
+            let why = match farewell.reason_code {
+                code @ (SessionTakenOver | NormalDisconnection | UnspecifiedError) => anyhow::anyhow!("{code:?}"),
+                code => Dismissed(code).into(),
+            };
+            return Err(why.context(HungUp));
+        }
         _ => bail!("the broker sent a packet that it should not"),
     })
 }
 
-fn connack(session_present: bool, code: ConnectReturnCode) -> Frame {
-    Frame::Other(Packet::ConnAck(ConnAck { session_present, code }))
+fn terms_of(properties: Option<&v5::ConnAckProperties>) -> Terms {
+    let seconds = properties.and_then(|it| it.server_keep_alive).filter(|&seconds| seconds > 0);
+    Terms {
+        has_ids: properties.is_none_or(|it| it.subscription_identifiers_available != Some(0)),
+        keep_alive: seconds.map_or(KEEP_ALIVE, |seconds| Duration::from_secs(seconds.into()).min(KEEP_ALIVE)),
+        retains: properties.is_none_or(|it| it.retain_available != Some(0)),
+        acknowledges: properties.is_none_or(|it| it.max_qos != Some(0)),
+    }
+}
+
+fn connack(session_present: bool, code: ConnectReturnCode) -> Packet {
+    Packet::ConnAck(ConnAck { session_present, code })
 }
 
 pub fn encode(packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
@@ -55,7 +80,7 @@ pub fn encode(packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
             if !wants_retained {
                 filter.retain_forward_rule = v5::RetainForwardRule::Never;
             }
-            let properties = Some(v5::SubscribeProperties { id: Some(id), user_properties: Vec::new() });
+            let properties = id.map(|_| v5::SubscribeProperties { id, user_properties: Vec::new() });
             v5::Packet::Subscribe(v5::Subscribe { pkid, filters: vec![filter], properties })
         }
         Outgoing::Plain(Packet::Connect(rumqttc::Connect { keep_alive, client_id, clean_session, auth, .. })) => {
@@ -75,6 +100,9 @@ pub fn encode(packet: Outgoing, buffer: &mut BytesMut) -> anyhow::Result<()> {
         }
         Outgoing::Plain(Packet::Unsubscribe(it)) => {
             v5::Packet::Unsubscribe(v5::Unsubscribe { pkid: it.pkid, filters: it.topics, properties: None })
+        }
+        Outgoing::Plain(Packet::Publish(Publish { dup, qos, retain, topic, pkid, payload })) => {
+            v5::Packet::Publish(v5::Publish { dup, qos, retain, topic, pkid, payload, properties: None })
         }
         Outgoing::Plain(Packet::PubAck(it)) => v5::Packet::PubAck(v5::PubAck::new(it.pkid, None)),
         Outgoing::Plain(Packet::PingReq) => v5::Packet::PingReq,

@@ -5,6 +5,7 @@ use tiertrack_mapping::{Captures, Extracted, Mapping, Site};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Dating, Flaw, decimal, excerpt};
+use crate::daemon::depot::strangers::Stranger;
 use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// `is_sensor` says whether a field that need not be a sensor's is to be read, at that time or none.
@@ -20,18 +21,37 @@ pub fn mapped(
     extraction.extras.iter().for_each(|name| batch.note_extra(name));
     for reading in &extraction.readings {
         match reading {
-            Ok(Extracted { sensor, time, may_repeat_time, value }) => {
-                let dating = match (time, may_repeat_time) {
-                    (None, _) => Dating::OnArrival,
-                    (Some(_), true) => Dating::Repeatable,
-                    (Some(_), false) => Dating::Stated,
-                };
-                let reading = decimal::value(value).map(|value| Incoming { sensor, time: time.unwrap_or(0), value });
-                batch.push_as(reading, dating)?;
-            }
+            Ok(reading) => batch.push_as(incoming(reading), dating(reading))?,
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }
     }
+    let stranger = |reading| Some(Stranger::new(incoming(reading).ok()?, dating(reading)));
+    batch.strangers = extraction.strangers.iter().filter_map(stranger).collect();
     batch.attribute(|| excerpt(message));
     Ok(batch)
+}
+
+fn incoming(Extracted { sensor, time, value, .. }: &Extracted) -> Result<Incoming<'_>, Flaw> {
+    decimal::value(value).map(|value| Incoming { sensor, time: time.unwrap_or(0), value })
+}
+
+fn dating(reading: &Extracted) -> Dating {
+    match (reading.time, reading.may_repeat_time) {
+        (None, _) => Dating::OnArrival,
+        (Some(_), true) => Dating::Repeatable,
+        (Some(_), false) => Dating::Stated,
+    }
+}
+
+impl Batch {
+    /// Its own readings, in the form in which they can be kept.
+    pub fn as_strangers(&self) -> impl Iterator<Item = Stranger> {
+        self.iter().enumerate().filter_map(|(index, item)| Some(Stranger::new(item.ok()?, self.dating(index))))
+    }
+
+    /// Adds one that was kept. If it came without a time, it has been given one for good.
+    pub fn push_stranger(&mut self, stranger: &Stranger) -> Result<(), BadBody> {
+        let dating = if stranger.is_undated() { Dating::Stated } else { stranger.dating };
+        self.push_as(Ok(Incoming { sensor: &stranger.sensor, time: stranger.time, value: stranger.value }), dating)
+    }
 }

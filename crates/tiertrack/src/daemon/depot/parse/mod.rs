@@ -26,6 +26,8 @@ use tiertrack_mapping::{BadReading, Unusable};
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{MAX_NAME, Time};
 
+use super::strangers::Stranger;
+
 /// A batch remembers the names of this many fields that are not sensors.
 const MOST_EXTRAS: usize = 64;
 /// And the text of this many flawed items, for the control room to show.
@@ -77,7 +79,7 @@ pub fn excerpt(message: &[u8]) -> String {
 }
 
 /// How far a reading's time is its sender's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Dating {
     Stated,
     /// The sender may have given the same time to another value before it.
@@ -118,6 +120,8 @@ pub struct Batch {
     items: Vec<Result<Item, Flaw>>,
     /// What came beside the readings and was passed over, such as a field `battery` that names no sensor.
     pub extras: BTreeSet<String>,
+    /// Those of them that would be readings, if their sensors had been moved here.
+    pub strangers: Vec<Stranger>,
     /// If it is too wide, the rest is left for its sender to offer again, and is not rejected.
     pub is_divisible: bool,
     pub is_from_broker: bool,
@@ -154,7 +158,11 @@ impl Batch {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.names.len() + size_of_val(self.items.as_slice()) + self.origins.iter().map(|it| it.bytes()).sum::<usize>()
+        let strangers = self.strangers.iter().map(|it| size_of_val(it) + it.sensor.len()).sum::<usize>();
+        self.names.len()
+            + size_of_val(self.items.as_slice())
+            + strangers
+            + self.origins.iter().map(|it| it.bytes()).sum::<usize>()
     }
 
     pub fn push(&mut self, item: Result<Incoming, Flaw>) -> Result<(), BadBody> {

@@ -32,12 +32,17 @@ fn filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring
     let mut network = Network::start_with(write_overlapping_mappings, &["--no-sensors"]);
     let listener = stand_in_for_broker(&mut network);
     let mut stream = accept_session(&listener, &mut Vec::new());
-    let Some(Packet::Subscribe(request)) = next_packet(&mut stream) else { panic!("it does not subscribe") };
-    assert_eq!(Vec::from_iter(request.filters.iter().map(|it| &*it.path)), ["plant/#", "readings/#", "site/+/+"]);
-    // A SUBACK that refuses the last.
-    stream.write_all(&[0x90, 5, 0, request.pkid as u8, 1, 1, 0x80]).unwrap();
-    let request = std::iter::from_fn(|| next_packet(&mut stream)).find(|it| matches!(it, Packet::Subscribe(_)));
-    assert!(matches!(&request, Some(Packet::Subscribe(it)) if it.filters.len() == 4), "{request:?}");
+    let mut answer = || {
+        let Some(Packet::Subscribe(request)) =
+            std::iter::from_fn(|| next_packet(&mut stream)).find(|it| matches!(it, Packet::Subscribe(_)))
+        else {
+            panic!("it does not subscribe")
+        };
+        let filter = request.filters[0].path.clone();
+        stream.write_all(&[0x90, 3, 0, request.pkid as u8, if filter == "site/+/+" { 0x80 } else { 1 }]).unwrap();
+        filter
+    };
+    assert_eq!([(); 5].map(|()| answer()), ["plant/#", "readings/#", "site/+/+", "site/+/door", "site/dock/+"]);
 
     for (pkid, topic) in (1..).zip(["site/a/t1", "plant/setpoint/t1", "plant/fridge/state"]) {
         let payload = json!({"time": T, "value": pkid}).to_string();
@@ -50,13 +55,7 @@ fn filters_that_overlap_are_joined_unless_the_broker_refuses_and_what_they_bring
 
 /// A network whose broker sends a copy for each filter, and has two for `dock/door`.
 fn with_filters_that_overlap(has_version_5: bool) -> (Network, Mosquitto) {
-    let write = |folder: &std::path::Path| {
-        write_mapped_fleet(folder);
-        let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
-        let mappings = format!("a = {{ topic = 'dock/#', {values} }}\nb = {{ topic = '+/door', {values} }}");
-        fs::write(folder.join("mappings.toml"), mappings).unwrap();
-    };
-    let mut network = Network::start_with(write, &["--no-sensors"]);
+    let mut network = with_two_filters_for_one_topic();
     let broker = Mosquitto::start_with(&mut network, false, "allow_duplicate_messages true\n");
     if !has_version_5 {
         hide_version_5(&mut network, &broker);
@@ -64,8 +63,18 @@ fn with_filters_that_overlap(has_version_5: bool) -> (Network, Mosquitto) {
     (network, broker)
 }
 
+pub fn with_two_filters_for_one_topic() -> Network {
+    let write = |folder: &std::path::Path| {
+        write_mapped_fleet(folder);
+        let values = "values = [{ path = '', sensor = 'fridge/temperature' }]";
+        let mappings = format!("a = {{ topic = 'dock/#', {values} }}\nb = {{ topic = '+/door', {values} }}");
+        fs::write(folder.join("mappings.toml"), mappings).unwrap();
+    };
+    Network::start_with(write, &["--no-sensors"])
+}
+
 /// Publishes a value on the topic that two filters share, and says how often it is logged.
-fn times_logged(network: &Network, broker: &mut Mosquitto, value: i64) -> usize {
+pub fn times_logged(network: &Network, broker: &mut Mosquitto, value: i64) -> usize {
     broker.publish("dock/door", value);
     broker.publish("dock/next", -value);
     until("both are logged", || logged_values(network).contains(&-value));
@@ -73,10 +82,10 @@ fn times_logged(network: &Network, broker: &mut Mosquitto, value: i64) -> usize 
 }
 
 #[test]
-fn filters_that_only_one_for_all_topics_can_join_are_joined_once_the_broker_has_sent_copies() {
+fn filters_that_only_one_for_all_topics_can_join_are_joined_at_a_broker_without_mqtt_5() {
     let (mut network, mut broker) = with_filters_that_overlap(false);
     let mut values = 1..;
-    until("a message counts once", || times_logged(&network, &mut broker, values.next().unwrap()) == 1);
+    assert_eq!(times_logged(&network, &mut broker, values.next().unwrap()), 1);
     network.restart("d1");
     await_subscription(&network);
     broker.publish("other/fridge/state", json!([reading("fridge/temperature", now() + 1000, 0)]));
@@ -101,13 +110,6 @@ fn a_message_that_comes_for_each_of_two_filters_counts_once_from_the_first() {
     assert_eq!(logged_values(&network).into_iter().filter(|&value| value == 7).count(), 1500);
     let letters = network.api("d1").get("/api/v1/mqtt/unusable").unwrap();
     assert!(letters.as_array().unwrap().iter().all(|it| it["reason"] == "the message is over 128 KiB"), "{letters}");
-}
-
-/// Under MQTT 3.1.1, two copies are the same bytes as two pulses.
-#[test]
-fn at_a_broker_without_mqtt_5_the_first_message_that_comes_for_each_of_two_filters_counts_twice() {
-    let (network, mut broker) = with_filters_that_overlap(false);
-    assert_eq!(times_logged(&network, &mut broker, 1), 2);
 }
 
 #[test]

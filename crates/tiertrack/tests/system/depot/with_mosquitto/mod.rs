@@ -1,15 +1,18 @@
 //! A depot subscribed to a real broker.
 
 mod clocks;
+mod copies;
 mod filters;
 mod mappings;
 mod moves;
+mod moves_in_outages;
 mod order;
 mod repeats;
 mod restores;
 mod sessions;
 mod siren;
 mod stand_in;
+mod terms;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -23,6 +26,7 @@ use std::thread;
 use std::time::Duration;
 
 use rumqttc::{Connect, Packet, Publish, QoS};
+use rustix::process::{Pid, Signal, kill_process};
 use rustls::server::WebPkiClientVerifier;
 use serde_json::json;
 use tiertrack::client::Client;
@@ -78,6 +82,22 @@ impl Mosquitto {
         network.restart("d1");
         await_subscription(network);
         broker
+    }
+
+    /// Stops it cleanly, so that it saves what it has, and starts it again.
+    fn restart(&mut self, network: &Network) {
+        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
+        self.process.wait().unwrap();
+        let mut command = Command::new("mosquitto");
+        self.process = command.arg("-c").arg(network.path("mosquitto.conf")).stderr(Stdio::null()).spawn().unwrap();
+        self.stream = eventually("mosquitto listens", || TcpStream::connect(self.address).ok());
+        self.send(Packet::Connect(Connect { keep_alive: 0, ..Connect::new("publisher") }));
+    }
+
+    /// Waits until it has all that has been published.
+    fn flush(&mut self) {
+        self.send(Packet::PingReq);
+        while !matches!(next_packet(&mut self.stream).unwrap(), Packet::PingResp) {}
     }
 
     fn publish(&mut self, topic: &str, payload: impl ToString) {

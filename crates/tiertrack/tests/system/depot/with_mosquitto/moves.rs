@@ -3,14 +3,14 @@
 use super::*;
 
 /// Changes the depot of `fridge/temperature`, or retires it.
-fn place_the_fridge(network: &Network, depot: Option<&str>) {
+pub fn place_the_fridge(network: &Network, depot: Option<&str>) {
     let line = depot.map_or(String::new(), |depot| format!("fridge/temperature,{depot},temperature\n"));
     fs::write(network.path("fleet/sensors.csv"), format!("sensor,depot,kind\nt1,d1,door\nt2,d2,door\n{line}")).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));
 }
 
 /// `d1` has the fridge, and both depots read it from one broker.
-fn share_a_broker() -> (Network, Mosquitto) {
+pub fn share_a_broker() -> (Network, Mosquitto) {
     let write = |folder: &std::path::Path| {
         write_mapped_fleet(folder);
         fs::write(folder.join("mappings.toml"), "[all]\npreset = 'zigbee2mqtt'").unwrap();
@@ -58,7 +58,7 @@ fn a_reading_that_was_queued_before_its_sensor_was_retired_counts() {
 }
 
 /// Waits until neither depot has a pending reading, and returns how many count at each.
-fn counted(network: &Network) -> [u64; 2] {
+pub fn counted(network: &Network) -> [u64; 2] {
     let time = now();
     let is_settled = |it: &serde_json::Value| it["covered_to"].as_i64() > Some(time + 2000) && it["pending"] == 0;
     let snapshot =

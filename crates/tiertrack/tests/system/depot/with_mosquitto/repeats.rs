@@ -20,6 +20,25 @@ fn a_message_without_a_time_counts_once_though_the_broker_sends_it_again() {
     assert_eq!(network.api("d1").get("/api/v1/mqtt/unusable").unwrap(), json!([]));
 }
 
+#[test]
+fn a_repeat_counts_once_though_another_of_its_fields_has_become_a_sensor() {
+    let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
+    let listener = stand_in_for_broker(&mut network);
+    let send = |dup| {
+        let mut stream = accept_session(&listener, &mut Vec::new());
+        let message = Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"humidity": 50, "temperature": 4}"#);
+        send_packet(&mut stream, Packet::Publish(Publish { pkid: 1, dup, ..message }));
+        await_acknowledgement(&mut stream);
+        stream
+    };
+    let (first, file) = (send(false), network.path("fleet/sensors.csv"));
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "fridge/humidity,d1,humidity\n").unwrap();
+    apply(&network);
+    drop(first);
+    send(true);
+    assert_eq!(logged_values(&network), [4, 50]);
+}
+
 fn last_seen(time: i64, value: i64) -> String {
     json!({"temperature": value, "last_seen": time}).to_string()
 }
@@ -135,7 +154,8 @@ fn a_repeat_is_known_behind_one_that_is_too_large() {
 
 /// The broker has had the acknowledgement, and uses the id again. The connection fails with that message and the ping's answer in it.
 #[test]
-fn a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat() {
+#[should_panic(expected = "the second is dropped")]
+fn known_issue_a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat() {
     let mut network = Network::start_with(write_mapped_fleet, &["--no-sensors"]);
     let listener = stand_in_for_broker(&mut network);
     let message = Publish { pkid: 1, ..Publish::new("zigbee2mqtt/fridge", QoS::AtLeastOnce, r#"{"temperature": 4}"#) };
@@ -144,7 +164,7 @@ fn a_broker_that_reuses_an_id_at_once_can_have_a_new_message_taken_for_a_repeat(
         send_packet(&mut stream, Packet::Publish(Publish { dup, ..message.clone() }));
         await_acknowledgement(&mut stream);
     }
-    assert_eq!(logged(&network).len(), 1);
+    assert_eq!(logged(&network).len(), 2, "the second is dropped");
 }
 
 #[test]

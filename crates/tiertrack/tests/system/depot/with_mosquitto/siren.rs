@@ -6,10 +6,10 @@ use super::*;
 use crate::on_site::{await_excursion, cut_off, fleet_with_defrosts, warm_up};
 
 /// The depot's own filter matches it.
-const TOPIC: &str = "readings/alarm";
+pub const TOPIC: &str = "readings/alarm";
 
 /// What a siren that subscribes now is given.
-fn retained(broker: &Mosquitto) -> Option<Value> {
+pub fn retained(broker: &Mosquitto) -> Option<Value> {
     let (mut stream, mut bytes) = (TcpStream::connect(broker.address).ok()?, BytesMut::new());
     let subscribe = rumqttc::Subscribe { pkid: 1, ..rumqttc::Subscribe::new(TOPIC, QoS::AtMostOnce) };
     for packet in [Packet::Connect(Connect::new("siren")), Packet::Subscribe(subscribe)] {

@@ -75,3 +75,15 @@ pub fn accept_session(listener: &TcpListener, others: &mut Vec<TcpStream>) -> Tc
 pub fn await_acknowledgement(stream: &mut TcpStream) {
     while !matches!(next_packet(stream).expect("the depot hung up"), Packet::PubAck(_)) {}
 }
+
+/// Grants each filter and answers each ping at once, until the depot has acknowledged a message.
+pub fn serve_until_acknowledged(stream: &mut TcpStream) {
+    loop {
+        match next_packet(stream).expect("the depot hung up") {
+            Packet::Subscribe(request) => stream.write_all(&[0x90, 3, 0, request.pkid as u8, 1]).unwrap(),
+            Packet::PingReq => send_packet(stream, Packet::PingResp),
+            Packet::PubAck(_) => return,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Keeps the readings of **strangers**: sensors that the depot does not have, as far as it knows.
+//!
+//! One may have been moved here while the depot was cut off. Its old depot passes its messages over from then on, and no broker or
+//! network server sends one again that has been acknowledged. So they go on disk before that, and to intake when the depot hears of the
+//! move. They are forgotten once it has been in touch with the roots for so long that it would have heard.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_depot::{Incoming, IntakeError};
+use tiertrack_protocol::rejections::Reason;
+use tiertrack_protocol::timing::{MOVE_NOTICE, READING_AHEAD};
+use tiertrack_query::Time;
+use tokio::sync::Mutex;
+
+use super::gateways::side_file::SideFile;
+use super::mqtt;
+use super::parse::{Batch, Dating};
+use super::task::Handle;
+use super::vocabulary::Vocabulary;
+
+/// A change of fleet reaches a depot within seconds of its first report, unless its hub is throttled or the roots are being restored.
+const WOULD_HAVE_HEARD: Duration = Duration::from_secs(600);
+/// The newer of two files takes the older's place then, or at this size, which is about 400,000 readings.
+const FILE_BYTES: u64 = 32 << 20;
+const NAMES: [&str; 2] = ["strangers.old", "strangers"];
+/// So many readings share a sync, and hold up a report by only a few milliseconds.
+const AT_ONCE: usize = 4096;
+const TEND_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stranger {
+    pub sensor: String,
+    pub time: Time,
+    pub value: i64,
+    pub dating: Dating,
+    /// When its sensor had last been moved here, as far as the depot knew.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    came: Option<Time>,
+}
+
+impl Stranger {
+    pub fn new(Incoming { sensor, time, value }: Incoming, dating: Dating) -> Stranger {
+        Stranger { sensor: sensor.to_owned(), time, value, dating, came: None }
+    }
+
+    pub fn is_undated(&self) -> bool {
+        self.dating == Dating::OnArrival
+    }
+
+    /// Whether the depot would have taken it, if it had heard at once of each move.
+    fn belongs_here(&self, arrival: Time, vocabulary: &Vocabulary) -> bool {
+        let came = vocabulary.came.get(&self.sensor).into_iter().flatten().find(|&&time| Some(time) > self.came);
+        came.is_some_and(|&came| came <= self.time.max(arrival + MOVE_NOTICE.as_millis()))
+            && (vocabulary.is_sensor(&self.sensor) || Some(&self.time) <= vocabulary.moved_at.get(&self.sensor))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// With the time of their arrival.
+    Kept(Time, Vec<Stranger>),
+    /// Intake has had those before this that belonged here, when these were the last moves that had brought their sensors.
+    Admitted(BTreeMap<String, Option<Time>>),
+    /// Some that arrived by this time have been given up early.
+    Dropped(Time),
+}
+
+struct Files {
+    data: PathBuf,
+    older: SideFile,
+    newer: SideFile,
+    /// The last arrival in each.
+    ends: [Option<Time>; 2],
+    dropped_to: Option<Time>,
+    /// For how long the roots have been hearing the depot since the older was closed.
+    heard_for: Duration,
+    /// None that belongs here by this is waiting.
+    searched_with: Arc<Vocabulary>,
+}
+
+impl Files {
+    fn open(data: &Path) -> Files {
+        let (mut ends, mut dropped_to) = ([None; 2], None);
+        let [older, newer] = [0, 1].map(|no| {
+            SideFile::open(data.join(NAMES[no]), |_, record| match record {
+                Record::Kept(arrival, _) => ends[no] = Some(arrival),
+                Record::Dropped(time) => dropped_to = Some(time),
+                Record::Admitted(_) => {}
+            })
+        });
+        let (heard_for, searched_with) = Default::default();
+        Files { data: data.into(), older, newer, ends, dropped_to, heard_for, searched_with }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.older.length() + self.newer.length() == 0 && self.dropped_to.is_none()
+    }
+
+    fn keep(&mut self, arrival: Time, strangers: Vec<Stranger>) -> io::Result<()> {
+        let mut records = vec![Record::Kept(arrival, strangers)];
+        if self.newer.length() >= FILE_BYTES {
+            self.dropped_to = self.dropped_to.max(self.ends[0]);
+            records.extend(self.dropped_to.map(Record::Dropped));
+            self.forget_older()?;
+        }
+        self.ends[1] = Some(arrival);
+        self.newer.append(&records)
+    }
+
+    fn forget_older(&mut self) -> io::Result<()> {
+        // It has no file until something is written.
+        self.newer.append::<Record>(&[])?;
+        self.newer.move_to(&mut self.older)?;
+        (self.ends, self.heard_for) = ([self.ends[1], None], Duration::ZERO);
+        Ok(())
+    }
+
+    /// Those that belong here, and that intake has not had, in the order in which they came.
+    fn waiting(&self, vocabulary: &Vocabulary) -> Vec<Stranger> {
+        let mut waiting = Vec::<Stranger>::new();
+        for name in NAMES {
+            SideFile::open(self.data.join(name), |_, record| match record {
+                Record::Kept(at, all) => waiting.extend(all.into_iter().filter(|it| it.belongs_here(at, vocabulary))),
+                Record::Admitted(by) => waiting.retain(|it| by.get(&it.sensor).is_none_or(|&came| came <= it.came)),
+                Record::Dropped(_) => {}
+            });
+        }
+        waiting
+    }
+}
+
+#[derive(Clone)]
+pub struct Strangers {
+    files: Arc<Mutex<Files>>,
+    last_date: Arc<AtomicI64>,
+    failures: Arc<AtomicU64>,
+}
+
+impl Strangers {
+    pub fn open(data: &Path) -> Strangers {
+        Strangers { files: Arc::new(Files::open(data).into()), last_date: Arc::default(), failures: Arc::default() }
+    }
+
+    /// Gives those of one message that have no time the one that it had `before`, or else one that no other has had. Returns that.
+    pub fn date(&self, strangers: &mut [Stranger], now: Time, before: Option<Time>) -> Option<Time> {
+        strangers.iter().find(|it| it.is_undated())?;
+        let next = self.last_date.load(Relaxed) + 1;
+        // One that a fast clock gave must not carry all that follow it into the future.
+        let time = before.unwrap_or(if next > now + READING_AHEAD { now } else { now.max(next) });
+        self.last_date.store(time, Relaxed);
+        strangers.iter_mut().filter(|it| it.is_undated()).for_each(|it| it.time = time);
+        Some(time)
+    }
+
+    /// Returns once they are synced. A failure must not hold back the acknowledgement of the readings that came with them.
+    pub async fn keep(&self, task: &Handle, read_with: &Vocabulary, mut strangers: Vec<Stranger>) {
+        if strangers.is_empty() {
+            return;
+        }
+        strangers.iter_mut().for_each(|it| it.came = read_with.last_came(&it.sensor));
+        let (mut files, now) = (self.files.clone().lock_owned().await, task.date());
+        if strangers.iter().any(|it| it.belongs_here(now, &files.searched_with)) {
+            files.searched_with = Arc::default();
+        }
+        let keep = move || {
+            if let Err(error) = files.keep(now, strangers)
+                && files.dropped_to.replace(now).is_none()
+            {
+                tracing::warn!("cannot keep the readings of sensors that may have been moved here: {error}");
+            }
+        };
+        task.background.run(keep).await;
+    }
+
+    /// Logs those that have turned out to belong here. Call before any newer reading is logged, so that they are in order.
+    /// After a failure, which that reading need not wait for, they are kept for the next try. Returns whether none is left.
+    pub async fn admit(&self, task: &Handle) -> bool {
+        let Err(error) = self.try_to_admit(task).await else { return true };
+        if (self.failures.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+            tracing::warn!("cannot log the kept readings of sensors that have been moved here: {error}; trying again");
+        }
+        false
+    }
+
+    async fn try_to_admit(&self, task: &Handle) -> Result<(), IntakeError> {
+        let (mut files, vocabulary) = (self.files.clone().lock_owned().await, task.vocabulary());
+        if Arc::ptr_eq(&files.searched_with, &vocabulary) || files.searched_with.came == vocabulary.came {
+            files.searched_with = vocabulary;
+            return Ok(());
+        }
+        let (waiting, mut files, vocabulary) =
+            task.background.run(move || (files.waiting(&vocabulary), files, vocabulary)).await;
+        let undated = waiting.iter().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
+        task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
+        for some in waiting.chunks(AT_ONCE) {
+            let mut batch = Batch::default();
+            some.iter().try_for_each(|it| batch.push_stranger(it)).expect("a batch has room for so many");
+            mqtt::log(task, batch).await?;
+        }
+        for (name, times) in vocabulary.came.iter().filter(|it| files.searched_with.came.get(it.0) != Some(it.1)) {
+            if times.last() <= files.dropped_to.as_ref() {
+                let why = "this sensor was moved here before the depot heard, and there was no room to keep all that it may have sent";
+                task.note_rejection(Reason::UnknownSensor, why, name.clone()).await;
+            }
+        }
+        let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
+        files.searched_with = vocabulary;
+        if !by.is_empty() {
+            // Without this record they are only offered again at the next start, as duplicates.
+            task.background.run(move || files.newer.append(&[Record::Admitted(by)])).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Admits and forgets them while no message comes. It goes on for good.
+    pub async fn tend(self, task: Handle) {
+        loop {
+            tokio::time::sleep(TEND_EVERY).await;
+            let is_empty = self.files.lock().await.is_empty();
+            if is_empty || !task.is_ready() || !self.admit(&task).await || !task.status().await.is_heard {
+                continue;
+            }
+            let mut files = self.files.clone().lock_owned().await;
+            files.heard_for += TEND_EVERY;
+            if files.heard_for >= WOULD_HAVE_HEARD {
+                (files.dropped_to, files.heard_for) = (None, Duration::ZERO);
+                if let Err(error) = task.background.run(move || files.forget_older()).await {
+                    tracing::warn!("cannot delete the readings of other depots' sensors: {error}");
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Time = 60_000;
+
+    fn van(time: Time, came: Option<Time>) -> Stranger {
+        Stranger { came, ..Stranger::new(Incoming { sensor: "van", time, value: 4 }, Dating::Stated) }
+    }
+
+    fn after_moves(came: &[Time], left: Option<Time>) -> Vocabulary {
+        Vocabulary {
+            working: left.is_none().then(|| "van".to_owned()).into_iter().collect(),
+            moved_at: left.map(|time| ("van".to_owned(), time)).into_iter().collect(),
+            came: [("van".to_owned(), came.to_vec())].into(),
+            ..Vocabulary::default()
+        }
+    }
+
+    #[test]
+    fn those_wait_that_came_during_a_stay_of_which_the_depot_had_not_heard_until_they_are_admitted() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = Files::open(dir.path());
+        // The third is from the logger's memory.
+        for (arrival, time) in [(1, 1), (3, 3), (3, 0), (5, 5), (7, 7)] {
+            files.keep(arrival * MINUTE, vec![van(time * MINUTE, None)]).unwrap();
+        }
+        let minutes = |came: &[Time], left| {
+            Vec::from_iter(Files::open(dir.path()).waiting(&after_moves(came, left)).iter().map(|it| it.time / MINUTE))
+        };
+        assert_eq!(minutes(&[2 * MINUTE], None), [3, 0, 5, 7]);
+        assert_eq!(minutes(&[2 * MINUTE], Some(4 * MINUTE)), [3, 0]);
+        assert_eq!(minutes(&[2 * MINUTE, 6 * MINUTE], None), [3, 0, 5, 7]);
+
+        files.newer.append(&[Record::Admitted([("van".into(), Some(2 * MINUTE))].into())]).unwrap();
+        files.keep(9 * MINUTE, vec![van(9 * MINUTE, Some(2 * MINUTE))]).unwrap();
+        assert!(minutes(&[2 * MINUTE], None).is_empty());
+        assert_eq!(minutes(&[2 * MINUTE, 8 * MINUTE], None), [9]);
+    }
+
+    #[test]
+    fn each_outlasts_one_change_of_files_and_not_two() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = Files::open(dir.path());
+        files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
+        for count in [1, 0, 0] {
+            files.forget_older().unwrap();
+            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).len(), count);
+        }
+    }
+}

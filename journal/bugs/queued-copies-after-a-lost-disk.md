@@ -1,0 +1,16 @@
+# Queued copies counted twice after a lost disk
+
+**Found by** an outside test of brokers.
+
+**How it showed.** Ten messages without times counted as twenty. Each matched two filters, and had waited while the depot's disk was replaced.
+
+**Cause.** A subscription id was a key into a table in `mqtt-filters`. With that file gone, no id meant anything, and every copy was read.
+
+**Fix.** [An id says by itself](../mqtt-copies.md) which filter it is and which others that overlaps. The table is gone. The ids in a file of release 0.4.0 are still recognised, for what is queued during an upgrade.
+
+**Cost.** None. A disk that is lost between one message's two copies can still have it count twice, as it can any message without a time that was logged and not yet acknowledged. A hub must have copied the reading in that moment.
+
+**What is left** is [a filter that goes while the disk is lost](../../docs/known-issues/lost-or-doubled/a-filter-that-a-lost-disk-forgot-brings-copies.md). A clean session would end it, and lose what is published meanwhile.
+To take an unknown id for one that overlaps all would drop messages at a broker that leaves some ids out. Neither was built.
+
+**Tests.** `each_counts_once_after_the_depots_disk_is_lost` and `copies_that_were_queued_under_the_ids_of_release_0_4_0_are_read_once`.
