@@ -80,7 +80,10 @@ async fn open_or_convert<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, 
         opened => return opened,
     };
     let converter = shared.clone();
-    let convert = move || converter.room.wait_for(|| conversion::convert(&converter.config.data, M::convert));
+    let convert = move || {
+        let _occupant = converter.room.enter().map_err(Error::stopped)?;
+        converter.room.wait_for(|| conversion::convert(&converter.config.data, M::convert))
+    };
     if spawn_blocking(convert).await.map_err(Error::stopped)?? { open(shared).await } else { Err(error) }
 }
 
@@ -89,7 +92,8 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     let (shared, path) = (shared.clone(), folder.clone());
     let opened = spawn_blocking(move || {
         let (room, health) = (&shared.room, &shared.health);
-        room.wait_for(|| fs::create_dir_all(&folder)).map_err(Error::at(&folder))?;
+        let _occupant = room.enter().map_err(Error::stopped)?;
+        room.wait_for(|| fs::create_dir_all(&folder).map_err(Error::at(&folder)))?;
         let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));
         let rollback_marker = RollbackMarker::new(shared.config.rollback_marker.clone(), proven.clone());
@@ -99,11 +103,13 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
             let why = "it is missing, or older than the start of the log".into();
             return Err(Error::Damaged { path: folder.join(SNAPSHOT), why });
         }
-        folder.join(LOG).ancestors().take(3).try_for_each(sync_parent).map_err(Error::at(&folder))?;
+        room.wait_for(|| folder.join(LOG).ancestors().take(3).try_for_each(sync_parent).map_err(Error::at(&folder)))?;
         let disk = match (shared.config.trust_disk, log.writes_at_open()) {
             (true, 0) => Disk::New,
             (true, _) => Disk::Intact,
-            (false, writes) => rollback_marker::judge(&shared.config.rollback_marker, log.id(), writes)?,
+            (false, writes) => {
+                room.wait_for(|| rollback_marker::judge(&shared.config.rollback_marker, log.id(), writes))?
+            }
         };
         let kin = replica.members().chain(log.members()).collect();
         Ok((Store { log, disk, proven, kin }, replica))

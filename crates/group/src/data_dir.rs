@@ -75,7 +75,7 @@ impl SetAside {
 /// The members that it is then started with join it, from empty disks.
 pub async fn restore(name: &str, data: &Path, rollback_marker: &Path, state: &[u8]) -> Result<(), Error> {
     let folder = data.join(FOLDER);
-    if folder.exists() {
+    if folder.try_exists().map_err(Error::at(&folder))? {
         return Err(Error::Occupied(folder));
     }
     fs::create_dir_all(&folder).map_err(Error::at(&folder))?;

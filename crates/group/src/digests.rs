@@ -22,7 +22,8 @@ pub(crate) type Recent = VecDeque<(LogId, u64)>;
 pub(crate) struct Digests {
     pub recent: Recent,
     busy_since: Option<Instant>,
-    took: Duration,
+    /// How long the last two took.
+    took: [Duration; 2],
     ended: Option<Instant>,
 }
 
@@ -33,14 +34,16 @@ impl Digests {
     }
 
     pub fn end(&mut self, at: LogId, digest: u64) {
-        self.took = self.busy_since.take().map_or(Duration::ZERO, |began| began.elapsed());
+        self.took = [self.took[1], self.busy_since.take().map_or(Duration::ZERO, |began| began.elapsed())];
         self.ended = Some(Instant::now());
         self.recent.push_back((at, digest));
         self.recent.drain(..self.recent.len().saturating_sub(KEPT));
     }
 
     pub fn is_rested(&self) -> bool {
-        self.busy_since.is_none() && self.ended.is_none_or(|ended| ended.elapsed() >= REST_PER_DIGEST * self.took)
+        // A pause of the process makes one slow, and says nothing of what the next will cost.
+        let took = self.took[0].min(self.took[1]);
+        self.busy_since.is_none() && self.ended.is_none_or(|ended| ended.elapsed() >= REST_PER_DIGEST * took)
     }
 }
 
@@ -93,6 +96,17 @@ mod tests {
         let recent = |digests: &[u64]| (0..).map(at).zip(digests.iter().copied()).collect();
         let heard: BTreeMap<Id, Recent> = (0..).zip(digests.map(recent)).collect();
         std::array::from_fn(|id| judge(id as Id, &heard.keys().copied().collect(), &heard).map(|(_, verdict)| verdict))
+    }
+
+    #[test]
+    fn a_pause_during_one_digest_does_not_put_off_the_next() {
+        let (mut digests, at) = (Digests::default(), LogId::new(Vote::new(1, 0).leader_id.to_committed(), 0));
+        let rested = [(); 2].map(|()| {
+            digests.busy_since = Some(Instant::now() - Duration::from_secs(2));
+            digests.end(at, 7);
+            digests.is_rested()
+        });
+        assert_eq!(rested, [true, false]);
     }
 
     #[test]

@@ -28,10 +28,9 @@ impl Error {
         |source| Self::Io { path: path.into(), source }
     }
 
-    /// [`Error::at`], for a read.
+    /// [`Error::at`], for a read. Only bytes that were read, and are wrong or too few, are damage.
     pub(crate) fn reading(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
-        let is_invalid = |kind| matches!(kind, io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof);
-        move |source| match is_unreadable(&source) || is_invalid(source.kind()) {
+        move |source| match matches!(source.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) {
             true => Self::Damaged { path: path.into(), why: source.to_string() },
             false => Self::at(path)(source),
         }
@@ -42,9 +41,9 @@ impl Error {
     }
 }
 
-/// Whether a disk or file system has refused to return bytes that it knows to be bad.
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
+/// Whether a disk, or the way to it, has failed. That may pass, and says nothing of what it holds.
+pub(crate) fn is_of_the_disk(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::ESTALE | libc::ETIMEDOUT))
 }
 
 /// The member cannot be sure just now. A proposal that fails so may still take effect.
@@ -76,4 +75,9 @@ pub enum Unavailable {
     Disputed,
     #[error("the snapshot that this member was sent is damaged")]
     DamagedSnapshot,
+    #[error(
+        "this member's disk gives errors, and it takes no part until they pass: {0}. If they last and the others are \
+         working, start it on an empty data folder"
+    )]
+    DiskFails(String),
 }

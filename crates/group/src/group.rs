@@ -65,7 +65,7 @@ impl<M: Machine> Clone for Group<M> {
 
 impl<M: Machine> Group<M> {
     /// Gives the member, the questions that it gets while it leads, and the future that runs it.
-    /// That ends after [`Group::stop`], if the disk fails, or with [`Error::Restart`]. A full disk is waited for.
+    /// That ends after [`Group::stop`] or with an [`Error`], and has then let go of its files. A disk that is full or fails is waited for.
     pub fn new(config: Config) -> (Self, mpsc::Receiver<Question>, impl Future<Output = Result<(), Error>> + Send) {
         let (config, room, health) = (Arc::new(config), Room::default(), Health::default());
         let (barriers, callers) = mpsc::channel(barrier::WAITING);
@@ -113,6 +113,7 @@ impl<M: Machine> Group<M> {
             if let Some(store) = store {
                 store.log.close().await;
             }
+            shared.room.close().await;
             let Some(fault) = shared.health.fault() else { return result };
             tokio::select! {
                 biased;

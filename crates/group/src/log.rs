@@ -76,7 +76,7 @@ pub(crate) struct Memory {
 enum Change {
     Append(Vec<Entry>, IOFlushed<Types>),
     Vote(Vote, oneshot::Sender<()>),
-    TruncateFrom(u64),
+    TruncateFrom(u64, oneshot::Sender<()>),
     Purge(LogId),
     Close(oneshot::Sender<()>),
 }
@@ -91,18 +91,22 @@ pub(crate) struct Log {
 impl Log {
     /// Opens the log, or makes an empty one with a new id. Blocks.
     pub fn open(path: &Path, rollback_marker: RollbackMarker, room: Room, health: Health) -> Result<Self, Error> {
-        let is_new = !path.try_exists().map_err(Error::at(path))?;
+        let occupant = room.enter().map_err(Error::at(path))?;
+        let is_new = !room.wait_for(|| path.try_exists().map_err(Error::at(path)))?;
         // Half of a new file would pass for a damaged log.
         let discard = |_: &Error| drop(is_new.then(|| std::fs::remove_file(path)));
         let (database, memory) = room.wait_for(|| load(path, VERSION).inspect_err(discard))?;
-        room.wait_for(|| make_durable(path).map_err(plain)).map_err(Error::reading(path))?;
+        room.wait_for(|| make_durable(path).map_err(plain).map_err(Error::reading(path)))?;
         let (disk, changes) = mpsc::channel(QUEUE);
         let pace = Arc::<Mutex<Pace>>::default();
         let (database, header) = (Some(database), memory.header.clone());
         let writer = Writer { path: path.into(), database, header, rollback_marker, pace: pace.clone() };
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(|| writer.run(changes, room, health))
+            .spawn(|| {
+                writer.run(changes, room, health);
+                drop(occupant);
+            })
             .map_err(Error::at(path))?;
         Ok(Self { memory: Arc::new(RwLock::new(memory)), disk, pace })
     }
@@ -156,6 +160,13 @@ impl Log {
         if self.submit(Change::Close(done)).await.is_ok() {
             closed.await.ok();
         }
+    }
+
+    /// Returns once the change is durable.
+    async fn commit(&self, change: impl FnOnce(oneshot::Sender<()>) -> Change) -> io::Result<()> {
+        let (done, saved) = oneshot::channel();
+        self.submit(change(done)).await?;
+        saved.await.map_err(|_| writer_stopped())
     }
 
     async fn submit(&self, change: Change) -> io::Result<()> {
@@ -290,9 +301,9 @@ impl Writer {
         while queue.blocking_recv_many(&mut changes, QUEUE) > 0 {
             self.pace.lock().begin(Instant::now());
             // redb trusts the pages that it reads back, and may panic on a damaged one.
-            let written = catch_unwind(AssertUnwindSafe(|| room.wait_for(|| self.commit(&changes).map_err(plain))));
-            let written = written.unwrap_or_else(|_| Err(io::Error::new(io::ErrorKind::InvalidData, "redb panicked")));
-            let written = written.map_err(Error::reading(&self.path));
+            let commit = || self.commit(&changes).map_err(|error| Error::reading(&self.path)(plain(error)));
+            let written = catch_unwind(AssertUnwindSafe(|| room.wait_for(commit)))
+                .unwrap_or_else(|_| Err(Error::Damaged { path: self.path.clone(), why: "redb panicked".into() }));
             if let Err(error @ Error::Damaged { .. }) = &written {
                 health.fail(Fault::DamagedLog(error.to_string()));
             }
@@ -301,7 +312,7 @@ impl Writer {
             for change in changes.drain(..) {
                 match change {
                     Change::Append(_, flushed) => flushed.io_completed(written.clone().map_err(io::Error::other)),
-                    Change::Vote(_, done) if written.is_ok() => drop(done.send(())),
+                    Change::Vote(_, done) | Change::TruncateFrom(_, done) if written.is_ok() => drop(done.send(())),
                     Change::Close(done) => {
                         drop(self);
                         return done.send(()).unwrap_or_default();
@@ -338,7 +349,7 @@ impl Writer {
                     }
                 }
                 Change::Vote(vote, _) => self.header.vote = Some(*vote),
-                Change::TruncateFrom(index) => table.retain_in(*index.., |_, _| false)?,
+                Change::TruncateFrom(index, _) => table.retain_in(*index.., |_, _| false)?,
                 Change::Purge(last) => {
                     self.header.purged = Some(*last);
                     table.retain_in(..=last.index, |_, _| false)?;
@@ -393,9 +404,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let (done, saved) = oneshot::channel();
-        self.submit(Change::Vote(*vote, done)).await?;
-        saved.await.map_err(|_| writer_stopped())?;
+        self.commit(|done| Change::Vote(*vote, done)).await?;
         self.memory.write().header.vote = Some(*vote);
         Ok(())
     }
@@ -412,7 +421,8 @@ impl RaftLogStorage<Types> for Log {
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let from = last.map_or(0, |last| last.index + 1);
         self.memory.write().entries.split_off(&from);
-        self.submit(Change::TruncateFrom(from)).await
+        // The leader's snapshot may be saved next, by another thread. A crash must not leave these entries to follow it.
+        self.commit(|done| Change::TruncateFrom(from, done)).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
@@ -431,6 +441,24 @@ mod tests {
 
     /// redb's own header decides how the rest is read, and random flips seldom land in it.
     const HEADER_BYTES: usize = 320;
+
+    #[tokio::test]
+    async fn a_truncation_is_durable_when_it_returns() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, crashed) = (dir.path().join("log"), dir.path().join("crashed"));
+        let rollback_marker = RollbackMarker::new(dir.path().join("witness"), Arc::default());
+        let mut log = Log::open(&path, rollback_marker, Room::default(), Health::default()).unwrap();
+        // The first write to the marker fails, and that holds up the log's thread for a second.
+        std::os::unix::fs::symlink("/dev/full", dir.path().join("witness.new")).unwrap();
+        let entry = Entry { log_id: LogId::new(Vote::new(1, 7).leader_id, 0), payload: EntryPayload::Blank };
+        log.append([entry], IOFlushed::noop()).await.unwrap();
+        while dir.path().join("witness.new").is_symlink() {
+            tokio::task::yield_now().await;
+        }
+        log.truncate_after(None).await.unwrap();
+        std::fs::copy(&path, &crashed).unwrap();
+        assert!(load(&crashed, VERSION).unwrap().1.entries.is_empty());
+    }
 
     #[tokio::test]
     async fn a_flip_in_the_head_of_the_file_is_harmless_or_damage_or_loses_a_write_that_the_rollback_marker_counted() {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::error::is_unreadable;
+use crate::error::is_of_the_disk;
 use crate::health::Health;
 use crate::room::Room;
 use crate::types::{Id, Member, Snapshot, Types, Vote};
@@ -162,6 +162,11 @@ impl Peer {
             other => Err(unreachable(other).into()),
         }
     }
+}
+
+/// A link can time out too.
+fn is_unreadable(error: &io::Error) -> bool {
+    is_of_the_disk(error) && error.kind() != io::ErrorKind::TimedOut
 }
 
 fn unreachable(outcome: io::Result<Reply>) -> Unreachable<Types> {

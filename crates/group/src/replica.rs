@@ -186,7 +186,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
             let began = Instant::now();
             snapshots.save(&meta, &encoder())?;
             replay.lock().snapshot = began.elapsed();
-            Ok(Snapshot { meta, snapshot: File::open(snapshots.path())? })
+            Ok(Snapshot { meta, snapshot: snapshots.file()? })
         })
         .await?
     }

@@ -53,10 +53,7 @@ pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             return Ok(if writes == 0 { Disk::New } else { Disk::Unproven });
         }
-        read => match read.map_err(Error::reading(path)) {
-            Err(Error::Damaged { .. }) => Vec::new(),
-            read => read?,
-        },
+        read => read.map_err(Error::at(path))?,
     };
     let text = verified(&bytes).unwrap_or_else(|| {
         tracing::error!("{} is damaged or from an older release, so it cannot vouch for the data", path.display());
@@ -69,7 +66,8 @@ pub(crate) fn judge(path: &Path, id: Id, writes: u64) -> Result<Disk, Error> {
     }
     let same = number(1).map(|noted| noted == id);
     // Release 0.2.0 named no file.
-    let is_copy = words.get(4).is_some_and(|noted| !fs::metadata(path).is_ok_and(|it| identity(&it) == *noted));
+    let own = identity(&fs::metadata(path).map_err(Error::at(path))?);
+    let is_copy = words.get(4).is_some_and(|noted| own != *noted);
     let twin = twin_of(path).ok().and_then(|twin| fs::read(twin).ok()).unwrap_or_default();
     let twin =
         Vec::from_iter(verified(&twin).unwrap_or("").split_whitespace().map_while(|word| word.parse::<u64>().ok()));

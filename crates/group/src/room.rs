@@ -1,6 +1,6 @@
-//! Waiting out a full disk.
+//! Waiting out a disk that is full or gives errors.
 //!
-//! A write that finds no room is tried again until it does. To Raft that is only a slow disk: nothing is acknowledged
+//! What fails so is tried again until it works. To Raft that is only a slow disk: nothing is acknowledged
 //! early and nothing is forgotten. Meanwhile the member neither calls nor answers the others, so they carry on as if it
 //! were cut off, and nothing piles up behind the write.
 
@@ -12,25 +12,31 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 use crate::Unavailable;
+use crate::error::is_of_the_disk;
 
 /// Each try at a snapshot writes as much of it as fits, so tries are not made often.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// Whether one member's disk has room. Clones share it.
+/// Whether one member's disk works, and which threads are using it. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Room {
-    /// How many writes are waiting.
-    waiting: watch::Sender<usize>,
+    /// Why each of those that are waiting is.
+    waiting: watch::Sender<Vec<Unavailable>>,
     given_up: Arc<AtomicBool>,
+    /// Whether the member has stopped. Each receiver is an [`Occupant`].
+    is_closed: watch::Sender<bool>,
 }
+
+/// Held by a thread for as long as it may touch the member's files.
+pub(crate) type Occupant = watch::Receiver<bool>;
 
 impl Room {
     pub fn check(&self) -> Result<(), Unavailable> {
-        if *self.waiting.borrow() == 0 { Ok(()) } else { Err(Unavailable::DiskFull) }
+        self.waiting.borrow().first().cloned().map_or(Ok(()), Err)
     }
 
     /// Changes whenever [`Room::check`] may have.
-    pub fn changes(&self) -> watch::Receiver<usize> {
+    pub fn changes(&self) -> watch::Receiver<Vec<Unavailable>> {
         self.waiting.subscribe()
     }
 
@@ -39,23 +45,37 @@ impl Room {
         self.given_up.store(true, Ordering::Relaxed);
     }
 
-    /// Repeats `write` for as long as it fails for want of room. Blocks.
-    pub fn wait_for<T, E: std::error::Error + 'static>(&self, mut write: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-        let mut outcome = write();
-        let Some(error) = outcome.as_ref().err().filter(|error| is_full(*error)) else { return outcome };
-        tracing::error!("the disk is full, so this member takes no part until there is room: {error}");
-        self.waiting.send_modify(|waiting| *waiting += 1);
-        while outcome.as_ref().is_err_and(|error| is_full(error)) && !self.given_up.load(Ordering::Relaxed) {
+    pub fn enter(&self) -> io::Result<Occupant> {
+        let occupant = self.is_closed.subscribe();
+        if *self.is_closed.borrow() { Err(io::Error::other("the member has stopped")) } else { Ok(occupant) }
+    }
+
+    /// Returns once no thread will touch the files again. Dropping a task does not stop the thread that it was waiting for.
+    pub async fn close(&self) {
+        self.is_closed.send_replace(true);
+        self.is_closed.closed().await;
+    }
+
+    /// Repeats `work` for as long as it fails by the disk's fault. Blocks.
+    pub fn wait_for<T, E: std::error::Error + 'static>(&self, mut work: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+        let reason = |outcome: &Result<T, E>| outcome.as_ref().err().and_then(|error| reason_to_wait(error));
+        let mut outcome = work();
+        let (Some(why), Err(error)) = (reason(&outcome), &outcome) else { return outcome };
+        tracing::error!(%error, "{why}");
+        self.waiting.send_modify(|waiting| waiting.push(why.clone()));
+        while reason(&outcome).is_some() && !self.given_up.load(Ordering::Relaxed) {
             std::thread::sleep(RETRY);
-            outcome = write();
+            outcome = work();
         }
-        self.waiting.send_modify(|waiting| *waiting -= 1);
+        self.waiting.send_modify(|waiting| _ = waiting.extract_if(.., |it| *it == why).next());
         outcome
     }
 }
 
-fn is_full(error: &(dyn std::error::Error + 'static)) -> bool {
-    let kind = error.downcast_ref().map(io::Error::kind);
-    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge))
-        || error.source().is_some_and(is_full)
+fn reason_to_wait(error: &(dyn std::error::Error + 'static)) -> Option<Unavailable> {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    causes.filter_map(|cause| cause.downcast_ref::<io::Error>()).find_map(|cause| match cause.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => Some(Unavailable::DiskFull),
+        _ => is_of_the_disk(cause).then(|| Unavailable::DiskFails(error.to_string())),
+    })
 }

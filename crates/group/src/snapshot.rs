@@ -31,7 +31,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     /// Also gives the machine's bytes, if there is a snapshot.
     pub fn open(path: PathBuf, room: Room) -> Result<(Self, Option<Vec<u8>>), Error> {
-        let (meta, state) = read_if_any(&path)?.unzip();
+        let (meta, state) = room.wait_for(|| read_if_any(&path))?.unzip();
         Ok((Self { path, current: Mutex::new(meta), room }, state))
     }
 
@@ -43,14 +43,18 @@ impl Snapshots {
         self.current.lock().clone()
     }
 
+    pub fn file(&self) -> io::Result<File> {
+        self.room.wait_for(|| File::open(&self.path))
+    }
+
     pub fn current(&self) -> io::Result<Option<Snapshot>> {
         let current = self.current.lock();
-        current.clone().map(|meta| Ok(Snapshot { meta, snapshot: File::open(&self.path)? })).transpose()
+        current.clone().map(|meta| Ok(Snapshot { meta, snapshot: self.file()? })).transpose()
     }
 
     /// Keeps the newer of this snapshot and the current one: a slow build may end after an install.
     pub fn save(&self, meta: &Meta, state: &[u8]) -> io::Result<()> {
-        let mut current = self.current.lock();
+        let (_occupant, mut current) = (self.room.enter()?, self.current.lock());
         if current.as_ref().is_some_and(|current| current.last_log_id > meta.last_log_id) {
             return Ok(());
         }

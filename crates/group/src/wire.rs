@@ -25,8 +25,8 @@ use crate::{Stream, Unavailable};
 
 /// It rises with the log's, since members that would apply an entry differently must not share a group.
 pub const VERSION: u16 = 14;
-/// The largest proposal.
-pub(crate) const MAX_BATCH: usize = 60 << 20;
+/// The largest proposal: twice the largest change that the API takes, since reports may share its entry.
+pub(crate) const MAX_BATCH: usize = 128 << 20;
 /// The largest state that a conversion can put in an entry.
 pub(crate) const MAX_STATE: usize = 1 << 30;
 /// The largest entry, with room for the small ones that may share its message.

@@ -298,6 +298,15 @@ async fn a_large_entry_gets_through_slow_links() {
     cluster.expect_everywhere(&numbers).await;
 }
 
+#[tokio::test]
+async fn an_entry_holds_the_largest_change_of_fleet() {
+    let cluster = Cluster::started(1).await;
+    let member = cluster.member("r1");
+    let leader = member.leader().borrow().clone().unwrap();
+    // Each takes nine bytes.
+    assert_eq!(member.propose(&leader, &vec![u64::MAX / 2; (65 << 20) / 9]).await.err(), None);
+}
+
 /// No fix is safe: see `journal/bugs/root-reboot-with-one-down.md`.
 #[tokio::test]
 #[should_panic(expected = "two of three members give no answer")]

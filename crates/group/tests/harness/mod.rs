@@ -338,7 +338,7 @@ impl Cluster {
         copy(&self.data(name).with_extension("copy"), &self.data(name).join("group"));
     }
 
-    /// Takes the disk away in one step. Unlike a process, a stopped member may still have a thread that is saving a snapshot.
+    /// Takes the disk away in one step.
     pub fn wipe(&self, name: &str) {
         let mut bins = (0..u32::MAX).map(|number| self.data(name).with_extension(format!("wiped-{number}")));
         fs::rename(self.data(name), bins.find(|bin| !bin.exists()).unwrap()).unwrap();
