@@ -27,6 +27,7 @@ mod builder;
 mod compact;
 mod doubts;
 mod fleet;
+mod folder;
 #[cfg(test)]
 mod forgeries;
 #[cfg(test)]
@@ -39,6 +40,7 @@ mod names;
 mod object;
 mod read;
 mod readings;
+mod replies;
 mod s3;
 mod scan;
 mod section;

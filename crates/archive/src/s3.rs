@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use ini::{Ini, ParseOption};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum};
-use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, Checksum};
+use object_store::{BackoffConfig, ClientConfigKey, CredentialProvider, RetryConfig};
 
-use crate::{Error, Result};
+use crate::{Error, Result, replies};
 
 /// The instance metadata service is on the same machine, and elsewhere its address may swallow packets. Amazon's tools
 /// give it one try of a second.
@@ -20,7 +22,6 @@ const PROFILE_SETTINGS: [(&str, &[&str]); 3] = [
     ("endpoint_url", &["AWS_ENDPOINT_URL", "AWS_ENDPOINT"]),
     ("request_checksum_calculation", &["AWS_REQUEST_CHECKSUM_CALCULATION"]),
 ];
-const PROFILE_KEYS: [&str; 3] = ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"];
 /// A profile with one of these gets its keys in a way that only Amazon's tools know.
 const PROFILE_LOGINS: [&str; 5] = ["sso_session", "sso_start_url", "login_session", "role_arn", "credential_process"];
 
@@ -39,9 +40,9 @@ impl Bucket {
         #[expect(deprecated, reason = "ring has no post-quantum key exchange; SECURITY.md says why we do without")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let mut variables = Variables::from_iter(variables.into_iter().filter(|(_, value)| !value.is_empty()));
-        add_profile(&mut variables)?;
+        let profile_keys = add_profile(&mut variables)?;
         let is_set_to = |name: &str, text: &str| variables.get(name).is_some_and(|it| it.eq_ignore_ascii_case(text));
-        let needs_instance_role = !has_credentials(&variables);
+        let needs_instance_role = !has_credentials(&variables) && profile_keys.is_none();
         if needs_instance_role && is_set_to("AWS_EC2_METADATA_DISABLED", "true") {
             return Err(Error::NoCredentials);
         }
@@ -63,7 +64,11 @@ impl Bucket {
         if endpoint(&builder).is_some_and(|endpoint| endpoint.starts_with("http://")) {
             builder = builder.with_allow_http(true);
         }
-        let builder = builder.with_bucket_name(name);
+        if let Some(keys) = profile_keys {
+            keys.read()?;
+            builder = builder.with_credentials(Arc::new(keys));
+        }
+        let builder = builder.with_bucket_name(name).with_http_connector(replies::Connector);
         // A setting that cannot be parsed is better found at the start.
         builder.clone().build()?;
         Ok(Bucket { name: name.into(), builder, needs_instance_role })
@@ -114,17 +119,48 @@ fn has_credentials(variables: &Variables) -> bool {
     variables.keys().filter_map(|name| name.strip_prefix("AWS_")).any(has)
 }
 
-/// Takes from the profile whatever the variables leave open.
-fn add_profile(variables: &mut Variables) -> Result<()> {
+/// A profile's keys. They are read for each request, since temporary ones are renewed by writing its file again.
+struct ProfileKeys {
+    variables: Variables,
+    name: String,
+}
+
+impl ProfileKeys {
+    fn read(&self) -> Result<AwsCredential> {
+        let mut profile = read_profile(&self.variables, &self.name)?.unwrap_or_default();
+        let token = profile.remove("aws_session_token");
+        let lacking = |key| Error::Location(format!("the AWS profile `{}` has no {key}", self.name));
+        let mut take = |key| profile.remove(key).ok_or_else(|| lacking(key));
+        Ok(AwsCredential { key_id: take("aws_access_key_id")?, secret_key: take("aws_secret_access_key")?, token })
+    }
+}
+
+impl std::fmt::Debug for ProfileKeys {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the keys of the profile {}", self.name)
+    }
+}
+
+#[async_trait]
+impl CredentialProvider for ProfileKeys {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        self.read().map(Arc::new).map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
+    }
+}
+
+/// Takes from the profile whatever the variables leave open. Returns its keys, if those are to be used.
+fn add_profile(variables: &mut Variables) -> Result<Option<ProfileKeys>> {
     let named = variables.get("AWS_PROFILE").cloned();
     // Keys and an endpoint belong together, so a profile that was not asked for has no say beside other keys.
     if named.is_none() && has_credentials(variables) {
-        return Ok(());
+        return Ok(None);
     }
     let name = named.as_deref().unwrap_or("default");
     let Some(profile) = read_profile(variables, name)? else {
         let missing = Error::Location(format!("there is no profile `{name}` in ~/.aws, though AWS_PROFILE names it"));
-        return if named.is_some() { Err(missing) } else { Ok(()) };
+        return if named.is_some() { Err(missing) } else { Ok(None) };
     };
     for (setting, names) in PROFILE_SETTINGS {
         if let Some(value) = profile.get(setting).filter(|_| !names.iter().any(|&it| variables.contains_key(it))) {
@@ -132,7 +168,7 @@ fn add_profile(variables: &mut Variables) -> Result<()> {
         }
     }
     if has_credentials(variables) {
-        return Ok(());
+        return Ok(None);
     }
     if let Some(login) = PROFILE_LOGINS.into_iter().find(|&login| profile.contains_key(login)) {
         return Err(Error::Location(format!(
@@ -140,8 +176,8 @@ fn add_profile(variables: &mut Variables) -> Result<()> {
              eval \"$(aws configure export-credentials --profile {name} --format env)\""
         )));
     }
-    variables.extend(PROFILE_KEYS.iter().filter_map(|&key| Some((key.to_uppercase(), profile.get(key)?.clone()))));
-    Ok(())
+    let keys = ProfileKeys { variables: variables.clone(), name: name.into() };
+    Ok(profile.keys().any(|key| key.contains("access_key")).then_some(keys))
 }
 
 /// Its settings in both files, of which `credentials` has the last word.

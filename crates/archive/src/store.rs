@@ -20,7 +20,7 @@ use crate::names::Name;
 use crate::object::{Object, damaged, index_end, read_index};
 use crate::s3::Bucket;
 use crate::section::Section;
-use crate::{Error, Result};
+use crate::{Error, Result, compute, folder};
 
 /// Requests in flight at once. A store answers each in tens of milliseconds, however little is asked for.
 pub(crate) const REQUESTS: usize = 64;
@@ -101,21 +101,25 @@ impl Archive {
         self.store.get_or_try_init(connect).await
     }
 
-    /// A folder that is not there, perhaps because it is not mounted, must not pass for an empty archive.
     pub(crate) fn check_folder(&self) -> Result<()> {
-        match &self.folder {
-            Some(folder) if !folder.is_dir() => Err(Error::Location(format!("{} is not a folder", folder.display()))),
-            _ => Ok(()),
-        }
+        self.folder.as_deref().map_or(Ok(()), folder::check)
     }
 
-    /// Durable when it returns.
+    /// Durable when it returns. Whatever answers for a store that is down may say yes, so the object is then asked for.
     pub(crate) async fn put(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        Ok(self.client().await?.put(path, bytes.into()).await.map(drop)?)
+        self.client().await?.put(path, bytes.clone().into()).await?;
+        let is_there = match bytes.is_empty() {
+            true => self.has(path).await?,
+            false => unless_gone(self.get_bytes(path).await)? == Some(bytes),
+        };
+        if is_there { Ok(()) } else { Err(failure(format!("the store took {path}, but does not have it"))) }
     }
 
+    /// It goes by a listing, since that is the only reply which shows that it is the store's.
     pub(crate) async fn has(&self, path: &Path) -> Result<bool> {
-        Ok(unless_gone(self.client().await?.head(path).await.map_err(Error::from))?.is_some())
+        let (folder, _) = path.as_ref().rsplit_once('/').unwrap_or_default();
+        let folder = Path::parse(folder).map_err(object_store::Error::from)?;
+        Ok(self.list(folder).await?.iter().any(|meta| meta.location == *path))
     }
 
     pub(crate) async fn delete(&self, path: &Path) -> Result<()> {
@@ -124,13 +128,25 @@ impl Archive {
 
     /// Everything under a folder, in order of name.
     pub(crate) async fn list(&self, folder: impl Into<Path>) -> Result<Vec<ObjectMeta>> {
-        let mut found: Vec<_> = self.client().await?.list(Some(&folder.into())).try_collect().await?;
+        let folder = folder.into();
+        let mut found: Vec<_> = match self.folder.clone() {
+            Some(root) => compute(move || folder::list_all(&root, folder)).await?,
+            None => self.client().await?.list(Some(&folder)).try_collect().await?,
+        };
         found.sort_unstable_by(|a, b| a.location.cmp(&b.location));
         Ok(found)
     }
 
     pub(crate) async fn get_bytes(&self, path: &Path) -> Result<Bytes> {
-        Ok(self.client().await?.get(path).await?.bytes().await?)
+        Ok(self.unless_listed(path, self.client().await?.get(path).await).await?.bytes().await?)
+    }
+
+    /// Word that an object is gone is believed only if a listing agrees.
+    async fn unless_listed<T>(&self, path: &Path, outcome: object_store::Result<T>) -> Result<T> {
+        if matches!(outcome, Err(object_store::Error::NotFound { .. })) && !matches!(self.has(path).await, Ok(false)) {
+            return Err(failure(format!("the store does not give {path}, and does not show that it is gone")));
+        }
+        Ok(outcome?)
     }
 
     /// The objects of readings under a folder. Whatever else is there is not ours.
@@ -141,11 +157,15 @@ impl Archive {
 
     /// The folders that are directly in one.
     pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<Path>> {
-        Ok(self.client().await?.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
+        let folder = Path::from(folder);
+        Ok(match self.folder.clone() {
+            Some(root) => compute(move || folder::list(&root, &folder)).await?.folders,
+            None => self.client().await?.list_with_delimiter(Some(&folder)).await?.common_prefixes,
+        })
     }
 
     pub(crate) async fn get(&self, path: &Path) -> Result<Object> {
-        Object::parse(path.clone(), self.client().await?.get(path).await?.bytes().await?)
+        Object::parse(path.clone(), self.get_bytes(path).await?)
     }
 
     /// Some servers, rclone among them, answer a request for a range with the wrong status. They are asked for the whole.
@@ -155,10 +175,10 @@ impl Archive {
                 Err(error) if error.to_string().contains("non-partial response") => {
                     self.lacks_ranges.store(true, Relaxed)
                 }
-                outcome => return Ok(outcome?),
+                outcome => return self.unless_listed(path, outcome).await,
             }
         }
-        let whole = self.client().await?.get(path).await?.bytes().await?;
+        let whole = self.get_bytes(path).await?;
         let part = whole.get(range.start as usize..range.end as usize);
         part.map(Bytes::copy_from_slice).ok_or_else(|| damaged(path, "it is cut short"))
     }
@@ -172,6 +192,10 @@ impl Archive {
         }
         Ok((read_index(&meta.location, &start, meta.size)?, start))
     }
+}
+
+pub(crate) fn failure(why: String) -> Error {
+    Error::Store(object_store::Error::Generic { store: "store", source: why.into() })
 }
 
 /// An object that was listed may have been merged into the next level since.

@@ -2,6 +2,7 @@
 
 mod damage;
 mod doubts;
+mod folder;
 mod format;
 mod identity;
 mod logs;

@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -28,6 +30,28 @@ struct Bucket {
     objects: Mutex<BTreeMap<String, Bytes>>,
     /// Of the last request that was signed.
     key_id: Mutex<String>,
+    /// Those so far.
+    requests: AtomicUsize,
+    /// The requests that do not reach it, and what its proxy says to them.
+    outage: Mutex<Option<(Range<usize>, Page)>>,
+}
+
+type Page = (StatusCode, &'static str, &'static str);
+
+const PAGES: [Page; 5] = [
+    (StatusCode::OK, "text/html", "<html><body>Back in a moment</body></html>"),
+    (StatusCode::NOT_FOUND, "text/html", "<html><body>No such site</body></html>"),
+    (StatusCode::OK, "application/json", r#"{"status": "maintenance"}"#),
+    (StatusCode::OK, "text/plain", ""),
+    (StatusCode::OK, "application/xml", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
+];
+
+impl Bucket {
+    /// Counted from the next request.
+    fn fail(&self, outage: Option<(Range<usize>, Page)>) {
+        self.requests.store(0, Relaxed);
+        *self.outage.lock().unwrap() = outage;
+    }
 }
 
 #[derive(Default)]
@@ -50,6 +74,10 @@ async fn answer(
             Metadata::Silent => std::future::pending().await,
             Metadata::HasRole => if path.ends_with("/hub") { role } else { "hub" }.into_response(),
         };
+    }
+    let (request, outage) = (bucket.requests.fetch_add(1, Relaxed), bucket.outage.lock().unwrap().clone());
+    if let Some((_, (status, kind, page))) = outage.filter(|it| it.0.contains(&request)) {
+        return (status, [MODIFIED, ("etag", "1"), ("content-type", kind)], page).into_response();
     }
     let region = bucket.region.unwrap_or("us-east-1");
     let signature = headers.get("authorization").and_then(|it| it.to_str().ok()?.split_once("Credential="));
@@ -149,6 +177,59 @@ async fn merged_objects_are_deleted_from_a_store_that_cannot_delete_in_bulk() {
     let archive = store_and_read(open(&address, &KEYS)).await.unwrap();
     Compactor::new(archive, "h1").run(SystemTime::now()).await.unwrap();
     assert!(bucket.objects.lock().unwrap().keys().all(|key| !key.contains("incoming")));
+}
+
+/// Does `work` on an archive of two hours, with an outage at each of its requests in turn. It says how many hours there must then be.
+async fn through_every_outage(work: impl AsyncFn(&Archive) -> i64) {
+    let (bucket, address) = serve(Bucket::default()).await;
+    let archive = store_and_read(open(&address, &KEYS)).await.unwrap();
+    archive.store("h1", vec![upload("d1", &["a"], 1..2)]).await.unwrap();
+    let before = bucket.objects.lock().unwrap().clone();
+    bucket.fail(None);
+    work(&archive).await;
+    let outages = (0..bucket.requests.load(Relaxed)).flat_map(|first| [1, 2, 1000].map(|count| first..first + count));
+    for outage in outages.flat_map(|requests| PAGES.map(|page| (requests.clone(), page))) {
+        bucket.objects.lock().unwrap().clone_from(&before);
+        bucket.fail(Some(outage.clone()));
+        let hours = work(&archive).await;
+        bucket.fail(None);
+        assert!(record(&archive, "a").await.unwrap().starts_with(&expected("a", 0..hours)), "{outage:?}");
+    }
+}
+
+#[tokio::test]
+async fn what_only_a_proxy_has_answered_does_not_pass_for_stored() {
+    let store = async |archive: &Archive| archive.store("h1", vec![upload("d1", &["a"], 2..3)]).await.map_or(2, |_| 3);
+    through_every_outage(store).await;
+}
+
+#[tokio::test]
+async fn a_merge_deletes_nothing_after_a_write_that_stored_nothing() {
+    through_every_outage(async |archive| {
+        drop(Compactor::new(archive.clone(), "h1").run(SystemTime::now()).await);
+        2
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_record_is_whole_or_fails_whatever_a_proxy_answers_and_wherever_a_listing_is_cut_short() {
+    through_every_outage(async |archive| {
+        record(archive, "a").await.into_iter().for_each(|found| assert_eq!(found.len(), 120));
+        2
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_profiles_keys_are_used_as_soon_as_they_are_renewed() {
+    let (bucket, address) = serve(Bucket::default()).await;
+    let keys = |id| format!("[default]\naws_access_key_id={id}\naws_secret_access_key=s\naws_session_token=t\n");
+    let home = home(&keys("first"), "");
+    let archive = store_and_read(open(&address, &[("HOME", home.path().to_str().unwrap())])).await;
+    fs::write(home.path().join(".aws/credentials"), keys("second")).unwrap();
+    store_and_read(archive).await.unwrap();
+    assert_eq!(*bucket.key_id.lock().unwrap(), "second");
 }
 
 #[tokio::test]
