@@ -8,7 +8,7 @@ use tiertrack_protocol::message::{DepotToHub, Welcome};
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Archival, Conn, Cursor};
 use tiertrack_query::{Log, Millis, SensorNo, Time, Version};
-use tiertrack_series::{Fleets, Ranges};
+use tiertrack_series::Fleets;
 
 use super::Depot;
 
@@ -67,13 +67,7 @@ impl<L: Log> Depot<L> {
         let Some((conn, cursor)) = session.or(self.archiver.drain.as_ref().map(|it| (it.conn, it.cursor))) else {
             return;
         };
-        let Archived { to, missed } = cursor.archival.archived();
-        let (after, facts) = (missed.map_or(to, |missed| missed.0.min(to)), self.facts());
-        let destroyed =
-            Ranges::from_iter(facts.lost.iter().map(|lost| (lost.0 - 1, lost.1)).chain(facts.resets.clone()));
-        let (fleets, destroyed) =
-            (self.fleets().between(after, Time::MAX), destroyed.within(&Ranges::of(after, Time::MAX)));
-        let legend = Legend { fleets, destroyed, keys: self.sensor_keys() };
+        let legend = Legend::new(&self.facts(), &self.fleets(), cursor.archival, self.sensor_keys());
         self.parents.send(mono, conn, DepotToHub::Legend(legend), &mut self.out);
     }
 

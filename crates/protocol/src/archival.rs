@@ -5,7 +5,7 @@
 //! carry on. At worst it stores a piece again, which the archive keeps twice and reads once.
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Extract, SensorNo, Time};
+use tiertrack_query::{Extract, Facts, LogNumbers, SensorNo, Time};
 use tiertrack_series::{Fleets, Ranges};
 
 use crate::answers::Unarchived;
@@ -21,6 +21,30 @@ pub struct Legend {
     /// The log times at which readings may have been destroyed before they counted.
     pub destroyed: Ranges,
     pub keys: SensorKeys,
+}
+
+impl Legend {
+    /// For what is left to archive, at a cursor with this `archival`, of a log with these facts and fleets.
+    pub fn new(facts: &Facts, fleets: &Fleets, archival: Archival, keys: SensorKeys) -> Legend {
+        let Archived { to, missed } = archival.archived();
+        let after = missed.map_or(to, |missed| missed.0.min(to));
+        let lost = facts.lost.iter().map(|lost| (lost.0.saturating_sub(1), lost.1));
+        let destroyed = Ranges::from_iter(lost.chain(facts.resets.clone())).within(&Ranges::of(after, Time::MAX));
+        Legend { fleets: fleets.between(after, Time::MAX), destroyed, keys }
+    }
+
+    /// The same from the facts alone, where the catalog has so many sensors.
+    pub fn of_copy(facts: &Facts, archival: Archival, sensors: usize) -> Legend {
+        let LogNumbers { in_log, strays } = &facts.numbers;
+        let mut keys = vec![None; in_log.len() + strays.len()];
+        for key in (0..=SensorNo::MAX).take(sensors) {
+            match in_log.get(usize::from(key)) {
+                Some(&own) => keys.get_mut(usize::from(own)).into_iter().for_each(|place| *place = Some(key)),
+                None => keys.push(Some(key)),
+            }
+        }
+        Legend::new(facts, &Fleets::of(facts), archival, Some(keys))
+    }
 }
 
 /// The log times that are later than the first, up to and including the second.
@@ -77,5 +101,17 @@ impl Archival {
         let is_past = |it: Unarchived| [it.from, it.to, it.noticed_at].iter().all(|at| (0..=time).contains(at));
         [self.to, self.fleet_since.unwrap_or(-1)].iter().all(|at| (-1..=time).contains(at))
             && self.missed.is_none_or(is_past)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_copy_of_a_migrated_log_is_read_by_its_own_numbers() {
+        let facts =
+            Facts { numbers: LogNumbers { in_log: vec![2, 0], strays: vec!["gone".into()] }, ..Facts::default() };
+        assert_eq!(Legend::of_copy(&facts, Archival::NONE, 3).keys, Some(vec![Some(1), None, Some(0), Some(2)]));
     }
 }

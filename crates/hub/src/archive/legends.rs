@@ -1,8 +1,32 @@
 //! What a piece says beside its records. The depot's legend has it, unless a break has taken that. The records themselves must then tell.
 
 use tiertrack_protocol::archival::Legend;
-use tiertrack_query::{Mark, Record, Time, Version};
+use tiertrack_protocol::fetch::Fetched;
+use tiertrack_query::{Base, Facts, Mark, Record, Time, Version};
 use tiertrack_series::{Fleets, MOST_STRETCHES, Piece, Ranges, readings_in};
+
+pub(super) fn is_sound(Legend { fleets: Fleets(fleets), destroyed, .. }: &Legend) -> bool {
+    fleets.len().max(destroyed.len()) <= MOST_STRETCHES / 2 && fleets.is_sorted_by_key(|it| it.0)
+}
+
+/// The facts that a legend needs, at the end of what was fetched for a rebuild. `None` if a hole hides them.
+pub(super) fn facts_in(Fetched { totals, stretches, holes, .. }: &Fetched) -> Option<Facts> {
+    let mut facts = match totals {
+        Some(totals) => Base::from_bytes(&totals.bytes).map(|base| Facts::clone(&base.tip.facts)),
+        None => holes.is_empty().then(Facts::default),
+    };
+    for batch in stretches.iter().flat_map(|stretch| &stretch.batches) {
+        for record in &batch.others {
+            match record {
+                Record::Break { .. } => facts = Some(Facts::default()),
+                // These may be many, and no legend has them.
+                Record::Late { .. } | Record::Pending { .. } | Record::Resolved(_) | Record::Periods(_) => {}
+                _ => facts.iter_mut().for_each(|facts| facts.apply(batch.logged_at, record)),
+            }
+        }
+    }
+    facts
+}
 
 /// The legend speaks for the log times after `legend_after`. `before` was in force as the piece begins, if that is known. A piece whose
 /// first readings' fleet cannot be known has none, so it is cut short where they end.

@@ -7,17 +7,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tiertrack_protocol::archival::{Legend, SensorKeys, Times};
+use tiertrack_protocol::fetch::Fetched;
 use tiertrack_protocol::message::{Drain, HubToDepot};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{ARCHIVE_EVERY, GATHER_BACKLOG};
 use tiertrack_protocol::validate::Fault;
 use tiertrack_protocol::{Archival, Conn, Cursor};
-use tiertrack_query::{Batch, DepotId, Layout, Sensor, SensorNo};
-use tiertrack_series::{MOST_STRETCHES, PIECE_RECORDS, Piece, Upload};
+use tiertrack_query::{Batch, DepotId, Layout, Mark, Sensor, SensorNo};
+use tiertrack_series::{PIECE_RECORDS, Piece, Upload};
 use tiertrack_store::RequestId;
 
 use super::ArchiveRequest;
-use super::legends::{destroyed_in, with_fleets};
+use super::legends::{destroyed_in, facts_in, is_sound, with_fleets};
 use super::progress::{Outcome, Progress, Source, Step};
 use super::sources::COPY_PATIENCE;
 use crate::Hub;
@@ -61,8 +62,7 @@ impl Hub {
     }
 
     pub(crate) fn hear_legend(&mut self, conn: Conn, legend: Legend) -> Result<(), Fault> {
-        let fleets = &legend.fleets.0;
-        if fleets.len().max(legend.destroyed.len()) > MOST_STRETCHES / 2 || !fleets.is_sorted_by_key(|it| it.0) {
+        if !is_sound(&legend) {
             return Err("its legend is malformed");
         }
         let link = self.links.get_mut(&conn).expect("the caller found it");
@@ -89,9 +89,12 @@ impl Hub {
         self.open_source(name, source, process, vec![conn]);
     }
 
-    /// A retired depot has no session, and is asked for its last pieces without one.
+    /// A retired depot has no session, and is asked for its last pieces without one. If a depot is not here, the copy must do alone.
     pub(crate) fn drain(&mut self, Drain { name, depot, cursor, sensors }: Drain) {
         let conns = self.conns_named(&name, |link| self.archive.is_some() && link.is_unknown());
+        if conns.is_empty() && (self.archive.is_none() || self.members.contains_key(&depot)) {
+            return;
+        }
         for &conn in &conns {
             let sensors = sensors.clone();
             self.send(conn, &HubToDepot::Drain { cursor: cursor.into(), sensors });
@@ -99,9 +102,19 @@ impl Hub {
         let sensors = sensors.iter().map(|name| Sensor { name: name.clone(), ..Sensor::default() }).collect();
         let mut source =
             Source::new(depot, cursor, cursor.time, Layout { sensors, ..Layout::default() }.into(), self.clock);
-        source.is_retired = true;
-        if !conns.is_empty() {
-            self.open_source(name, source, None, conns);
+        source.is_drained = true;
+        if conns.is_empty() {
+            self.find_legend(name.clone(), cursor.mark(), cursor.time);
+        }
+        self.open_source(name, source, None, conns);
+    }
+
+    /// Takes what a rebuild would fetch of the log that ends at this mark.
+    pub(crate) fn hear_copied_legend(&mut self, name: &str, end: Mark, fetched: &Fetched) {
+        let source = self.progress(name).and_then(|progress| progress.source.as_mut());
+        if let Some(source) = source.filter(|it| it.is_drained && it.legend.is_none() && it.cursor.mark() == end) {
+            let legend = |facts| Legend::of_copy(&facts, source.cursor.archival, source.layout.sensors.len());
+            source.legend = facts_in(fetched).map(legend).filter(is_sound);
         }
     }
 
@@ -215,11 +228,11 @@ impl Hub {
         }
     }
 
-    /// A retired depot makes no more reports, so the root is told as well.
+    /// A depot that is being drained makes no reports, so the root is told as well.
     fn tell_archived(&mut self, name: &str) {
         let Some(progress) = self.progress(name) else { return };
         let (archived, conns) = (progress.archived(), progress.conns.clone());
-        let drained = progress.source.as_ref().filter(|it| it.is_retired).map(|it| (it.depot, archived));
+        let drained = progress.source.as_ref().filter(|it| it.is_drained).map(|it| (it.depot, archived));
         self.archive.iter_mut().for_each(|archive| archive.drained.extend(drained));
         for conn in conns {
             let can_wait = drained.is_none() && self.links.get(&conn).is_some_and(|link| link.is_quiet());

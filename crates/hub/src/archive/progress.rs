@@ -48,7 +48,8 @@ pub(super) struct Source {
     /// Without it, the copy is of no use.
     pub legend: Option<Legend>,
     pub layout: Arc<Layout>,
-    pub is_retired: bool,
+    /// It is retired or absent, so it has no session, and its cursor is the root's.
+    pub is_drained: bool,
     /// It reports so seldom that the next report would leave a piece that ends at a round time too far behind.
     pub is_seldom: bool,
 }
@@ -117,7 +118,7 @@ impl Source {
             confirmed_at: clock,
             legend: None,
             layout,
-            is_retired: false,
+            is_drained: false,
             is_seldom: false,
         }
     }
@@ -172,7 +173,7 @@ impl Progress {
 
     /// Takes the depot's latest cursor, and how far the root has confirmed it.
     pub fn follow(&mut self, cursor: Cursor, confirmed: Time, clock: Mono) {
-        let Some(source) = self.source.as_mut().filter(|it| !it.is_retired) else { return };
+        let Some(source) = self.source.as_mut().filter(|it| !it.is_drained) else { return };
         if confirmed > source.confirmed {
             (source.confirmed, source.confirmed_at) = (confirmed, clock);
         }
@@ -199,13 +200,13 @@ impl Progress {
 
     /// A depot that has left keeps only what says how far it got.
     pub fn forget_if_done(&mut self) {
-        self.source.take_if(|it| it.confirmed <= self.stored && !it.is_retired);
+        self.source.take_if(|it| it.confirmed <= self.stored && !it.is_drained);
     }
 
     /// Pieces end at round times, so that a hub stores all its depots' together. But a log that has stopped may never get there.
     pub fn goal(&self, every: Duration, clock: Mono) -> Time {
         let round = |time: Time| time.div_euclid(every.as_millis()) * every.as_millis();
-        let has_stopped = |it: &Source| it.is_retired || it.is_seldom || clock - it.confirmed_at >= every;
+        let has_stopped = |it: &Source| it.is_drained || it.is_seldom || clock - it.confirmed_at >= every;
         self.source.as_ref().map_or(-1, |it| if has_stopped(it) { it.confirmed } else { round(it.confirmed) })
     }
 

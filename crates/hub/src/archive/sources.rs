@@ -53,9 +53,9 @@ impl Hub {
     /// The copy cannot give these times. If it `may_fill` that itself, to ask too would send it over the link twice.
     fn lack(&mut self, name: &str, (after, to): Times, may_fill: bool) {
         let Some(progress) = self.progress(name) else { return };
-        let (conn, is_retired) =
-            (progress.conns.first().copied(), progress.source.as_ref().is_some_and(|it| it.is_retired));
-        let is_here = conn.and_then(|conn| self.links.get(&conn)).is_some_and(|link| link.is_reporting() || is_retired);
+        let (conn, is_drained) =
+            (progress.conns.first().copied(), progress.source.as_ref().is_some_and(|it| it.is_drained));
+        let is_here = conn.and_then(|conn| self.links.get(&conn)).is_some_and(|link| link.is_reporting() || is_drained);
         let (clock, fetch) =
             (self.clock, conn.filter(|_| may_fill).map_or(Fetch::None, |it| self.copy_fetch(it, after)));
         let progress = self.progress(name).expect("it was there a moment ago");

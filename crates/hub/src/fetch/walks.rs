@@ -41,6 +41,8 @@ pub(super) enum Purpose {
     Values(Box<WantValues>),
     /// For the archive, the log's mark at this time.
     Mark(Time),
+    /// For the archive, the legend of the log that ends here.
+    Legend(Mark),
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -71,6 +73,12 @@ impl Hub {
         self.walk(depot, Want::Records { end, after: time - 1, to: time, own_times: None }, Purpose::Mark(time));
     }
 
+    /// It then calls [`Hub::hear_copied_legend`].
+    pub(crate) fn find_legend(&mut self, depot: String, end: Mark, time: Time) {
+        self.fetching.walks.waiting.retain(|(_, it)| !matches!(it.purpose, Purpose::Legend(_)) || it.depot != depot);
+        self.walk(depot, Want::Rebuild { end, time }, Purpose::Legend(end));
+    }
+
     pub fn take_looked_up(&mut self, id: WalkId) -> Option<LookedUp> {
         self.fetching.walks.looked_up.remove(&id)
     }
@@ -78,7 +86,7 @@ impl Hub {
     pub(super) fn walk(&mut self, depot: String, want: Want, purpose: Purpose) -> WalkId {
         let walks = &mut self.fetching.walks;
         walks.last_id.0 += 1;
-        let place = if matches!(purpose, Purpose::Refill(..)) { walks.waiting.len() } else { 0 };
+        let place = if matches!(purpose, Purpose::Refill(..) | Purpose::Legend(_)) { walks.waiting.len() } else { 0 };
         walks.waiting.insert(place, (walks.last_id, Errand { depot, walk: Walk::new(want), purpose }));
         walks.last_id
     }
@@ -128,7 +136,7 @@ impl Hub {
                 let batches = walk.take_stretches().into_iter().flat_map(|stretch| stretch.batches);
                 found.extend(batches.rev().map(|batch| only(sensors, batch)).filter(|batch| !batch.is_empty()));
             }
-            Purpose::Values(_) | Purpose::Mark(_) => {}
+            Purpose::Values(_) | Purpose::Mark(_) | Purpose::Legend(_) => {}
         }
         self.walk_on(id, true);
     }
@@ -145,6 +153,7 @@ impl Hub {
                 let mark = fetched.stretches.last().map_or(reached.mark, |last| last.end());
                 self.hear_mark(&depot, time, fetched.holes.is_empty().then_some(mark));
             }
+            Purpose::Legend(end) => self.hear_copied_legend(&depot, end, &fetched),
             Purpose::Values(want) => self.fetching.values.note_fetched(Rebuild { want, fetched }),
         }
     }

@@ -1,4 +1,4 @@
-//! What the roots know of the archive, which they never read or write: which one it is, and what retired depots owe it.
+//! What the roots know of the archive, which they never read or write: which one it is, and what retired and absent depots owe it.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,53 @@ use tiertrack_protocol::archival::Archived;
 use tiertrack_protocol::message::{Drain, RootToHub};
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
 
+/// Depots that no hub speaks for are looked over once in so many ticks, which is 20 s.
+const DRAIN_ROUND: u64 = 40;
+/// A hub is asked in each of the first so many rounds, and then in one of so many.
+const DRAIN_ASKS: (u32, u32) = (6, 15);
+
 impl State {
+    /// A hub archives only the depots that have opened a session in its present run. What any other has yet to have archived would
+    /// stay in the copies until those expire, if it never came back. So the hubs are asked in turn: first its last, and the next two,
+    /// which watch that.
+    pub(super) fn drain_absent_depots(&mut self) {
+        // After a failure, the budget is needed first for the depots that are about to come back.
+        let can_wait = !self.ticks.is_multiple_of(DRAIN_ROUND * u64::from(DRAIN_ASKS.1));
+        if !self.ticks.is_multiple_of(DRAIN_ROUND) || can_wait && !self.budget.has_spare(self.now, self.limit()) {
+            return;
+        }
+        for id in 0..self.catalog.depots.len() as DepotId {
+            let depot = &self.depots[id as usize];
+            let (round, last) = (depot.rounds_undrained, depot.via.unwrap_or(self.catalog.depots[id as usize].home));
+            if !self.owes_archive(id) || !self.is_unattended(id) || !(depot.released || self.is_absent(id)) {
+                if round > 0 {
+                    self.depots[id as usize].rounds_undrained = 0;
+                }
+                continue;
+            }
+            self.depots[id as usize].rounds_undrained = round.wrapping_add(1);
+            let later = round.saturating_sub(DRAIN_ASKS.0);
+            let turn = if later == 0 { round % 3 } else { later / DRAIN_ASKS.1 };
+            let hubs = (last..self.hubs.len() as HubId).chain(0..last).filter(|&hub| self.hubs[hub as usize].is_up());
+            if later.is_multiple_of(DRAIN_ASKS.1)
+                && let Some(hub) = hubs.cycle().nth(turn as usize % self.hubs.len())
+            {
+                self.ask_to_drain(hub, id);
+            }
+        }
+    }
+
+    fn owes_archive(&self, depot: DepotId) -> bool {
+        let cursor = &self.depots[depot as usize].reported.cursor;
+        cursor.archival.is_on && cursor.archival.to < cursor.time
+    }
+
+    /// Whether no hub has a copy of its cursor.
+    fn is_unattended(&self, depot: DepotId) -> bool {
+        let record = &self.depots[depot as usize];
+        self.hub_of(depot).is_none() && (record.released || record.ownership.placed_at().next().is_none())
+    }
+
     pub(super) fn hear_archive_offer(&mut self, from: HubId, id: u64) {
         if let Some(id) = self.registry.archive {
             return self.tell(from, RootToHub::Archive(id));
@@ -36,10 +82,10 @@ impl State {
         }
     }
 
-    /// Call when a hub has been told that this depot is retired.
+    /// Call too when a hub has been told that this depot is retired.
     pub(super) fn ask_to_drain(&mut self, hub: HubId, depot: DepotId) {
         let (cursor, entry) = (self.cursor(depot), &self.catalog.depots[depot as usize]);
-        if cursor.archival.is_on && cursor.archival.to < cursor.time {
+        if self.owes_archive(depot) {
             let sensors = entry.sensors.iter().map(|sensor| sensor.name.clone()).collect();
             self.tell(hub, RootToHub::Drain(Box::new(Drain { name: entry.name.clone(), depot, cursor, sensors })));
         }
@@ -54,11 +100,10 @@ impl State {
         }
     }
 
-    /// A retired depot makes no more reports, so its hub says what its next cursor would have.
+    /// A hub that drains a depot says what its next cursor would have.
     pub(super) fn hear_drained(&mut self, depot: DepotId, to: Time, lost: Option<(Time, Time)>) {
-        let is_retired = self.catalog.depots.get(depot as usize).is_some_and(|entry| entry.retired_at.is_some());
-        // A hub that still speaks for it has a copy of the cursor. It is asked again once that has let it go.
-        if !is_retired || self.hub_of(depot).is_some() {
+        // A hub is asked again once the one that has it has let it go.
+        if depot as usize >= self.catalog.depots.len() || !self.is_unattended(depot) {
             return;
         }
         let cursor = &mut self.depots[depot as usize].reported.cursor;

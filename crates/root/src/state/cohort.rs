@@ -50,6 +50,9 @@ pub(crate) struct Depot {
     pub breaks_at: Option<Time>,
     /// When a hub was last asked for its values, and how many have been asked in vain.
     pub values_asked: Option<(Mono, u32)>,
+    /// For how many rounds it has owed the archive something, with no hub to speak for it.
+    #[serde(default)]
+    pub rounds_undrained: u32,
     /// While it is retired.
     pub last_values: Option<Shared<LastValues>>,
 }
@@ -74,6 +77,7 @@ impl Default for Depot {
             uncounted: None,
             breaks_at: None,
             values_asked: None,
+            rounds_undrained: 0,
             last_values: None,
         }
     }

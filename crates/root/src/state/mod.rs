@@ -365,6 +365,7 @@ impl State {
         self.tend_hubs(elapsed);
         self.gather();
         self.choose_archive();
+        self.drain_absent_depots();
         self.send_moves();
         self.tend_arrears();
         self.release_departing();
