@@ -82,21 +82,24 @@ impl<L: Log> Depot<L> {
     }
 
     /// Whether the line is known to have none at these log times.
-    pub(super) fn has_no_readings(&self, from: Time, to: Time) -> bool {
+    pub(super) fn has_no_readings(&self, from: Time, to: Time) -> io::Result<bool> {
         let mut has_any = false;
         let read = self.log.batches(from - 1, to, &mut |_, batch| {
             has_any = has_readings(batch);
             if has_any { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
-        read.is_ok() && !has_any
+        read.map(|()| !has_any)
     }
 
     /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.
-    pub(super) fn heard_within(&self, gap: Gap, kept: &Facts) -> Vec<Record> {
-        let Ok(Tip { facts, .. }) = self.log.tip_at(gap.to) else { return Vec::new() };
+    pub(super) fn heard_within(&self, gap: Gap, kept: &Facts) -> io::Result<Vec<Record>> {
+        let Tip { facts, .. } = match self.log.tip_at(gap.to) {
+            Err(error) if is_gone(&error) => return Ok(Vec::new()),
+            tip => tip?,
+        };
         let is_news = facts.heard.len() > kept.heard.len() && facts.heard.starts_with(&kept.heard);
         let release = (facts.released > kept.released).then_some(Record::Release(facts.released));
-        is_news.then(|| Record::Inherited(Facts::clone(&facts).into())).into_iter().chain(release).collect()
+        Ok(is_news.then(|| Record::Inherited(Facts::clone(&facts).into())).into_iter().chain(release).collect())
     }
 
     /// What this line says is lost, and neither the root nor the part that is `kept` knows. Damage may have taken the records themselves.

@@ -128,7 +128,9 @@ impl<L: Log> Depot<L> {
             Some(Rebased::plan(&self.log, shared, base.as_ref(), &batches)?.end.tip.facts)
         };
         let gap = self.log.gaps().into_iter().find(|gap| gap.after <= sealed && sealed <= gap.to);
-        records.extend(gap.zip(kept.as_ref()).into_iter().flat_map(|(gap, kept)| self.heard_within(gap, kept)));
+        if let Some((gap, kept)) = gap.zip(kept.as_ref()) {
+            records.extend(self.heard_within(gap, kept)?);
+        }
         // An old copy may have said that all after its own end is lost. The new line has that, as far as its own reset.
         let reset_at = |record: &Record| if let Record::Reset { at, .. } = *record { Some(at) } else { None };
         let whole_to = records.iter().find_map(reset_at);

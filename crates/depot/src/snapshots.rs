@@ -27,6 +27,18 @@ pub fn totals_to_bytes(cursor: Cursor, evaluator: &SavedEvaluator) -> Vec<u8> {
     postcard::to_stdvec(&(TOTALS_VERSION, cursor, evaluator)).expect("totals can be serialised")
 }
 
+/// The saved totals, if they were made from this log.
+fn read_saved(log: &dyn Log) -> io::Result<Option<(Evaluator, Cursor)>> {
+    let decode =
+        |bytes: Vec<u8>| postcard::from_bytes::<(Cursor, SavedEvaluator)>(bytes.strip_prefix(&[TOTALS_VERSION])?).ok();
+    let Some((cursor, saved)) = log.totals()?.and_then(decode) else { return Ok(None) };
+    let is_ours = match log.tip_at(cursor.time) {
+        Err(error) if is_gone(&error) => false,
+        tip => log.last_time().is_some() && Some(tip?.mark) == cursor.mark,
+    };
+    Ok(Evaluator::load(saved).ok().filter(|_| is_ours).map(|evaluator| (evaluator, cursor)))
+}
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     kept: VecDeque<(Evaluator, Cursor)>,
@@ -41,15 +53,9 @@ impl Snapshots {
     /// The root confirms within five beats or so. Beyond this many, the oldest stays and the next ones go.
     const MOST: usize = 12;
 
-    /// Starts with the saved totals, if they are readable and were made from this log.
+    /// Starts with the saved totals. If the disk fails to give them, [`Snapshots::rewind`] tries again.
     pub fn load(log: &dyn Log) -> Snapshots {
-        let read = |bytes: Vec<u8>| {
-            let (cursor, saved): (Cursor, SavedEvaluator) =
-                postcard::from_bytes(bytes.strip_prefix(&[TOTALS_VERSION])?).ok()?;
-            let is_ours = log.last_time().is_some() && Some(log.tip_at(cursor.time).ok()?.mark) == cursor.mark;
-            Some((Evaluator::load(saved).ok().filter(|_| is_ours)?, cursor))
-        };
-        let Some((evaluator, cursor)) = log.totals().and_then(read) else { return Snapshots::default() };
+        let Ok(Some((evaluator, cursor))) = read_saved(log) else { return Snapshots::default() };
         Snapshots { kept: [(evaluator, cursor)].into(), attempted: cursor, saved_to: Some(cursor.time), paid_by: 0 }
     }
 
@@ -109,7 +115,11 @@ impl Snapshots {
     /// The evaluator at `cursor`, if one of these leads there.
     pub fn rewind(&self, log: &dyn Log, layout: &Arc<Layout>, cursor: Cursor) -> io::Result<Option<Evaluator>> {
         let leads_there = |kept: Cursor| kept.time <= cursor.time && kept.broke_at == cursor.broke_at;
-        let Some((evaluator, kept)) = self.kept.iter().rfind(|it| leads_there(it.1)) else { return Ok(None) };
+        let is_unread = self.saved_to.is_none() && !self.kept.iter().any(|it| leads_there(it.1));
+        let saved = if is_unread { read_saved(log)? } else { None };
+        let Some((evaluator, kept)) = saved.iter().chain(&self.kept).rfind(|it| leads_there(it.1)) else {
+            return Ok(None);
+        };
         match evaluator.carried_to(log, layout, cursor.time) {
             Ok((evaluator, counted)) => {
                 Ok((kept.readings.wrapping_add(counted) == cursor.readings).then_some(evaluator))

@@ -59,6 +59,8 @@ impl<L: Log> Depot<L> {
     pub(super) fn is_rebasing(&self) -> bool {
         match self.standing {
             Standing::Offering(_) => true,
+            // That may take days.
+            _ if self.fetcher.awaits_a_holder() => false,
             Standing::Fetching(_) if self.held_welcome.is_some() => true,
             Standing::AwaitingBreak => false,
             _ => self.log.last_time().is_none(),

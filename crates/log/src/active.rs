@@ -77,7 +77,7 @@ impl Active {
             Err(_) => {
                 let next = |&at: &usize| Some(frame::decode(salt, good, at).ok()?.1).filter(|&it| it < end);
                 let last_frame = std::iter::successors(Some(start), next).last().unwrap_or(start);
-                match mirror::whole_length(disk, id) {
+                match mirror::whole_length(disk, id)? {
                     Some(length) if length == last_frame && length < end => {
                         folder::write_over(disk, &name, good, &good[..length])?;
                         return Active::resume(disk, id);

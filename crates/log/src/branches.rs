@@ -5,7 +5,7 @@ use std::io;
 
 use tiertrack_query::{Batch, Time};
 
-use crate::segment::{MAX_FILE, Segment};
+use crate::segment::Segment;
 use crate::switch::Switch;
 use crate::{Disk, folder, recovery};
 
@@ -58,7 +58,7 @@ pub fn offered_times(disk: &dyn Disk, after: Time) -> io::Result<Vec<Time>> {
 
 fn read_file(disk: &dyn Disk, name: String) -> io::Result<Vec<Batch>> {
     let mut batches = Vec::new();
-    let file = recovery::repaired(recovery::or_empty(folder::read_needed(disk, &name, MAX_FILE))?);
+    let file = recovery::repaired(folder::read_or_empty(disk, &name)?);
     let outcome = Segment::decode(&name, file).and_then(|mut segment| {
         while let Some(batch) = segment.next_records()? {
             batches.push(batch);

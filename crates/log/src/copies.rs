@@ -8,21 +8,20 @@
 use std::io;
 
 use crate::names::{Listing, SegmentId};
-use crate::segment::MAX_FILE;
 use crate::{Disk, folder};
 
 /// So many are given up at a time, which frees about a megabyte.
 const AT_ONCE: usize = 16;
 
 /// It is empty if there is none.
-pub fn read(disk: &dyn Disk, id: SegmentId) -> Vec<u8> {
-    folder::read(disk, &id.copy(), MAX_FILE).unwrap_or_default()
+pub fn read(disk: &dyn Disk, id: SegmentId) -> io::Result<Vec<u8>> {
+    folder::read_or_empty(disk, &id.copy())
 }
 
 /// Makes the copy match a sound `packed` segment. A failure is put right at the next check.
 pub fn keep(disk: &dyn Disk, id: SegmentId, packed: &[u8]) {
-    let name = id.copy();
-    if read(disk, id) != packed && folder::replace(disk, &name, packed).is_err() {
+    let (name, is_same) = (id.copy(), read(disk, id).ok().map(|copy| copy == packed));
+    if is_same != Some(true) && folder::replace(disk, &name, packed).is_err() && is_same == Some(false) {
         drop(disk.remove(&name));
     }
 }

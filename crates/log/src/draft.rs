@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Disk, DiskFile, DiskLog, SEGMENT_BYTES};
+use crate::{Disk, DiskFile, DiskLog, SEGMENT_BYTES, folder};
 
 type Bytes = Arc<Mutex<Vec<u8>>>;
 
@@ -50,7 +50,7 @@ impl Disk for Draft {
         let bytes = match contents {
             Some(Contents::Changed(bytes)) => bytes,
             // A running depot may have taken it away.
-            _ => Arc::new(Mutex::new(self.read(name, usize::MAX).unwrap_or_default())),
+            _ => Arc::new(Mutex::new(folder::read_if_any(self, name, usize::MAX)?.unwrap_or_default())),
         };
         lock(&self.files).insert(name.to_owned(), Contents::Changed(bytes.clone()));
         Ok(Box::new(bytes))

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rustix::io::Errno;
+
 /// Bytes that were once synced are wrong or gone. It travels inside an [`io::Error`] of kind `InvalidData`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the log is damaged: {file}, offset {offset}: {fault}")]
@@ -15,8 +17,6 @@ pub struct Damage {
 pub enum Fault {
     #[error("the file is missing")]
     Missing,
-    #[error("the disk cannot read it")]
-    Unreadable,
     #[error("this is not a tiertrack log file")]
     Foreign,
     #[error("it has format version {0}, and this program reads version {known}", known = crate::frame::VERSION)]
@@ -33,6 +33,32 @@ pub enum Fault {
     Discontinuous,
     #[error("it overlaps the segment next to it")]
     Overlap,
+}
+
+/// The disk failed to read a file, which says nothing of its bytes. It travels inside an [`io::Error`] too.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the disk cannot read {file}: {cause}. If that lasts, rename it to {file}.damaged, which gives up what only that file holds"
+)]
+pub struct Unreadable {
+    pub file: String,
+    cause: io::Error,
+}
+
+impl Unreadable {
+    /// Makes one of an error from reading a file, if that is a failure of the disk or of the way to it.
+    pub fn naming(file: &str, cause: io::Error) -> io::Error {
+        match Errno::from_io_error(&cause) {
+            Some(Errno::IO | Errno::BADMSG | Errno::STALE | Errno::TIMEDOUT) => {
+                io::Error::other(Unreadable { file: file.into(), cause })
+            }
+            _ => cause,
+        }
+    }
+
+    pub fn of(error: &io::Error) -> Option<&Unreadable> {
+        error.get_ref()?.downcast_ref()
+    }
 }
 
 impl Fault {

@@ -6,7 +6,7 @@
 use std::io;
 
 use crate::checkpoint::Checkpoint;
-use crate::{Disk, Fault, frame, segment};
+use crate::{Damage, Disk, Fault, Unreadable, frame, segment};
 
 pub const DAMAGED: &str = ".damaged";
 pub const NOTE: &str = "note";
@@ -19,31 +19,30 @@ pub fn if_there(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-/// Like [`read`], but a missing file is damage too.
-pub fn read_needed(disk: &dyn Disk, name: &str, limit: usize) -> io::Result<Vec<u8>> {
-    read(disk, name, limit)
-        .map_err(|e| if e.kind() == io::ErrorKind::NotFound { Fault::Missing.at(name, 0) } else { e })
-}
-
-/// Like [`Disk::read`], but a bad sector is damage. Other failures may pass.
-pub fn read(disk: &dyn Disk, name: &str, limit: usize) -> io::Result<Vec<u8>> {
-    const EIO: i32 = 5;
-    let is_bad_sector = |error: &io::Error| error.raw_os_error() == Some(EIO);
+/// Like [`Disk::read`], but a failure is [`Unreadable`]. Only the disk's word that there is no such file gives `None`.
+pub fn read_if_any(disk: &dyn Disk, name: &str, limit: usize) -> io::Result<Option<Vec<u8>>> {
     match disk.read(name, limit) {
-        // The rest of the disk must be working, or every file in turn would be given up.
-        Err(error) if is_bad_sector(&error) => disk.list().and_then(|_| disk.read(name, limit)),
-        outcome => return outcome,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).map_err(|error| Unreadable::naming(name, error)),
     }
-    .map_err(|error| if is_bad_sector(&error) { Fault::Unreadable.at(name, 0) } else { error })
 }
 
-/// Keeps a damaged file's bytes for a person to look at. A file that could not be read is kept itself.
+/// The same, but a missing file is damage.
+pub fn read_needed(disk: &dyn Disk, name: &str, limit: usize) -> io::Result<Vec<u8>> {
+    read_if_any(disk, name, limit)?.ok_or_else(|| Fault::Missing.at(name, 0))
+}
+
+/// The same, but a missing file has no bytes.
+pub fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    read_if_any(disk, name, segment::MAX_FILE).map(Option::unwrap_or_default)
+}
+
+/// Keeps a damaged file's bytes for a person to look at. If it has none, an operator may have put them there already.
 pub fn set_aside(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
-    let aside = format!("{name}{DAMAGED}");
-    if contents.is_empty() && disk.rename(name, &aside).is_ok() {
-        return disk.sync();
+    if contents.is_empty() {
+        return mark_damaged(disk, name);
     }
-    match replace(disk, &aside, contents) {
+    match replace(disk, &format!("{name}{DAMAGED}"), contents) {
         Err(error) if error.kind() == io::ErrorKind::StorageFull => mark_damaged(disk, name),
         outcome => outcome,
     }
@@ -93,11 +92,18 @@ pub fn write_over(disk: &dyn Disk, name: &str, old: &[u8], new: &[u8]) -> io::Re
 
 /// Reads a file of one frame: the note, its copy or the totals.
 pub fn read_note(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
-    let file = match read(disk, name, 2 * frame::MAX_PAYLOAD) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    decode_note(name, &file).map(Some)
+    read_if_any(disk, name, 2 * frame::MAX_PAYLOAD)?.map(|file| decode_note(name, &file)).transpose()
+}
+
+/// The same for one that can be done without, if it is damaged.
+pub fn read_spare_note(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    read_note(disk, name).or_else(|error| match Damage::of(&error) {
+        Some(damage) => {
+            tracing::warn!(%damage, "doing without a file");
+            Ok(None)
+        }
+        None => Err(error),
+    })
 }
 
 pub fn decode_note(name: &str, file: &[u8]) -> io::Result<Vec<u8>> {
@@ -116,13 +122,14 @@ pub fn encode_note(note: &[u8]) -> io::Result<Vec<u8>> {
     Ok(frame::begin_file(&payload))
 }
 
-/// The totals, with the checkpoint at their time. They can be done without, so any failure only means that there are none.
-pub fn read_totals(disk: &dyn Disk) -> Option<(Checkpoint, Vec<u8>)> {
-    let file = read_note(disk, TOTALS).inspect_err(|error| tracing::warn!(%error, "ignoring the saved totals"));
-    let file = file.ok()??;
-    let ((mut checkpoint, totals), rest): ((Checkpoint, _), _) = postcard::take_from_bytes(&file).ok()?;
-    checkpoint.tip.facts = segment::trailer(rest).ok()?.0.unwrap_or_default();
-    Some((checkpoint, totals))
+/// The totals, with the checkpoint at their time.
+pub fn read_totals(disk: &dyn Disk) -> io::Result<Option<(Checkpoint, Vec<u8>)>> {
+    let decode = |file: Vec<u8>| {
+        let ((mut checkpoint, totals), rest): ((Checkpoint, _), _) = postcard::take_from_bytes(&file).ok()?;
+        checkpoint.tip.facts = segment::trailer(rest).ok()?.0.unwrap_or_default();
+        Some((checkpoint, totals))
+    };
+    Ok(read_spare_note(disk, TOTALS)?.and_then(decode))
 }
 
 pub fn encode_totals(checkpoint: &Checkpoint, totals: &[u8]) -> io::Result<Vec<u8>> {

@@ -14,7 +14,7 @@ use tiertrack_query::{Cut, Millis, Time};
 
 use crate::checkpoint::Checkpoint;
 use crate::names::SegmentId;
-use crate::segment::{Head, MAX_FILE, Segment};
+use crate::segment::{Head, Segment};
 use crate::{Disk, DiskFile, Fault, copies, cut, folder, frame, mirror, sealed};
 
 pub const NAME: &str = "length";
@@ -59,24 +59,30 @@ fn machine_boot(disk: &dyn Disk) -> u64 {
     disk.machine_boot().map_or(0, |boot| crc32fast::hash(boot.as_bytes()).into())
 }
 
-fn words(disk: &dyn Disk, name: &str) -> Option<[u64; 5]> {
-    all_words(disk, name)?.first_chunk().copied()
+fn words(disk: &dyn Disk, name: &str) -> io::Result<Option<[u64; 5]>> {
+    Ok(all_words(disk, name)?.first_chunk().copied())
 }
 
-/// Release 0.3.0 wrote five, and this one six.
-fn all_words(disk: &dyn Disk, name: &str) -> Option<Vec<u64>> {
-    let file = disk.read(name, MAX_FILE).ok()?;
-    Some(frame::first(name, &file).ok()?.0.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+/// Release 0.3.0 wrote five, and this one six. A note that is missing or damaged has none.
+fn all_words(disk: &dyn Disk, name: &str) -> io::Result<Vec<u64>> {
+    let file = folder::read_or_empty(disk, name)?;
+    let (payload, _) = frame::first(name, &file).unwrap_or_default();
+    Ok(payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
 }
 
-fn read(disk: &dyn Disk) -> Option<(u64, u64)> {
-    let [identity, number, bytes, ..] = words(disk, NAME)?;
-    (disk.identity(NAME).ok()? == identity).then_some((number, bytes))
+fn read(disk: &dyn Disk) -> io::Result<Option<(u64, u64)>> {
+    let Some([identity, number, bytes, ..]) = words(disk, NAME)? else { return Ok(None) };
+    Ok((disk.identity(NAME)? == identity).then_some((number, bytes)))
+}
+
+/// Whether nothing is noted of the log past this length of this segment.
+pub fn reaches(disk: &dyn Disk, id: SegmentId, length: usize) -> io::Result<bool> {
+    Ok(read(disk)? <= Some((id.number, length as u64)))
 }
 
 /// The cut from `after` to where the log ended before the recovery. If that is known exactly, its last seal is put back.
 pub fn cut_to_former_end(disk: &dyn Disk, after: Time, is_end_of_line: bool) -> io::Result<Cut> {
-    let to = match all_words(disk, FORMER).unwrap_or_default()[..] {
+    let to = match all_words(disk, FORMER)?[..] {
         [identity, _, _, time, boot @ (1..), last_record]
             if is_end_of_line && boot == machine_boot(disk) && disk.identity(FORMER)? == identity =>
         {
@@ -97,7 +103,7 @@ pub fn forget_former(disk: &dyn Disk) {
 
 /// Fails unless the segment has good frames as far as was noted.
 pub fn verify(disk: &dyn Disk) -> io::Result<()> {
-    let Some((number, bytes)) = read(disk) else { return Ok(()) };
+    let Some((number, bytes)) = read(disk)? else { return Ok(()) };
     let mut segment = Segment::read(disk, SegmentId::numbered(number))?;
     let is_whole = segment.head.packed || segment.recover()?.1 as u64 >= bytes;
     if is_whole { Ok(()) } else { Err(segment.damage(Fault::Short)) }
@@ -106,16 +112,20 @@ pub fn verify(disk: &dyn Disk) -> io::Result<()> {
 /// Begins a cut if neither the `last` segment nor what its mirror makes of it is as long as was noted. Call before either is changed.
 /// Returns the number and the length that were noted.
 pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)>> {
-    let Some((number, bytes)) = read(disk) else {
-        return if words(disk, NAME).is_some() { put_aside(disk).map(|()| None) } else { Ok(None) };
+    let Some((number, bytes)) = read(disk)? else {
+        return if words(disk, NAME)?.is_some() { put_aside(disk).map(|()| None) } else { Ok(None) };
     };
     let id = SegmentId::numbered(number);
     let name = id.name();
-    let file = disk.read(&name, MAX_FILE).unwrap_or_default();
+    let file = folder::read_or_empty(disk, &name)?;
     let reaches = |file: &[u8]| file.len() as u64 >= bytes;
-    let is_plain_last = last.is_some_and(|last| last <= number) && !Head::read(disk, id).is_ok_and(|it| it.packed);
+    let is_plain_last =
+        last.is_some_and(|last| last <= number) && !Head::decode(&name, &file).is_ok_and(|it| it.0.packed);
     let merged = || mirror::merged_last(disk, id, &file, Some(bytes));
-    if is_plain_last && copies::read(disk, id).is_empty() && !reaches(&file) && !merged().is_some_and(|it| reaches(&it))
+    if is_plain_last
+        && !reaches(&file)
+        && copies::read(disk, id)?.is_empty()
+        && !merged()?.is_some_and(|it| reaches(&it))
     {
         tracing::error!(file = name, bytes, "the end of the log is missing");
         cut::begin(disk, None)?;
@@ -127,7 +137,7 @@ pub fn check(disk: &dyn Disk, last: Option<u64>) -> io::Result<Option<(u64, u64)
 
 /// Of two notes, the one with the later time stays. On a full disk, even a new name may find no room.
 fn put_aside(disk: &dyn Disk) -> io::Result<()> {
-    let time_in = |name| words(disk, name).map(|[.., time, _]| time as Time);
-    let is_renamed = time_in(NAME) > time_in(FORMER) && disk.rename(NAME, FORMER).is_ok();
+    let time_in = |name| words(disk, name).map(|words| words.map(|[.., time, _]| time as Time));
+    let is_renamed = time_in(NAME)? > time_in(FORMER)? && disk.rename(NAME, FORMER).is_ok();
     if is_renamed { disk.sync() } else { disk.remove(NAME).and_then(|()| disk.sync()) }
 }

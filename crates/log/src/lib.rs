@@ -35,12 +35,13 @@ mod search;
 mod segment;
 mod summary;
 mod switch;
+mod unreadable;
 mod unsynced;
 mod upkeep;
 mod writer;
 
 pub use disk::{Directory, Disk, DiskFile};
-pub use error::{Damage, Fault};
+pub use error::{Damage, Fault, Unreadable};
 pub use frame::VERSION;
 pub use lookup::Lookup;
 pub use reader::Reader;

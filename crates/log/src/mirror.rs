@@ -55,9 +55,16 @@ pub fn vouch_for_none(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// A length of its segment past which the mirror proves that no batch was ever acknowledged.
-pub fn whole_length(disk: &dyn Disk, id: SegmentId) -> Option<usize> {
-    voucher(disk, id).filter(|name| disk.list().is_ok_and(|names| names.contains(name)))?;
-    folder::read(disk, &id.mirror(), MAX_FILE).ok().map(|mirror| mirror.len())
+pub fn whole_length(disk: &dyn Disk, id: SegmentId) -> io::Result<Option<usize>> {
+    let names = disk.list()?;
+    if voucher(disk, id).is_none_or(|name| !names.contains(&name)) {
+        return Ok(None);
+    }
+    Ok(read(disk, id)?.map(|mirror| mirror.len()))
+}
+
+fn read(disk: &dyn Disk, id: SegmentId) -> io::Result<Option<Vec<u8>>> {
+    folder::read_if_any(disk, &id.mirror(), MAX_FILE)
 }
 
 /// Removes the mirrors of the segments before this one, and returns whether there were any.
@@ -68,19 +75,18 @@ pub fn forget_before(disk: &dyn Disk, first: u64) -> io::Result<bool> {
 
 /// A plain segment made of each frame that either the file or its mirror has whole, and then of whatever is left of the file.
 /// `None` if there is no mirror, or if the two are not of one history. A packed file has no frame in common with its mirror.
-pub fn merged(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> Option<Vec<u8>> {
-    merge(disk, id, file, None).map(|(merged, _)| merged)
+pub fn merged(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    Ok(read(disk, id)?.and_then(|mirror| merge(id, file, mirror, None)).map(|(merged, _)| merged))
 }
 
 /// The same for the last segment, whose end no checkpoint shows. If the mirror goes on with more than a torn write, its bytes
 /// follow, so that the damage is found. They are only junk if they begin at the `noted` length and have no sign of a frame.
-pub fn merged_last(disk: &dyn Disk, id: SegmentId, file: &[u8], noted: Option<u64>) -> Option<Vec<u8>> {
-    merge(disk, id, file, noted).map(|(merged, rest)| [merged, rest].concat())
+pub fn merged_last(disk: &dyn Disk, id: SegmentId, file: &[u8], noted: Option<u64>) -> io::Result<Option<Vec<u8>>> {
+    Ok(read(disk, id)?.and_then(|mirror| merge(id, file, mirror, noted)).map(|(merged, rest)| [merged, rest].concat()))
 }
 
 /// The merged segment, and what may be damaged frames after it in the mirror.
-fn merge(disk: &dyn Disk, id: SegmentId, file: &[u8], noted: Option<u64>) -> Option<(Vec<u8>, Vec<u8>)> {
-    let mirror = folder::read(disk, &id.mirror(), MAX_FILE).ok()?;
+fn merge(id: SegmentId, file: &[u8], mirror: Vec<u8>, noted: Option<u64>) -> Option<(Vec<u8>, Vec<u8>)> {
     let repaired = recovery::repaired(mirror.clone());
     let own_head = Head::decode(&id.name(), file).ok();
     let file = if own_head.as_ref().is_some_and(|(head, _)| head.packed) { &[] } else { file };

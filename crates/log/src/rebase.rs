@@ -108,7 +108,7 @@ impl DiskLog {
             Some(totals) => {
                 switch.write(disk, folder::TOTALS.into(), &folder::encode_totals(&(&plan.start).into(), totals)?)?
             }
-            None if folder::read_totals(disk).is_some_and(|(saved, _)| saved.last_time <= Some(kept.time)) => {}
+            None if folder::read_totals(disk)?.is_some_and(|(saved, _)| saved.last_time <= Some(kept.time)) => {}
             None => switch.remove(folder::TOTALS.into()),
         }
         sealed::names(disk)?.into_iter().for_each(|name| switch.remove(name));

@@ -16,12 +16,14 @@ use crate::rebase::packed;
 use crate::reserve::with_room;
 use crate::segment::{self, Head, Segment};
 use crate::{
-    Batch, Damage, Disk, Fault, branches, copies, cut, folder, frame, length, mirror, repair, switch, unsynced,
+    Batch, Damage, Disk, Fault, branches, copies, cut, folder, frame, length, mirror, repair, switch, unreadable,
+    unsynced,
 };
 
 /// Deals with the damage that would keep a log from being opened. Files of another format are left as they are.
 pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
     if let Some(last) = Listing::read(disk)?.line().pop() {
+        unreadable::prepare(disk, last)?;
         refuse_other_formats(&last.name(), &bytes_of(disk, last)?)?;
     }
     recover_note(disk)?;
@@ -69,17 +71,21 @@ pub fn repair_sealed(disk: &dyn Disk, id: SegmentId, next: Option<SegmentId>) ->
     let is_sound = |file: &[u8]| is_whole(file) != Some(false);
     let fixed = Some(repaired(file.clone())).filter(|fixed| *fixed != file && is_sound(fixed));
     // A mirror may be short, so something must show that it is not.
-    let merged = |own: &[u8]| mirror::merged(disk, id, own).filter(|merged| is_whole(merged) == Some(true));
-    // A packed file that has lost its head would pass for another history.
-    let mirrored = || merged(&file).or_else(|| merged(&[])).filter(|_| !is_sound(&file));
+    let merged = |own: &[u8]| Ok(mirror::merged(disk, id, own)?.filter(|merged| is_whole(merged) == Some(true)));
     let copied = || {
-        let copy = Some(copies::read(disk, id)).filter(|copy| !copy.is_empty() && !is_sound(&file))?;
+        let Some(copy) = Some(copies::read(disk, id)?).filter(|copy| !copy.is_empty()) else { return Ok(None) };
         let spliced = copies::spliced(&file, &copy);
-        [repaired(copy)].into_iter().chain(spliced).find(|it| is_sound(it))
+        Ok([repaired(copy)].into_iter().chain(spliced).find(|it| is_sound(it)))
     };
-    match fixed.or_else(mirrored).or_else(copied) {
-        Some(fixed) => replace(disk, id, &file, &fixed).map(|()| true),
-        None => Ok(false),
+    let mut attempts: Vec<io::Result<_>> = vec![Ok(fixed)];
+    if !is_sound(&file) {
+        // A packed file that has lost its head would pass for another history.
+        attempts.extend([merged(&file), merged(&[]), copied()]);
+    }
+    match attempts.iter().flatten().flatten().next() {
+        Some(fixed) => replace(disk, id, &file, fixed).map(|()| true),
+        // One that could not be read may yet make it good.
+        None => attempts.into_iter().try_for_each(|attempt| attempt.map(drop)).map(|()| false),
     }
 }
 
@@ -119,13 +125,13 @@ pub fn recover_sealed(disk: &dyn Disk, id: SegmentId, next: SegmentId) -> io::Re
 /// Returns whether the line still reaches this far. If nothing in it is readable, the log ends before it, like an old copy.
 fn recover_last(disk: &dyn Disk, id: SegmentId, noted: Option<(u64, u64)>) -> io::Result<bool> {
     // Only a copy of a live folder, or one that has lost its last segment, ends in a packed one.
-    if !copies::read(disk, id).is_empty() {
+    if !copies::read(disk, id)?.is_empty() {
         repair_sealed(disk, id, None)?;
     }
     let (name, noted) = (id.name(), noted.filter(|it| it.0 == id.number).map(|it| it.1));
     let mut file = bytes_of(disk, id)?;
     let is_packed = read_through(id, &file).is_some_and(|(head, _)| head.packed);
-    if let Some(merged) = mirror::merged_last(disk, id, &file, noted).filter(|merged| *merged != file && !is_packed) {
+    if let Some(merged) = mirror::merged_last(disk, id, &file, noted)?.filter(|merged| *merged != file && !is_packed) {
         match merged.starts_with(&file) {
             // A copy of a live folder may have taken the mirror a moment after the segment.
             true => mend(disk, id, &file, &merged)?,
@@ -148,7 +154,7 @@ fn recover_last(disk: &dyn Disk, id: SegmentId, noted: Option<(u64, u64)>) -> io
         file = fixed;
     }
     match opened(&file) {
-        Ok((end, head)) if head.packed || is_only_torn(disk, id, &head, &file, end) => Ok(true),
+        Ok((end, head)) if head.packed || is_only_torn(disk, id, &head, &file, end)? => Ok(true),
         Ok((end, _)) => cut::begin(disk, None).and_then(|()| replace(disk, id, &file, &file[..end])).map(|()| true),
         Err(_) => cut_at_damage(disk, id, &file),
     }
@@ -164,7 +170,7 @@ fn cut_at_damage(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> io::Result<bool
     // A next segment must begin past the damage, and past all that stays in this one, or both would hold the same readings.
     let edge = batches.last().into_iter().chain(later.first()).max_by_key(|batch| batch.logged_at);
     let saved =
-        edge.zip(folder::read_totals(disk)).filter(|(edge, (saved, _))| saved.last_time >= Some(edge.logged_at));
+        edge.zip(folder::read_totals(disk)?).filter(|(edge, (saved, _))| saved.last_time >= Some(edge.logged_at));
     if let Some((edge, (checkpoint, _))) = saved {
         let (next, rest) =
             (SegmentId::numbered(Listing::read(disk)?.next_number(Some(id))), after(checkpoint.last_time));
@@ -204,12 +210,12 @@ fn cut_at_damage(disk: &dyn Disk, id: SegmentId, file: &[u8]) -> io::Result<bool
 
 /// Whether what follows the last good frame cannot have been acknowledged. It is then too short for a batch, or stops short of
 /// the length in its own header, or is missing from a mirror that has every frame.
-fn is_only_torn(disk: &dyn Disk, id: SegmentId, head: &Head, file: &[u8], end: usize) -> bool {
+fn is_only_torn(disk: &dyn Disk, id: SegmentId, head: &Head, file: &[u8], end: usize) -> io::Result<bool> {
     /// A header, six bytes of log time, a boot, a count, and one byte for each part of a reading.
     const SHORTEST_BATCH: usize = frame::HEADER + 11;
-    file.len() - end < SHORTEST_BATCH
+    Ok(file.len() - end < SHORTEST_BATCH
         || frame::header(head.salt, file, end).is_ok_and(|(wanted, _)| wanted > file.len())
-        || mirror::whole_length(disk, id) == Some(end)
+        || mirror::whole_length(disk, id)? == Some(end))
 }
 
 /// Repairs the note, or else puts its copy in its place. With neither, the depot asks the root for a new one.
@@ -218,13 +224,14 @@ pub fn recover_note(disk: &dyn Disk) -> io::Result<()> {
         Err(error) if Damage::of(&error).is_some() => tracing::error!(%error, "setting the note aside"),
         outcome => return outcome.map(drop),
     }
-    let file = or_empty(folder::read(disk, folder::NOTE, 2 * frame::MAX_PAYLOAD))?;
+    let file = folder::read_or_empty(disk, folder::NOTE)?;
     refuse_other_formats(folder::NOTE, &file)?;
-    folder::set_aside(disk, folder::NOTE, &file)?;
-    let mut fixed = file;
+    let mut fixed = file.clone();
     repair::first(&mut fixed);
-    let note = folder::decode_note(folder::NOTE, &fixed).ok();
-    match note.or_else(|| folder::read_note(disk, folder::NOTE_COPY).ok().flatten()) {
+    let note = folder::decode_note(folder::NOTE, &fixed).map(Some);
+    let note = note.or_else(|_| folder::read_spare_note(disk, folder::NOTE_COPY))?;
+    folder::set_aside(disk, folder::NOTE, &file)?;
+    match note {
         Some(note) => folder::write_note(disk, folder::NOTE, &note),
         None if disk.list()?.iter().any(|name| name == folder::NOTE) => {
             disk.remove(folder::NOTE).and_then(|()| disk.sync())
@@ -244,12 +251,7 @@ fn refuse_other_formats(name: &str, file: &[u8]) -> io::Result<()> {
 }
 
 fn bytes_of(disk: &dyn Disk, id: SegmentId) -> io::Result<Vec<u8>> {
-    or_empty(folder::read_needed(disk, &id.name(), segment::MAX_FILE))
-}
-
-/// A file that is missing, or that the disk cannot read, has no bytes.
-pub fn or_empty(file: io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
-    file.or_else(|error| if Damage::of(&error).is_some() { Ok(Vec::new()) } else { Err(error) })
+    folder::read_or_empty(disk, &id.name())
 }
 
 pub fn repaired(mut file: Vec<u8>) -> Vec<u8> {
@@ -269,14 +271,14 @@ fn head_in(id: SegmentId, mut file: Vec<u8>) -> Option<Head> {
 }
 
 /// The checkpoint that a segment must add up to, from whichever of the next one's files has it.
-fn joined_checkpoint(disk: &dyn Disk, id: SegmentId, next: Option<SegmentId>) -> io::Result<Option<Checkpoint>> {
+pub fn joined_checkpoint(disk: &dyn Disk, id: SegmentId, next: Option<SegmentId>) -> io::Result<Option<Checkpoint>> {
     let Some(next) = next.filter(|&next| id.joins(next)) else { return Ok(None) };
-    let head = head_in(next, bytes_of(disk, next)?).or_else(|| head_in(next, copies::read(disk, next)));
-    Ok(head.or_else(|| head_in(next, mirror::merged(disk, next, &[])?)).map(|head| head.checkpoint))
+    let head = |name: &String| folder::read_or_empty(disk, name).map(|file| head_in(next, file)).transpose();
+    Ok([next.name(), next.copy(), next.mirror()].iter().find_map(head).transpose()?.map(|head| head.checkpoint))
 }
 
 /// Whether a segment can be read, and ends where it should. `None` if it can, and nothing says where that is.
-fn adds_up(id: SegmentId, file: &[u8], next: Option<&Checkpoint>) -> Option<bool> {
+pub fn adds_up(id: SegmentId, file: &[u8], next: Option<&Checkpoint>) -> Option<bool> {
     let Some((head, Checkpoint { tip, .. })) = read_through(id, file) else { return Some(false) };
     let by_next = next.filter(|_| !head.was_damaged()).map(|it| it.tip.mark == tip.mark && it.tip.last == tip.last);
     by_next.or(head.summary.map(|summary| summary.end == tip.mark))

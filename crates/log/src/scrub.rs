@@ -6,7 +6,7 @@ use tiertrack_query::{Log, Millis, Time};
 
 use crate::names::SegmentId;
 use crate::segment::{self, Head};
-use crate::{Damage, DiskLog, copies, folder, recovery};
+use crate::{Damage, DiskLog, Unreadable, copies, folder, recovery};
 
 /// How long after one round began the next does, at least.
 const ROUND: Millis = 6 * 3_600_000;
@@ -21,6 +21,8 @@ pub struct Scrub {
     end: Option<SegmentId>,
     round_at: Option<Millis>,
     small_files_at: Option<Millis>,
+    /// Those that could not be read, and are due another try.
+    again: Vec<SegmentId>,
     /// Damaged segments, each with its last log time.
     waiting: Vec<(SegmentId, Time)>,
 }
@@ -28,7 +30,8 @@ pub struct Scrub {
 impl Scrub {
     /// How long the next step can wait. Between rounds there is little to do, and waking a process has its cost.
     pub fn rest(&self, log: &DiskLog, now: Millis) -> Millis {
-        let is_busy = !self.waiting.is_empty() || self.round_at.is_none() || self.next(log).is_some();
+        let is_busy =
+            !self.waiting.is_empty() || !self.again.is_empty() || self.round_at.is_none() || self.next(log).is_some();
         self.small_files_at.filter(|_| !is_busy).map_or(0, |at| at + SMALL_FILES - now).max(STEP)
     }
 
@@ -46,6 +49,7 @@ impl Scrub {
         log.finish_switch()?;
         if is_due(&mut self.small_files_at, SMALL_FILES) {
             log.rest_if_idle();
+            self.again = log.unreadable.keys().copied().collect();
             log.survey()?;
             log.renew_guards()?;
             check_note(log)?;
@@ -57,8 +61,20 @@ impl Scrub {
         if self.next(log).is_none() && is_due(&mut self.round_at, ROUND) {
             self.end = Some(SegmentId::numbered(log.next_number));
         }
-        self.end = self.next(log);
-        let (Some(id), disk) = (self.end, log.synced.disk.clone()) else { return Ok(()) };
+        let again = self.again.pop();
+        if again.is_none() {
+            self.end = self.next(log);
+        }
+        let Some(id) = again.or(self.end) else { return Ok(()) };
+        let has_lasted = log.unreadable.remove(&id).is_some();
+        if log.synced.place_of(id).is_err() {
+            return Ok(());
+        }
+        self.check(log, id).inspect_err(|error| log.unreadable.extend(Unreadable::of(error).map(|_| (id, has_lasted))))
+    }
+
+    fn check(&mut self, log: &mut DiskLog, id: SegmentId) -> io::Result<()> {
+        let disk = log.synced.disk.clone();
         match recovery::check(&*disk, id)? {
             Some(Head { packed: true, .. }) if log.is_guarded() && disk.has_room_to_spare() => {
                 folder::read_needed(&*disk, &id.name(), segment::MAX_FILE).map(|file| copies::keep(&*disk, id, &file))
@@ -87,11 +103,12 @@ impl Scrub {
 /// Makes the note on disk, and its copy, match the one in memory.
 fn check_note(log: &DiskLog) -> io::Result<()> {
     let (Some(note), disk) = (log.note(), &*log.synced.disk) else { return Ok(()) };
-    recovery::recover_note(disk)?;
+    // Memory has all that one which cannot be read had.
+    recovery::recover_note(disk).or_else(|error| if Unreadable::of(&error).is_some() { Ok(()) } else { Err(error) })?;
     for name in [folder::NOTE, folder::NOTE_COPY] {
         match folder::read_note(disk, name) {
             Ok(Some(found)) if found == note => {}
-            Err(error) if Damage::of(&error).is_none() => return Err(error),
+            Err(error) if Damage::of(&error).is_none() && Unreadable::of(&error).is_none() => return Err(error),
             _ => folder::write_note(disk, name, note)?,
         }
     }

@@ -44,7 +44,7 @@ impl Switch {
 /// Durably carries out a switch that was committed, and clears away one that was not.
 pub fn finish(disk: &dyn Disk) -> io::Result<()> {
     if disk.list()?.iter().any(|name| name == LIST) {
-        let list = folder::decode_note(LIST, &recovery::repaired(folder::read(disk, LIST, usize::MAX)?))?;
+        let list = folder::decode_note(LIST, &recovery::repaired(folder::read_needed(disk, LIST, usize::MAX)?))?;
         let renames: Vec<(String, Option<String>)> =
             postcard::from_bytes(&list).map_err(|_| Fault::Malformed.at(LIST, 0))?;
         disk.sync()?;

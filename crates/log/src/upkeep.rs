@@ -138,6 +138,9 @@ impl DiskLog {
     /// Finds the gaps and the branches, and counts the files that are set aside. It deals with any damage that is in the way.
     pub(crate) fn survey(&mut self) -> io::Result<()> {
         while let Err(error) = self.find_gaps() {
+            if self.replace_unreadable(&error)? {
+                continue;
+            }
             let Some(id) = self.damaged_segment(&error) else { return Err(error) };
             if Damage::of(&error).is_some_and(|damage| damage.fault == Fault::Overlap) {
                 let disk = &*self.synced.disk;

@@ -3,7 +3,7 @@
 //! What is read is what is in memory, and memory changes only after a write has succeeded.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::active::Active;
 use crate::checkpoint::Checkpoint;
 use crate::length::Length;
 use crate::lookup::Lookup;
-use crate::names::{self, Listing};
+use crate::names::{self, Listing, SegmentId};
 use crate::recent::Recent;
 use crate::reserve::Reserve;
 use crate::segment::{self, Head};
@@ -60,6 +60,10 @@ pub struct DiskLog {
     /// Those that have yet to be offered.
     pub(crate) branches: Vec<u64>,
     pub(crate) damaged_files: u16,
+    /// The segments that the last check could not read, each with whether the one before could not either.
+    pub(crate) unreadable: BTreeMap<SegmentId, bool>,
+    /// Those that have been written again for that in this run.
+    pub(crate) rewritten: BTreeSet<SegmentId>,
     cuts: Vec<Cut>,
     /// There is one once the log is [guarded](DiskLog::guarded).
     pub(crate) reserve: Option<Reserve>,
@@ -122,6 +126,8 @@ impl DiskLog {
             defers_syncs: false,
             branches: Vec::new(),
             damaged_files: 0,
+            unreadable: BTreeMap::new(),
+            rewritten: BTreeSet::new(),
             cuts: Vec::new(),
             reserve: None,
             length: None,
@@ -447,11 +453,15 @@ impl Log for DiskLog {
 
     fn recover(&mut self, error: &io::Error) -> io::Result<bool> {
         self.finish_switch()?;
-        self.damaged_segment(error).map_or(Ok(false), |id| self.recover_segment(id))
+        match self.damaged_segment(error) {
+            Some(id) => self.recover_segment(id),
+            None => self.replace_unreadable(error),
+        }
     }
 
     fn damaged_files(&self) -> u16 {
-        self.damaged_files
+        let unreadable = self.unreadable.values().filter(|&&has_lasted| has_lasted).count();
+        self.damaged_files.saturating_add(unreadable.try_into().unwrap_or(u16::MAX))
     }
 
     fn save_totals(&mut self, time: Time, totals: &[u8]) -> io::Result<()> {
@@ -460,7 +470,10 @@ impl Log for DiskLog {
         folder::replace(&*self.synced.disk, folder::TOTALS, &contents).map(|()| self.unsaved_totals = None)
     }
 
-    fn totals(&self) -> Option<Vec<u8>> {
-        self.unsaved_totals.clone().or_else(|| Some(folder::read_totals(&*self.files().ok()?.disk)?.1))
+    fn totals(&self) -> io::Result<Option<Vec<u8>>> {
+        if self.unsaved_totals.is_some() {
+            return Ok(self.unsaved_totals.clone());
+        }
+        Ok(folder::read_totals(&*self.files()?.disk)?.map(|(_, totals)| totals))
     }
 }

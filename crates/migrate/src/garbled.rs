@@ -47,7 +47,7 @@ fn reads<T: DeserializeOwned>(release: Release, name: &'static str, stored: &[u8
 #[test]
 fn garbled_totals_are_read_or_refused() {
     for (release, name) in WITH_SHAPES {
-        reads::<(Cursor, SavedEvaluator)>(release, "Totals", &log_of(name).totals().unwrap());
+        reads::<(Cursor, SavedEvaluator)>(release, "Totals", &log_of(name).totals().unwrap().unwrap());
     }
 }
 

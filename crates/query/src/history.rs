@@ -342,8 +342,8 @@ pub trait Log {
         Ok(())
     }
 
-    fn totals(&self) -> Option<Vec<u8>> {
-        None
+    fn totals(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
     }
 }
 

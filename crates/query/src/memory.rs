@@ -332,7 +332,7 @@ impl Log for MemoryLog {
         Ok(())
     }
 
-    fn totals(&self) -> Option<Vec<u8>> {
-        self.totals.clone()
+    fn totals(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.totals.clone())
     }
 }

@@ -159,13 +159,23 @@ pub enum Answer {
     /// Of records, it may hold earlier ones of the same boot. A boot appends to only one log, so those are of that log too.
     Lacking {
         earlier: Option<End>,
+        /// Some holder failed to look, and may have it all the same.
+        is_unsure: bool,
     },
 }
 
 impl Answer {
-    pub const NOTHING: Answer = Answer::Lacking { earlier: None };
+    pub const NOTHING: Answer = Answer::Lacking { earlier: None, is_unsure: false };
+    pub const UNSURE: Answer = Answer::Lacking { earlier: None, is_unsure: true };
     /// The most ends in one. The newest are kept.
     pub const MOST_ENDS: usize = 64;
+
+    pub fn unsure_if(mut self, has_failed: bool) -> Answer {
+        if let Answer::Lacking { is_unsure, .. } = &mut self {
+            *is_unsure |= has_failed;
+        }
+        self
+    }
 
     pub fn ends(mut ends: Vec<End>) -> Answer {
         ends.sort_unstable_by_key(|end| std::cmp::Reverse((end.mark.boot, end.mark.count)));
@@ -293,7 +303,7 @@ impl Tracer {
     /// `earlier` is as in [`Answer::Lacking`], in case it has got nowhere.
     pub fn finish(mut self, earlier: Option<End>) -> Answer {
         if self.at.mark == self.asked.mark && self.at.is_after(self.filter.after) {
-            return Answer::Lacking { earlier };
+            return Answer::Lacking { earlier, is_unsure: false };
         }
         self.stretches.reverse();
         Answer::Records(Traced { back_to: self.at, stretches: self.stretches })

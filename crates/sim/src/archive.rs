@@ -172,7 +172,7 @@ impl World {
             ArchiveRequest::Store(_) if is_down => None,
             ArchiveRequest::Store(uploads) => Some(ArchiveReply::Stored { refused: self.shelve_all(uploads)? }),
             &ArchiveRequest::Fetch { id, ref depot, ask } => {
-                let answer = if is_down { Answer::NOTHING } else { self.store.logs.fetch(depot, &Origins::All, ask) };
+                let answer = if is_down { Answer::UNSURE } else { self.store.logs.fetch(depot, &Origins::All, ask) };
                 Some(ArchiveReply::Fetched { id, answer })
             }
             ArchiveRequest::Totals { depot, totals } if !is_down => {

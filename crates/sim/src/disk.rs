@@ -1,6 +1,8 @@
-//! A depot's log on a disk that can fill up, or lose power in the middle of a write.
+//! A depot's log on a disk that can fill up, fail to read, or lose power in the middle of a write.
 
+use std::cell::Cell;
 use std::io;
+use std::ops::Range;
 
 use tiertrack_query::{
     Base, Batch, BatchVisitor, Cut, Gap, Log, Logged, Mark, MemoryLog, RecordVisitor, SensorNo, Sought, Time, Tip,
@@ -32,6 +34,10 @@ pub struct Disk {
     pub saved_to: Option<Time>,
     /// Damaged files that are not its own, as when a backup is copied over a damaged folder. Negative if its own have been removed.
     pub stray_files: i16,
+    /// The reads that its process has made in its steps, and which of them fail. The judges' reads never do.
+    pub reads: Cell<usize>,
+    pub failing_reads: Range<usize>,
+    pub is_in_step: bool,
 }
 
 impl Disk {
@@ -65,6 +71,11 @@ impl Disk {
     #[cfg(test)]
     pub fn destroy_branches(&mut self) {
         self.log.destroy_branches();
+    }
+
+    fn read(&self) -> io::Result<&MemoryLog> {
+        let fails = self.is_in_step && self.failing_reads.contains(&self.reads.replace(self.reads.get() + 1));
+        if fails { Err(io::Error::other("the disk failed to read")) } else { Ok(&self.log) }
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Disk) -> io::Result<()>) -> io::Result<()> {
@@ -139,23 +150,23 @@ impl Log for Disk {
     }
 
     fn tip_at(&self, time: Time) -> io::Result<Tip> {
-        self.log.tip_at(time)
+        self.read()?.tip_at(time)
     }
 
     fn replay_all(&self, after: Time, to: Time, visit: &mut RecordVisitor) -> io::Result<()> {
-        self.log.replay_all(after, to, visit)
+        self.read()?.replay_all(after, to, visit)
     }
 
     fn nearest_kept(&self, sought: Sought) -> io::Result<Option<Logged>> {
-        self.log.nearest_kept(sought)
+        self.read()?.nearest_kept(sought)
     }
 
     fn last_before_end_of(&self, gap: Gap, sensor: SensorNo) -> io::Result<Option<Logged>> {
-        self.log.last_before_end_of(gap, sensor)
+        self.read()?.last_before_end_of(gap, sensor)
     }
 
     fn last_mark_of(&self, boots: &[u64]) -> io::Result<Option<Mark>> {
-        self.log.last_mark_of(boots)
+        self.read()?.last_mark_of(boots)
     }
 
     fn rebase(&mut self, shared: Time, base: Option<&Base>, batches: &[Batch]) -> io::Result<()> {
@@ -172,11 +183,11 @@ impl Log for Disk {
     }
 
     fn branch(&self, id: u64) -> io::Result<Vec<Batch>> {
-        self.log.branch(id)
+        self.read()?.branch(id)
     }
 
     fn offered_times(&self, after: Time) -> io::Result<Vec<Time>> {
-        self.log.offered_times(after)
+        self.read()?.offered_times(after)
     }
 
     fn mark_offered(&mut self, id: u64) -> io::Result<()> {
@@ -192,7 +203,7 @@ impl Log for Disk {
     }
 
     fn batches(&self, after: Time, to: Time, visit: &mut BatchVisitor) -> io::Result<()> {
-        self.log.batches(after, to, visit)
+        self.read()?.batches(after, to, visit)
     }
 
     fn before(&self, reading_time: Time) -> Time {
@@ -220,7 +231,7 @@ impl Log for Disk {
         self.log.save_totals(time, totals)
     }
 
-    fn totals(&self) -> Option<Vec<u8>> {
-        self.log.totals()
+    fn totals(&self) -> io::Result<Option<Vec<u8>>> {
+        self.read()?.totals()
     }
 }

@@ -127,6 +127,11 @@ impl World {
     pub fn note_fetch(&mut self, node: Node) -> Result<()> {
         let depot = node.depot().expect("only a depot fetches");
         let to = self.site(node).log().gaps().last().map(|gap| gap.to);
+        // "An error from a disk or a store costs time, and never data." It waits for the archive, if only that could have its log.
+        let written = || self.oracle.truths[depot].events.written.all().map(|(mark, line)| (line.logged_at, mark));
+        if self.now < self.store.down_until && self.is_judged() && self.lacks_a_holder((node, depot), written(), 0)? {
+            self.progress.interrupt(self.now, |other| other == depot);
+        }
         let Events { unreadable_to, filled_at, .. } = self.oracle.truths[depot].events;
         if self.is_judged()
             && (to > unreadable_to || to.and(filled_at).is_some())

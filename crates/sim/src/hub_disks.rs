@@ -35,7 +35,9 @@ pub enum DiskFault {
     Hung,
     /// A few of its next operations fail.
     Flaky,
-    /// It is no longer full, slow or hung.
+    /// All of them fail.
+    Failing,
+    /// It is no longer full, slow, hung or failing.
     Well,
 }
 
@@ -204,6 +206,7 @@ impl World {
                 let first = disk.disk.operations() + disk.rng.usize(0..10);
                 disk.disk.set_faults(Faults { failing: first..first + disk.rng.usize(1..5), ..faults });
             }
+            DiskFault::Failing => disk.disk.set_faults(Faults { failing: 0..usize::MAX, ..faults }),
             DiskFault::Well => {
                 disk.disk.set_faults(Faults::default());
                 (disk.delay, disk.due) = (8, if disk.due == NEVER { NEVER } else { disk.due.min(now + 8) });

@@ -421,7 +421,9 @@ impl World {
             Node::Depot(depot) => {
                 self.attend(depot)?;
                 let process = self.sites[depot].process.as_mut().expect("only a running depot is stepped");
+                process.log_mut().is_in_step = true;
                 let effects = process.step(now, arrival.event());
+                process.log_mut().is_in_step = false;
                 self.read_disk(node)?;
                 if !self.survives_its_write(depot) {
                     return Ok(());

@@ -53,8 +53,8 @@ impl Disk for Folder {
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; len];
-        File::open(self.path.join(name))?.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes)
+        let read = File::open(self.path.join(name)).and_then(|file| file.read_exact_at(&mut bytes, offset));
+        read.map(|()| bytes).map_err(|error| io::Error::new(error.kind(), format!("cannot read {name}: {error}")))
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -96,11 +96,10 @@ impl Disk for Folder {
     }
 }
 
-/// Whether an error from a read means that trying again cannot help.
+/// Whether an error from a read means that bytes are wrong or gone. A disk's own failure says nothing of them.
 pub fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
 pub fn damage(what: &'static str) -> io::Error {

@@ -1,4 +1,4 @@
-//! Serving a depot's copy back. Whatever cannot be read is lacking.
+//! Serving a depot's copy back. Whatever cannot be read is lacking, but surely so only if it is damaged.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,8 @@ const MOST_LOADS: usize = 4;
 
 impl Store {
     pub fn fetch(&mut self, depot: &str, origins: &Origins, ask: Ask) -> Answer {
-        match ask {
+        let failed_loads = self.failed_loads;
+        let answer = match ask {
             Ask::Records { end, filter } => self.trace_back(depot, origins, end, filter),
             Ask::NewestTotals { by } => self.find_totals(depot, origins, -1..=by, |_| true),
             Ask::Totals { id, .. } => self.find_totals(depot, origins, id.time..=id.time, |it| it.id == id),
@@ -23,7 +24,8 @@ impl Store {
                 let parents = BTreeSet::from_iter(blocks().map(|block| (block.parent.boot, block.parent.count)));
                 Answer::ends(blocks().filter(|block| !parents.contains(&block.key())).map(Block::last_record).collect())
             }
-        }
+        };
+        answer.unsure_if(self.failed_loads > failed_loads)
     }
 
     fn trace_back(&mut self, depot: &str, origins: &Origins, end: End, filter: Filter) -> Answer {

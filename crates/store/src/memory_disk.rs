@@ -48,7 +48,7 @@ struct State {
 impl State {
     fn step(&mut self) -> io::Result<()> {
         self.operations += 1;
-        if self.faults.failing.contains(&(self.operations - 1)) { Err(io::Error::other("injected")) } else { Ok(()) }
+        if self.faults.failing.contains(&(self.operations - 1)) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
     }
 
     fn inode(&mut self, name: &str) -> io::Result<&mut Inode> {

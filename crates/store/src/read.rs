@@ -60,10 +60,10 @@ impl Store {
 
     /// The same, but it is an error if something is lacking that another try may find.
     pub(crate) fn read_if_able(&mut self, query: &Query) -> Result<Trace, Trace> {
-        let (mut unreadable, damaged) = (Vec::new(), self.health.damaged);
+        let (mut unreadable, failed_loads) = (Vec::new(), self.failed_loads);
         loop {
             match self.try_to_read(query, &unreadable) {
-                Ok(trace) if unreadable.len() as u64 > self.health.damaged - damaged => return Err(trace),
+                Ok(trace) if self.failed_loads > failed_loads => return Err(trace),
                 Ok(trace) => return Ok(trace),
                 Err(place) => unreadable.push(place),
             }

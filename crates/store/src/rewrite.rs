@@ -97,6 +97,6 @@ impl Rewrite {
     }
 }
 
-fn unless_damaged<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_damaged<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     outcome.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }

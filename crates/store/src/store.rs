@@ -71,6 +71,8 @@ pub struct Store {
     /// The depots that have lost records for room.
     pub(crate) over_share: BTreeSet<String>,
     pub(crate) health: Health,
+    /// How many reads of a block have failed by the disk's own fault.
+    pub(crate) failed_loads: u64,
 }
 
 impl Store {
@@ -95,6 +97,7 @@ impl Store {
             upkeep: Upkeep::default(),
             over_share: BTreeSet::new(),
             health: Health::default(),
+            failed_loads: 0,
         };
         for ((no, kind), (name, bytes)) in files {
             let outcome = match &kind[..] {
@@ -227,6 +230,8 @@ impl Store {
             self.index.forget(|block| block.place == *place || (is_file_gone && block.place.file == place.file));
             self.tables.iter_mut().filter(|table| table.no == place.file).for_each(|table| table.is_damaged = true);
             self.note_damage(&file_name(place.file, TABLE), error);
+        } else {
+            self.failed_loads += 1;
         }
     }
 

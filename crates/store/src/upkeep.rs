@@ -12,7 +12,7 @@ use crate::Store;
 use crate::disk::{DRAFT, JOURNAL, TABLE, damage, file_name, is_damage};
 use crate::index::Shelf;
 use crate::journal::Journal;
-use crate::rewrite::Rewrite;
+use crate::rewrite::{Rewrite, unless_damaged};
 use crate::shares::excesses;
 use crate::table::{Draft, Table, read_index};
 
@@ -83,7 +83,7 @@ impl Store {
         }
         if self.upkeep.sealing.is_none() {
             self.upkeep.failure = None;
-            self.scrub();
+            self.scrub()?;
         }
         Ok(self.upkeep.sealing.is_some())
     }
@@ -194,27 +194,30 @@ impl Store {
     }
 
     /// Memory has the index too, so rewriting the table saves all of it.
-    fn scrub_an_index(&mut self) {
+    fn scrub_an_index(&mut self) -> io::Result<()> {
         self.upkeep.indexes_scrubbed += 1;
-        let Some(place) = self.upkeep.indexes_scrubbed.checked_rem(self.tables.len()) else { return };
+        let Some(place) = self.upkeep.indexes_scrubbed.checked_rem(self.tables.len()) else { return Ok(()) };
         let Table { no, bytes, is_damaged, .. } = self.tables[place];
-        if let Some(error) =
-            read_index(&mut *self.disk, no, bytes).err().filter(|error| is_damage(error) && !is_damaged)
-        {
-            self.tables[place].is_damaged = true;
-            self.note_damage(&file_name(no, TABLE), &error);
+        match read_index(&mut *self.disk, no, bytes) {
+            Err(error) if !is_damage(&error) => return Err(error),
+            Err(error) if !is_damaged => {
+                self.tables[place].is_damaged = true;
+                self.note_damage(&file_name(no, TABLE), &error);
+            }
+            _ => {}
         }
+        Ok(())
     }
 
-    fn scrub(&mut self) {
+    fn scrub(&mut self) -> io::Result<()> {
         if self.age < self.upkeep.scrubbed_at + Duration::from_secs(1) {
-            return;
+            return Ok(());
         }
         self.upkeep.scrubbed_at = self.age;
         if let Some(name) = self.journal.scrub(&mut *self.disk) {
             self.note_damage(&name, &damage("it is not as it was written"));
         }
-        self.scrub_an_index();
+        let index = self.scrub_an_index();
         let (from, done) = self.upkeep.scrubbed.take().unzip();
         let shelves =
             self.index.shelves().range((from.as_ref().map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded));
@@ -233,6 +236,6 @@ impl Store {
         }
         self.upkeep.scrubbed = last;
         // It stops at an error, since the index may then have changed.
-        chosen.iter().try_for_each(|block| self.load_packed(block).map(drop)).ok();
+        unless_damaged(chosen.iter().try_for_each(|block| self.load_packed(block).map(drop))).and(index)
     }
 }

@@ -22,5 +22,6 @@ pub mod pki;
 mod predecessor;
 pub mod relay;
 mod sheet;
+mod unreadable;
 pub mod utc;
 pub mod workload;

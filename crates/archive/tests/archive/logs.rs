@@ -186,7 +186,7 @@ async fn a_log_is_read_back_only_as_far_as_it_is_whole() {
 
     let [earlier, end] = [lacks_from, lacks_to].map(|time| End { mark: log.mark_at(time), time });
     let answer = archive.fetch("d1", Ask::Records { end, filter: Filter::between(-1, Time::MAX) }).await.unwrap();
-    assert_eq!(answer, Answer::Lacking { earlier: Some(earlier) });
+    assert_eq!(answer, Answer::Lacking { earlier: Some(earlier), is_unsure: false });
 }
 
 #[tokio::test]

@@ -62,7 +62,7 @@ impl Fetcher {
     /// For what is not worth waiting for. It does without a piece as soon as every hub in reach lacks it.
     pub(super) fn start_within_reach(&mut self, want: Want) -> FetchId {
         let id = FetchId(self.next_id());
-        self.running.insert(id, (Walk::new(want), Tries::new(true)));
+        self.running.insert(id, (Walk::new(want), Tries::hasty()));
         id
     }
 
@@ -80,6 +80,11 @@ impl Fetcher {
     /// `None` until it has finished.
     pub fn take(&mut self, id: FetchId) -> Option<Fetched> {
         self.done.remove(&id)
+    }
+
+    /// Whether some fetch has had to wait for a holder that gives errors.
+    pub(super) fn awaits_a_holder(&self) -> bool {
+        self.running.values().any(|(_, tries)| tries.awaits_a_holder)
     }
 
     /// Asks every link where the logs in its reach end. The archive is asked for those after this log time.
@@ -135,6 +140,7 @@ impl Fetcher {
             return Ok(());
         };
         check_answer(ask, &answer)?;
+        tries.note_answer(&answer);
         let is_piece = !matches!(&answer, Answer::Records(traced) if traced.is_empty());
         if walk.take(answer, Some(log)) {
             tries.note_progress();
@@ -174,7 +180,13 @@ impl Fetcher {
             }
             tries.follow_ask(walk.ask());
             if tries.are_exhausted(mono) {
-                if tries.give_up() {
+                let is_over = tries.give_up();
+                // With no session, a hole makes a break or a loss, which nothing undoes.
+                if is_over && !fits && tries.wait_again() {
+                    tracing::warn!("waiting for the archive or a hub's disk, which gives errors and may have this log");
+                    walk.seek_totals_again();
+                    tries.follow_ask(walk.ask());
+                } else if is_over {
                     self.waited_at = tries.has_waited_out().then_some(mono).or(self.waited_at);
                     walk.do_without();
                     tries.follow_ask(walk.ask());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tiertrack_protocol::Conn;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{FETCH_ELSEWHERE, HOLE_AFTER, LONGEST_SEARCH};
-use tiertrack_records::fetch::Ask;
+use tiertrack_records::fetch::{Answer, Ask};
 
 #[derive(Default)]
 pub(super) struct Tries {
@@ -17,6 +17,12 @@ pub(super) struct Tries {
     counted_at: Option<Mono>,
     /// One that has waited out a hole does not wait for the next, since all who could help have had that time to appear.
     has_waited: bool,
+    /// It is not worth waiting for a holder that fails.
+    is_hasty: bool,
+    /// One has failed to look, since the wait began.
+    is_unsure: bool,
+    /// It would have ended by now, but for that.
+    pub awaits_a_holder: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +44,23 @@ impl Try {
 impl Tries {
     pub fn new(has_waited: bool) -> Tries {
         Tries { has_waited, ..Tries::default() }
+    }
+
+    pub fn hasty() -> Tries {
+        Tries { is_hasty: true, ..Tries::new(true) }
+    }
+
+    pub fn note_answer(&mut self, answer: &Answer) {
+        self.is_unsure |= !self.is_hasty && matches!(answer, Answer::Lacking { is_unsure: true, .. });
+    }
+
+    /// Begins the wait anew if a holder failed during it, and returns whether it did.
+    pub fn wait_again(&mut self) -> bool {
+        let must = !self.is_for_newest_totals() && std::mem::take(&mut self.is_unsure);
+        if must {
+            (self.has_waited, self.stalled, self.awaits_a_holder) = (false, Duration::ZERO, true);
+        }
+        must
     }
 
     /// Whether this fetch has itself been stalled for long enough to make a hole.

@@ -258,32 +258,36 @@ impl<L: Log> Depot<L> {
                 .is_some_and(|it| Some((it.fleet, it.version)) > last && it.version <= layout.version.max(layout.fleet))
         };
         let hears_news = self.standing.is_offering() && batch.others.iter().any(is_news);
-        let renewed = |record: &Record| match record {
-            Record::Heard(_) => hears_news.then(|| record.clone()),
-            // A second would undo what the line has heard from these roots.
-            &Record::NewRoots { id, shared } => {
-                // It says what those roots share with its own line's, and this line may have had others since.
-                let shared = if last.is_some() { layout.shared_with(facts.roots) } else { shared };
-                (hears_news && (id != facts.roots || last.is_none())).then_some(Record::NewRoots { id, shared })
-            }
-            Record::Inherited(_) => (hears_news && last.is_none() && facts.broke.is_none()).then(|| record.clone()),
-            // Each is a change from what its own line had.
-            Record::Periods(runs) if hears_news => {
-                let owed = sensors_in(&changed_periods(facts, layout));
-                Some(Record::Periods(runs_of(owed.intersection(&sensors_in(runs)).copied())))
-            }
-            Record::Rejected { .. } => (batch.logged_at >= free).then(|| record.clone()),
-            &Record::Reset { at, .. } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
-            // A cut may leave it on a branch whose turn comes after that of the readings which followed it.
-            &Record::Lost { from, to } if self.standing.is_offering() && to < free && !self.known_cuts.is_empty() => {
-                (facts.lost.iter().all(|it| it.1 != to) && self.has_no_readings(from, to)).then(|| record.clone())
-            }
-            &Record::Lost { from, to } if self.standing.is_offering() => (to >= free
-                && facts.lost.iter().all(|it| it.1 != to))
-            .then_some(Record::Lost { from: from.max(free), to }),
-            _ => None,
+        let renewed = |record: &Record| {
+            Ok(match record {
+                Record::Heard(_) => hears_news.then(|| record.clone()),
+                // A second would undo what the line has heard from these roots.
+                &Record::NewRoots { id, shared } => {
+                    // It says what those roots share with its own line's, and this line may have had others since.
+                    let shared = if last.is_some() { layout.shared_with(facts.roots) } else { shared };
+                    (hears_news && (id != facts.roots || last.is_none())).then_some(Record::NewRoots { id, shared })
+                }
+                Record::Inherited(_) => (hears_news && last.is_none() && facts.broke.is_none()).then(|| record.clone()),
+                // Each is a change from what its own line had.
+                Record::Periods(runs) if hears_news => {
+                    let owed = sensors_in(&changed_periods(facts, layout));
+                    Some(Record::Periods(runs_of(owed.intersection(&sensors_in(runs)).copied())))
+                }
+                Record::Rejected { .. } => (batch.logged_at >= free).then(|| record.clone()),
+                &Record::Reset { at, .. } => (facts.reset_at < Some(at) && at < time).then(|| record.clone()),
+                // A cut may leave it on a branch whose turn comes after that of the readings which followed it.
+                &Record::Lost { from, to }
+                    if self.standing.is_offering() && to < free && !self.known_cuts.is_empty() =>
+                {
+                    (facts.lost.iter().all(|it| it.1 != to) && self.has_no_readings(from, to)?).then(|| record.clone())
+                }
+                &Record::Lost { from, to } if self.standing.is_offering() => (to >= free
+                    && facts.lost.iter().all(|it| it.1 != to))
+                .then_some(Record::Lost { from: from.max(free), to }),
+                _ => None,
+            })
         };
-        let others = Vec::from_iter(batch.others.iter().filter_map(renewed));
+        let others = batch.others.iter().map(renewed).filter_map(Result::transpose).collect::<io::Result<Vec<_>>>()?;
         if others.is_empty() {
             return Ok(());
         }

@@ -174,8 +174,8 @@ impl Hub {
         match purpose {
             Purpose::Tips | Purpose::KeepTotals => {}
             Purpose::KeepRefilled(id) => self.walk_on(id, is_written),
-            Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::NOTHING)),
-            Purpose::Fetch(Some(conn), id) => self.answer_peer(conn, id, answer.unwrap_or(Answer::NOTHING)),
+            Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::UNSURE)),
+            Purpose::Fetch(Some(conn), id) => self.answer_peer(conn, id, answer.unwrap_or(Answer::UNSURE)),
             Purpose::Keep(id) => self.hear_kept(id, None, is_written),
             Purpose::Survey(conn, session) => self.hear_survey(conn, session, trace),
             Purpose::Supply(conn, depot) => self.supply(conn, &depot, trace),

@@ -116,7 +116,7 @@ impl Hub {
 
     /// The archive has answered after the depot was told that nothing could be found.
     pub(super) fn hear_late_answer(&mut self, depot: String, ask: Ask, answer: Answer) {
-        if answer != Answer::NOTHING {
+        if !matches!(answer, Answer::Lacking { earlier: None, .. }) {
             self.tell_of_more_copies(Some(&depot));
         }
         self.fetching.depots.keep(self.clock, depot, ask, answer);

@@ -68,8 +68,9 @@ impl Search {
         self.best = match (std::mem::replace(&mut self.best, Answer::NOTHING), answer) {
             (Answer::Ends(known), Answer::Ends(more)) => Answer::ends([known, more].concat()),
             (Answer::Totals(known), Answer::Totals(other)) if other.id.time > known.id.time => Answer::Totals(other),
-            (Answer::Lacking { earlier: known }, Answer::Lacking { earlier }) => {
-                Answer::Lacking { earlier: known.into_iter().chain(earlier).max_by_key(|end| end.mark.count) }
+            (Answer::Lacking { earlier: known, is_unsure: was_unsure }, Answer::Lacking { earlier, is_unsure }) => {
+                let earlier = known.into_iter().chain(earlier).max_by_key(|end| end.mark.count);
+                Answer::Lacking { earlier, is_unsure: is_unsure || was_unsure }
             }
             (Answer::Lacking { .. }, answer) | (answer, _) => answer,
         };
@@ -124,12 +125,15 @@ impl Hub {
         while let Some((_, id)) = self.fetching.searches.due.first().copied().filter(|due| due.0 <= self.clock) {
             self.fetching.searches.due.pop_first();
             let mut search = self.fetching.searches.running.remove(&id).expect("only a search that is running is due");
+            if search.awaited.contains(&Holder::Archive) {
+                search.add(Answer::UNSURE);
+            }
             let is_settled = search.is_settled();
             let Some(tier) = search.tiers.pop().filter(|_| !is_settled) else {
                 self.end_search(search);
                 continue;
             };
-            search.awaited = self.ask_tier(id, tier, &search.depot, search.ask);
+            search.awaited = self.ask_tier(id, tier, &mut search);
             let patience = if tier == Tier::Archive { LONGEST_SEARCH - 2 * SEARCH_A_DISK } else { SEARCH_A_DISK };
             search.due_at = if search.awaited.is_empty() { self.clock } else { self.clock + patience };
             self.fetching.searches.due.insert((search.due_at, id));
@@ -139,7 +143,8 @@ impl Hub {
     }
 
     /// Returns those who will answer.
-    fn ask_tier(&mut self, id: SearchId, tier: Tier, depot: &str, ask: Ask) -> Vec<Holder> {
+    fn ask_tier(&mut self, id: SearchId, tier: Tier, search: &mut Search) -> Vec<Holder> {
+        let (depot, ask) = (&*search.depot, search.ask);
         match tier {
             Tier::Store => {
                 Vec::from_iter(self.fetch_from_store(None, id, depot, Origins::All, ask).then_some(Holder::Store))
@@ -147,9 +152,12 @@ impl Hub {
             Tier::Peers => self.ask_peers(id, depot, ask),
             Tier::Archive => {
                 let asked = &mut self.fetching.searches.in_archive;
-                let may_ask = ask != Ask::Ends { archived_after: None }
-                    && asked.values().filter(|it| it.0 == depot).count() < MOST_IN_ARCHIVE;
+                let may_ask = ask != Ask::Ends { archived_after: None };
                 let Some(archive) = self.archive.as_mut().filter(|_| may_ask) else { return Vec::new() };
+                if asked.values().filter(|it| it.0 == depot).count() >= MOST_IN_ARCHIVE {
+                    search.add(Answer::UNSURE);
+                    return Vec::new();
+                }
                 asked.insert(id, (depot.to_owned(), ask));
                 archive.requests.push(ArchiveRequest::Fetch { id, depot: depot.to_owned(), ask });
                 vec![Holder::Archive]

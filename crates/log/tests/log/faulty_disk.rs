@@ -32,6 +32,9 @@ pub struct State {
     pub reads: usize,
     /// These operations fail, having done part of their work.
     pub failing: std::ops::Range<usize>,
+    /// These reads fail, and so does every read of these files.
+    pub failing_reads: std::ops::Range<usize>,
+    bad_inodes: Vec<usize>,
     pub capacity: Option<usize>,
     /// Files take room in multiples of this, if it is not zero.
     pub block: usize,
@@ -93,6 +96,12 @@ impl FaultyDisk {
         state.names.iter().map(|(name, &inode)| (name.clone(), state.inodes[inode].cached.clone())).collect()
     }
 
+    /// Gives just these files a bad sector. A new file of the same name has none.
+    pub fn set_unreadable(&self, names: &[&str]) {
+        let mut state = self.state();
+        state.bad_inodes = names.iter().map(|name| state.inode(name).unwrap()).collect();
+    }
+
     /// The least that a power cut could leave now.
     pub fn with_only_what_is_synced(&self) -> FaultyDisk {
         let state = self.state();
@@ -149,7 +158,11 @@ impl Disk for FaultyDisk {
     fn read(&self, name: &str, limit: usize) -> io::Result<Vec<u8>> {
         let mut state = self.state();
         state.reads += 1;
-        let bytes = &state.inodes[state.inode(name)?].cached;
+        let inode = state.inode(name)?;
+        if state.failing_reads.contains(&(state.reads - 1)) || state.bad_inodes.contains(&inode) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let bytes = &state.inodes[inode].cached;
         Ok(bytes[..bytes.len().min(limit)].to_vec())
     }
 

@@ -69,6 +69,28 @@ fn a_segment_that_cannot_be_made_good_gets_its_gap_on_a_full_disk() {
     }
 }
 
+/// What follows the damage must be written as a branch before the segment is cut, and takes more than the reserve.
+#[test]
+#[should_panic(expected = "it does not start")]
+fn known_issue_a_large_last_segment_that_is_damaged_beyond_repair_needs_room_to_start() {
+    let (disk, rng) = (FaultyDisk::default(), &mut Rng::with_seed(1));
+    let open = |disk: &FaultyDisk| tiertrack_log::DiskLog::recovering(std::sync::Arc::new(disk.clone()), 1 << 19);
+    let mut log = open(&disk).unwrap().guarded();
+    for time in 1..=400 {
+        let reading = |sensor| tiertrack_query::Reading { sensor, time, value: rng.i64(0..1_000_000) };
+        log.append(time, 7, &Vec::from_iter((0..100).map(reading))).unwrap();
+    }
+    let mut files = disk.files();
+    files.remove(MIRROR);
+    files.get_mut(SEGMENT).unwrap()[2000..2100].fill(0);
+    let disk = FaultyDisk::holding(files);
+    fill(&disk);
+    let has_started = open(&disk).is_ok();
+    disk.state().capacity = None;
+    assert_eq!(open(&disk).unwrap().branch(0).unwrap().last().unwrap().logged_at, 400);
+    assert!(has_started, "it does not start");
+}
+
 #[test]
 fn a_full_disk_gives_up_its_copies_for_readings() {
     let disk = FaultyDisk::holding(old_files());

@@ -10,6 +10,7 @@ mod full_disk;
 mod garbled;
 mod guarded;
 mod lines;
+mod read_errors;
 mod real_disk;
 mod rebases;
 mod recovery;

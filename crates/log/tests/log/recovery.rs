@@ -75,7 +75,7 @@ fn two_hundred_flipped_bits_in_each_kind_of_file_lose_nothing() {
         assert_eq!((&read(&mut log), log.note(), log.gaps().len()), (&truth, Some(NOTE), 1), "{name}, bit {bit}");
         scrub(&mut log);
         if name == "totals" {
-            assert_eq!(log.totals(), None);
+            assert_eq!(log.totals().unwrap(), None);
             continue;
         }
         assert_eq!(disk.files()[name], files[name], "{name}, bit {bit}");

@@ -21,7 +21,10 @@ pub fn find(disk: &dyn Disk) -> io::Result<Vec<(Time, Time)>> {
         if let Some((after, to)) = name.strip_prefix("cut.").and_then(|times| times.split_once('.')) {
             cuts.extend(after.parse().ok().zip(to.parse().ok()));
         } else if let Some(number) = name.strip_suffix(".gap") {
-            cuts.extend(disk.read(&format!("{number}.log"), usize::MAX).ok().as_deref().and_then(gap_in_head));
+            match disk.read(&format!("{number}.log"), usize::MAX) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => cuts.extend(gap_in_head(&file?)),
+            }
         }
     }
     cuts.retain(|(after, to)| after < to);

@@ -29,7 +29,7 @@ const NOTE_OF_0_4: u8 = 8;
 pub fn open(folder: &Path) -> io::Result<(DiskLog, bool)> {
     let mut log = DiskLog::open(folder)?;
     let note = log.note().map(stored_note).transpose()?.flatten();
-    let totals = log.totals().as_deref().map(stored_totals).transpose()?.flatten();
+    let totals = log.totals()?.as_deref().map(stored_totals).transpose()?.flatten();
     if note.is_none() && totals.is_none() {
         return Ok((log, false));
     }

@@ -153,7 +153,7 @@ impl Walk {
                 false
             }
             (Answer::Totals(part), Goal::Base(Base { totals: Some(totals), .. })) => totals.append(&part),
-            (Answer::Lacking { earlier }, _) => {
+            (Answer::Lacking { earlier, .. }, _) => {
                 self.earlier = self.earlier.into_iter().chain(earlier).max_by_key(|end| end.mark.count);
                 false
             }

@@ -20,8 +20,8 @@ pub fn check_ask(ask: Ask) -> Result<(), Fault> {
 pub fn check_answer(ask: Ask, answer: &Answer) -> Result<(), Fault> {
     const UNASKED: Fault = "it has fetched something else than was asked for";
     match (ask, answer) {
-        (_, Answer::Lacking { earlier: None }) => Ok(()),
-        (Ask::Records { end, .. }, &Answer::Lacking { earlier: Some(earlier) }) => {
+        (_, Answer::Lacking { earlier: None, .. }) => Ok(()),
+        (Ask::Records { end, .. }, &Answer::Lacking { earlier: Some(earlier), .. }) => {
             require(is_before(earlier, end) && earlier.mark.boot == end.mark.boot, UNASKED)
         }
         (Ask::Records { end, filter }, Answer::Records(traced)) => check_traced(end, filter, traced),

@@ -38,6 +38,8 @@ impl State {
         self.read_ahead(id, &report);
         if report.seq != self.cohorts[&id].next_seq() || !self.is_well_formed(id, &report) {
             tracing::error!(hub = self.catalog.hubs[hub as usize].name, "refusing a report that cannot be right");
+            // What was staged may be at fault, and another hub's. Every hub would then be refused for it.
+            self.cohort(id).staged.take_if(|_| matches!(report.staging, Staging::Publish(_)));
             return self.unlink(hub, link, false);
         }
         let outruns_a_change = report.members.iter().any(|it| self.outruns_a_rule(it) || self.outruns_a_move(it));

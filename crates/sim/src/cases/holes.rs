@@ -134,9 +134,13 @@ fn a_depot_with_two_holes_is_current_within_30_s_though_each_of_its_hubs_is_slow
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_a_depot_with_two_holes_is_stale_for_over_30_s_if_its_hubs_disks_hang() {
-    let mut world = with_two_holes(5, true);
-    (0..5).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Hung }, 0));
-    after(&mut world, MEND, 40_000);
+    // It takes about 30 s, by when its links open.
+    for wait in (0..5000).step_by(500) {
+        let mut world = with_two_holes(5, true);
+        world.run_for(wait).unwrap();
+        (0..5).for_each(|hub| after(&mut world, Action::HubDisk { hub, fault: DiskFault::Hung }, 0));
+        after(&mut world, MEND, 40_000);
+    }
 }
 
 /// The judge of the archive sees to the fleets. The hub that archives has not seen the log's start, and the depot has lost it.
@@ -149,15 +153,13 @@ fn readings_on_both_sides_of_a_break_are_archived_with_their_fleet() {
             after(&mut world, Action::Relabel { depot: 1, sensor: 1 }, 5000);
         }
         read(&mut world, 0, 1, 130_000);
-        play(
-            &mut world,
-            &[(Action::ArchiveDown { millis: 100_000 }, 0), (Action::cut(HOME, Some(Node::Hub(1))), 5000)],
-        );
+        after(&mut world, Action::cut(HOME, Some(Node::Hub(1))), 5000);
         read(&mut world, 0, 1, 5000);
         play(
             &mut world,
             &[(WIPE, 0), (Action::Kill { node: HOME }, 0), (Action::Mend { node: HOME }, 0), (START, 30_000)],
         );
+        assert_eq!(world.unstored(1), 1);
         read(&mut world, 0, 1, 5000);
         after(&mut world, HOME_RETURNS, 200_000);
         come_to_rest(&mut world).unwrap();

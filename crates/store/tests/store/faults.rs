@@ -102,6 +102,20 @@ fn what_a_restart_shows_survives_a_later_power_cut() {
 }
 
 #[test]
+fn reads_that_fail_at_a_start_cost_no_file() {
+    let (disk, mut work) = (MemoryDisk::default(), Workload::new(0));
+    let mut store = open(&disk, LIMITS);
+    assert!((0..ROUNDS).all(|_| work.round(&mut store)));
+    for operation in 0..40 {
+        let disk = MemoryDisk::holding(disk.files());
+        disk.set_faults(Faults { failing: operation..operation + 2, capacity: None });
+        tidy(&mut (0..3).find_map(|_| Store::open(Box::new(disk.clone()), LIMITS).ok()).unwrap());
+        disk.set_faults(Faults::default());
+        work.check(&mut open(&disk, LIMITS));
+    }
+}
+
+#[test]
 fn a_failed_operation_costs_only_its_own_writes_and_the_store_carries_on() {
     at_every_operation(|mut work, disk, mut store, operation, rng| {
         let failures = rng.usize(1..4);

@@ -37,7 +37,7 @@ impl HistoryFile {
     /// Also returns what it has, up to any damage. The rest comes back from the roots.
     pub fn open(tls: &Path) -> (HistoryFile, History) {
         let (path, mut history) = (HistoryFile::path_in(tls), History::default());
-        let bytes = fs::read(&path).unwrap_or_default();
+        let bytes = crate::unreadable::read(&path).unwrap_or_default();
         let mut rest = bytes.strip_prefix(HEADING).unwrap_or_default();
         while let Some((block, after)) = take_block(rest, history.blocks().last())
             && history.push(block)

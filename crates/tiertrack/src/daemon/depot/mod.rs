@@ -31,7 +31,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, bail};
 use tiertrack_depot::{Config, Depot};
@@ -42,13 +42,13 @@ use tiertrack_query::Millis;
 use self::metrics::Metrics;
 use self::mqtt::{Broker, DeadLetters};
 use self::task::DepotTask;
-use crate::clock;
 use crate::enrolment::vouching::Vouchers;
 use crate::enrolment::{self, Ask, renewal};
 use crate::http::{self, Server};
 use crate::link::{Dialer, Links, Remote};
 use crate::node::{self, NodeArgs};
 use crate::pki::Role;
+use crate::{clock, predecessor, unreadable};
 
 /// An empty file says whose folder it is. The name is in the file's name, where damaged bytes cannot change it.
 const OWNER_SUFFIX: &str = ".depot";
@@ -85,8 +85,8 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
         look_back: Default::default(),
     };
     refuse_anothers_folder(&node.data, &node.name)?;
-    let log = crate::predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)).map(|(log, _)| log);
-    let depot = log.and_then(|log| Depot::new(config, log, clock::now()));
+    let log = unreadable::outwait(|| predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)));
+    let depot = log.and_then(|(log, _)| Depot::new(config, log, clock::now()));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
     let witness = witness::Witness::consult(&node.tls, &node.data, &mut depot);
     if broker.is_some() {
@@ -141,7 +141,11 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
 
 /// A depot would take another's log for an old copy of its own, and what the other had yet to report would never count.
 fn refuse_anothers_folder(data: &Path, name: &str) -> anyhow::Result<()> {
-    for entry in fs::read_dir(data).into_iter().flatten().flatten() {
+    let entries = match fs::read_dir(data).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries.with_context(|| format!("cannot open the log in {}", data.display()))?,
+    };
+    for entry in entries {
         let file = entry.file_name();
         if let Some(owner) = file.to_str().and_then(|file| file.strip_suffix(OWNER_SUFFIX)).filter(|it| *it != name) {
             bail!("{} holds the log of depot {owner}; give {name} its own folder, or an empty one", data.display());

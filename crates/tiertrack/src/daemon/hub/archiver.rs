@@ -28,7 +28,7 @@ const RETRY: Duration = Duration::from_secs(2);
 const OFFER_ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 /// The root has stopped waiting for a history by then.
 const HISTORY_WITHIN: Duration = Duration::from_secs(7);
-/// A depot is told sooner that nothing was found, but a late answer is kept for its next ask.
+/// A depot is told sooner that nothing has been found yet, but a late answer is kept for its next ask.
 const FETCH_WITHIN: Duration = Duration::from_secs(120);
 /// Each may hold a day of one depot in memory.
 const MOST_FETCHES: usize = 4;
@@ -112,7 +112,7 @@ impl Worker {
                 let found = tokio::time::timeout(FETCH_WITHIN, fetched).await.ok();
                 let answer =
                     found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a depot's log")).ok());
-                ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::NOTHING) }
+                ArchiveReply::Fetched { id, answer: answer.unwrap_or(Answer::UNSURE) }
             }
             ArchiveRequest::Store(uploads) => ArchiveReply::Stored { refused: self.store(uploads).await },
             ArchiveRequest::Moves(mut moves, history, fleet) => {

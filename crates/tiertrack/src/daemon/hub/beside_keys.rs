@@ -2,7 +2,6 @@
 //! revoked serial numbers, so that it never starts by heeding a revoked root.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use tiertrack_hub::Hub;
@@ -40,7 +39,7 @@ impl RevokedFile {
     /// Also returns what it has. A line that is damaged comes back with the roots' next word.
     pub fn open(tls: &Path) -> (RevokedFile, BTreeSet<u64>) {
         let path = tls.join("revoked-serials");
-        let bytes = fs::read(&path).unwrap_or_default();
+        let bytes = crate::unreadable::read(&path).unwrap_or_default();
         let serials: BTreeSet<u64> = String::from_utf8_lossy(&bytes).lines().flat_map(str::parse).collect();
         (RevokedFile { path, count: serials.len() }, serials)
     }

@@ -37,7 +37,7 @@ fn checksum(time: &KeptTime) -> u32 {
 }
 
 pub(super) fn load(tls: &Path) -> Option<KeptTime> {
-    let note: Note = serde_json::from_slice(&fs::read(file(tls)).ok()?).ok()?;
+    let note: Note = serde_json::from_slice(&crate::unreadable::read(&file(tls)).ok()?).ok()?;
     (note.checksum == checksum(&note.time) && Some(note.boot) == boot()).then_some(note.time)
 }
 

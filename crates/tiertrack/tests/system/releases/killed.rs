@@ -88,7 +88,7 @@ fn a_log_that_is_killed_at_any_write_of_its_rewriting_ends_the_same_with_strace(
         let names = BTreeSet::from_iter(names.filter(|name| !name.ends_with(".whole") && name != "reserve"));
         let dump = succeeded(tiertrack(["log".as_ref(), "dump".as_ref(), folder.as_os_str()]));
         let log = DiskLog::open(folder).unwrap();
-        (names, dump, log.tip().clone(), log.gaps(), log.note().map(Vec::from), log.totals())
+        (names, dump, log.tip().clone(), log.gaps(), log.note().map(Vec::from), log.totals().unwrap())
     };
     std::thread::scope(|threads| {
         for original in harm::found().into_iter().flat_map(|sample| harm::DEPOTS.map(|depot| sample.join(depot))) {

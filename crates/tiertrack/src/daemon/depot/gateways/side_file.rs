@@ -28,19 +28,27 @@ pub struct SideFile {
 }
 
 impl SideFile {
-    /// Shows `each` record with its offset, oldest first. What cannot be read must not keep a depot from starting.
+    /// Shows `each` record with its offset, oldest first. Damage must not keep a depot from starting.
     pub fn open<T: DeserializeOwned>(path: PathBuf, mut each: impl FnMut(u64, T)) -> SideFile {
         let (mut offset, mut records) = (0, 0);
-        let lines = File::open(&path).into_iter().flat_map(|file| BufReader::new(file).split(b'\n'));
-        for line in lines.map_while(Result::ok) {
-            match decode(&line) {
-                Some(record) => each(u64::max(offset, 1) - 1, record),
-                None if line.is_empty() => {}
-                None => tracing::warn!("{} is torn or damaged at byte {offset}", path.display()),
+        let mut read_on = || {
+            let mut file = File::open(&path)?;
+            let length = file.metadata()?.len();
+            file.seek(SeekFrom::Start(offset))?;
+            for line in BufReader::new(file).split(b'\n') {
+                let line = line?;
+                match decode(&line) {
+                    Some(record) => each(u64::max(offset, 1) - 1, record),
+                    None if line.is_empty() => {}
+                    None => tracing::warn!("{} is torn or damaged at byte {offset}", path.display()),
+                }
+                (offset, records) = (offset + line.len() as u64 + 1, records + usize::from(!line.is_empty()));
             }
-            (offset, records) = (offset + line.len() as u64 + 1, records + usize::from(!line.is_empty()));
-        }
-        SideFile { length: fs::metadata(&path).map_or(0, |file| file.len()), path, records, writer: None }
+            Ok(length)
+        };
+        let length = crate::unreadable::patiently(&path, &mut read_on);
+        let length = length.or_else(|_| fs::metadata(&path).map(|file| file.len())).unwrap_or(0);
+        SideFile { length, path, records, writer: None }
     }
 
     pub fn length(&self) -> u64 {
@@ -139,6 +147,21 @@ mod tests {
             assert_eq!(records, [(0, 100), (length as u64, 300)]);
             assert_eq!(file.read(length as u64).unwrap(), Some(300));
         }
+    }
+
+    /// Reading the start of a process's memory fails as a bad disk does.
+    #[test]
+    fn a_file_that_cannot_be_read_for_a_while_is_not_taken_for_empty() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, kept) = (dir.path().join("records"), dir.path().join("kept"));
+        reopen(&kept).0.append(&[100]).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        std::thread::scope(|scope| {
+            let opening = scope.spawn(|| reopen(&path).1);
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            fs::rename(&kept, &path).unwrap();
+            assert_eq!(opening.join().unwrap(), [(0, 100)]);
+        });
     }
 
     #[test]
