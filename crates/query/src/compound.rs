@@ -53,6 +53,17 @@ impl Query {
         self.compound.as_ref().map_or(1, |compound| compound.parts)
     }
 
+    /// Whether its first aggregate, which is the one that an alarm watches, depends on this part.
+    pub fn is_judged_by(&self, part: u32) -> bool {
+        self.compound.as_ref().is_none_or(|it| it.figures[0].1.reads(part as usize))
+    }
+
+    /// Whether that aggregate is just what one cell of its first part holds.
+    pub fn is_judged_by_one_cell(&self) -> bool {
+        let is_first_part = self.compound.as_ref().is_none_or(|it| it.figures[0].1 == Figure::Part(0));
+        is_first_part && !self.counts_distinct && self.cells_per_group() == 1
+    }
+
     /// The names of its aggregates, if it has several.
     pub fn aliases(&self) -> impl Iterator<Item = &str> {
         let figures = self.compound.iter().map(|compound| &compound.figures).filter(|all| all.len() > 1);

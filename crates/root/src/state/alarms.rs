@@ -2,6 +2,8 @@
 //! breached and then lost its data looks like one that never was. So no restart or change of leader forgets one.
 
 pub(super) mod expired;
+#[cfg(test)]
+mod late_tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{Catalog, Every, Millis, QueryId, Time};
+use tiertrack_query::{Catalog, Cell, Every, Key, Millis, QueryId, Time};
 
 use tiertrack_protocol::timing::GRACE;
 
@@ -83,8 +83,14 @@ impl Backlog {
         self.swept_to = until;
     }
 
-    /// A row of this window has changed.
-    pub fn amend(&mut self, query: QueryId, window: Time, version: u64) {
+    /// The row that has this cell has changed, whichever part of its query that is in.
+    pub fn amend(&mut self, catalog: &Catalog, Key { id, window }: Key<Cell>, version: u64) {
+        if let Some((part, window)) = catalog.queries.get(&id.query).zip(window) {
+            self.amend_window(id.query - part.part, window, version);
+        }
+    }
+
+    fn amend_window(&mut self, query: QueryId, window: Time, version: u64) {
         if let Some(watched) = self.queries.get_mut(&query).filter(|it| it.news_from <= Some(window)) {
             watched.add(window, self.swept_to.min(watched.every.end_of(window)), version);
         }
@@ -142,10 +148,10 @@ mod tests {
         let mut backlog = backlog();
         assert_eq!(seconds(&backlog), [(100, 130)]);
         backlog.remove(&backlog.runs(1)[0]);
-        backlog.amend(0, 130_000, 2);
+        backlog.amend_window(0, 130_000, 2);
         backlog.cover(131_000, 150_000, 2);
         assert_eq!(seconds(&backlog), []);
-        backlog.amend(0, 20_000, 3);
+        backlog.amend_window(0, 20_000, 3);
         backlog.cover(115_000, 150_000, 3);
         assert_eq!(seconds(&backlog), [(20, 30), (110, 130)]);
     }
@@ -163,7 +169,7 @@ mod tests {
     fn a_window_that_changes_while_it_is_being_judged_is_judged_again() {
         let mut backlog = backlog();
         let judged = backlog.runs(1).remove(0);
-        backlog.amend(0, 110_000, 2);
+        backlog.amend_window(0, 110_000, 2);
         backlog.remove(&judged);
         assert_eq!(seconds(&backlog), [(110, 120)]);
     }

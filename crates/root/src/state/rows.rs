@@ -189,7 +189,7 @@ impl State {
         {
             self.touch_row(key, fold);
             self.ledger.add(key.id, window, fold, span);
-            self.backlog.amend(key.id.query, window, self.version);
+            self.backlog.amend(&self.catalog, key, self.version);
         }
     }
 
@@ -258,7 +258,7 @@ impl State {
             } else if is_provable {
                 if self.holds.rows.contains_key(&key) {
                     self.holds.rows.remove(&key);
-                    key.window.into_iter().for_each(|window| self.backlog.amend(key.id.query, window, self.version));
+                    self.backlog.amend(&self.catalog, key, self.version);
                     freed = true;
                 }
             } else if !self.holds.rows.contains_key(&key) {
@@ -327,6 +327,9 @@ impl State {
                 }
                 let (held_at, is_wide) = (self.holds.rows.get(&now[0].0).map(|it| it.1), now.iter().any(|it| !it.2));
                 changes.extend((is_wide != held_at.is_some()).then_some(is_wide));
+                if !is_wide && held_at.is_some() {
+                    self.backlog.amend(&catalog, now[0].0, self.version);
+                }
                 for (key, span, is_provable) in now {
                     if !is_wide {
                         self.holds.rows.remove(&key);

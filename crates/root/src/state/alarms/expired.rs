@@ -8,10 +8,13 @@ use std::ops::Range;
 
 use tiertrack_protocol::retention::kept_for;
 use tiertrack_protocol::timing::GRACE;
-use tiertrack_query::{Alarm, Cell, Fold, Key, Query, QueryId, Span, Time};
+use tiertrack_query::{Alarm, Cell, Fold, Key, Millis, Query, QueryId, Span, Time};
 
 use super::{Breach, RowName, Side, Trouble, Verdicts};
 use crate::State;
+
+/// What enters a row this soon before it slides out may fall between two rounds of the judge.
+const JUDGED_WITHIN: Millis = 5000;
 
 /// What one report's entries come to.
 #[derive(Default)]
@@ -22,11 +25,19 @@ pub(in crate::state) struct Expired {
     unjudged: BTreeMap<QueryId, Range<Time>>,
 }
 
+fn breached(query: &Query, alarm: Alarm, cell: Cell, side: Side) -> Option<Trouble> {
+    let group = query.columns.iter().cloned().zip(query.groups.get(cell.group as usize)?.iter().cloned());
+    let limit = alarm.above.and(alarm.below).map(|_| side);
+    Some(Trouble::Breached(RowName { query: query.name.clone(), group: group.collect(), limit }))
+}
+
 impl State {
     pub(in crate::state) fn judge_if_expired(&self, key: Key<Cell>, span: Span, found: &mut Expired) {
-        let Some(query) = self.catalog.queries.get(&key.id.query) else { return };
-        let Some((alarm, times)) = query.alarm.zip(self.expired_window(query, key)) else { return };
-        let seen = (query.cells_per_group() == 1).then(|| query.estimate(&[Some(span)])).flatten();
+        let Some(part) = self.catalog.queries.get(&key.id.query).map(|it| it.part) else { return };
+        let (id, query) = (key.id.query - part, &self.catalog.queries[&(key.id.query - part)]);
+        let Some(alarm) = query.alarm.filter(|_| query.is_judged_by(part)) else { return };
+        let Some((times, may_have_shown)) = self.expired_window(query, key) else { return };
+        let seen = query.is_judged_by_one_cell().then(|| query.estimate(&[Some(span)])).flatten();
         // The limit that it is past for good, and whether nothing that is gone could have put it past one.
         let (passed, is_all) = match (query.row_fold(), seen) {
             (fold @ (Fold::Count | Fold::Max), Some(seen)) => {
@@ -41,9 +52,16 @@ impl State {
             }
             _ => (None, false),
         };
+        let is_news = |&(side, _): &(Side, String)| {
+            let episode = breached(query, alarm, key.id, side).and_then(|it| self.alarms.latest.get(&it));
+            episode.is_none_or(|it| it.cleared_at.is_some_and(|at| at < times.start))
+        };
+        if may_have_shown && !passed.as_ref().is_some_and(is_news) {
+            return;
+        }
         // A sliding row has no windows for an alarm to stand for.
         if !is_all || (passed.is_some() && query.over.is_some()) {
-            let known = found.unjudged.entry(key.id.query).or_insert(times.clone());
+            let known = found.unjudged.entry(id).or_insert(times.clone());
             *known = known.start.min(times.start)..known.end.max(times.end);
         }
         if let Some(passed) = passed.filter(|_| query.over.is_none()) {
@@ -51,13 +69,17 @@ impl State {
         }
     }
 
-    fn expired_window(&self, query: &Query, key: Key<Cell>) -> Option<Range<Time>> {
+    /// Also whether the entry may be just the usual end of a window, which a short sliding row showed while it was open.
+    fn expired_window(&self, query: &Query, key: Key<Cell>) -> Option<(Range<Time>, bool)> {
         let (every, window, now) = (query.rule.every?, key.window?, self.ticked_at?);
-        let oldest = match query.over {
-            Some(over) => every.slid_to(now - GRACE, over),
-            None => self.ledger.horizon(every).max(now - kept_for(every)),
+        let (oldest, may_have_shown) = match query.over {
+            Some(over) => {
+                let is_overdue = over > every.length() && window < every.slid_to(now, over);
+                (every.slid_to(now + JUDGED_WITHIN, over), !is_overdue && now < every.end_of(window) + GRACE)
+            }
+            None => (self.ledger.horizon(every).max(now - kept_for(every)), false),
         };
-        (window < oldest && Some(window) >= query.news_from()).then_some(window..every.end_of(window))
+        (window < oldest && Some(window) >= query.news_from()).then(|| (window..every.end_of(window), may_have_shown))
     }
 
     fn breach(
@@ -68,9 +90,7 @@ impl State {
         times: Range<Time>,
         (side, seen): (Side, String),
     ) -> Option<Breach> {
-        let group = query.columns.iter().cloned().zip(query.groups.get(cell.group as usize)?.iter().cloned());
-        let limit = alarm.above.and(alarm.below).map(|_| side);
-        let trouble = Trouble::Breached(RowName { query: query.name.clone(), group: group.collect(), limit });
+        let trouble = breached(query, alarm, cell, side)?;
         // A depot that comes back ends the window that it had open, for which an alarm may have stood already.
         let known = self.alarms.latest.get(&trouble).and_then(|episode| episode.windows.as_ref());
         let reason = format!("in a window that is too old to be kept, it was {seen}");
