@@ -5,10 +5,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::Url;
 use reqwest::header::CONTENT_TYPE;
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ use crate::client::{builder_trusting, parse_url, system_authorities};
 /// A receiver that has not answered in this time is tried again.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(500);
+/// Linux goes on sending what a closed socket holds for up to 15 minutes.
+const RESENT_FOR: Duration = Duration::from_secs(20 * 60);
 
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "siren_options")]
@@ -49,7 +52,8 @@ pub fn start(args: Args, task: &Handle, broker: Option<&Arc<Broker>>) -> anyhow:
         // A redirect would turn the POST into a GET, whose 200 says nothing of the siren.
         let client = builder_trusting(authorities).timeout(TIMEOUT).redirect(reqwest::redirect::Policy::none());
         let (client, name) = (client.build()?, url.origin().ascii_serialization());
-        let post = move |state| post_each(client.clone(), url.clone(), state);
+        let given_up_at = Arc::<Mutex<_>>::default();
+        let post = move |state| post_each(client.clone(), url.clone(), state, given_up_at.clone());
         tokio::spawn(keep_telling(name, task.clone(), state.clone(), post));
     }
     if let Some((topic, broker)) = args.alarm_topic.zip(broker.cloned()) {
@@ -88,9 +92,14 @@ where
     }
 }
 
-async fn post_each(client: reqwest::Client, url: Url, mut state: State) -> anyhow::Result<Infallible> {
-    // A receiver may still act on a request that was given up, and after the one that replaced it. So that one is sent once more.
-    let mut has_given_up = false;
+/// A receiver may still act on a request that was given up, and after the one that replaced it. So the state is repeated while it might.
+async fn post_each(
+    client: reqwest::Client,
+    url: Url,
+    mut state: State,
+    given_up_at: Arc<Mutex<Option<Instant>>>,
+) -> anyhow::Result<Infallible> {
+    let give_up = || *given_up_at.lock() = Some(Instant::now());
     loop {
         let body = state.borrow_and_update().clone();
         let request = client.post(url.clone()).header(CONTENT_TYPE, "application/json").body(body).send();
@@ -100,19 +109,49 @@ async fn post_each(client: reqwest::Client, url: Url, mut state: State) -> anyho
         };
         tokio::select! {
             reply = request => {
+                if reply.as_ref().is_err_and(|error| !error.is_connect()) {
+                    give_up();
+                }
                 // The URL may hold a password.
                 let status = reply.map_err(reqwest::Error::without_url)?.status();
                 ensure!(status.is_success(), "it answered {status}");
             }
             changed = outdated => {
                 changed?;
-                has_given_up = true;
+                give_up();
                 continue;
             }
         }
+        let may_be_undone = given_up_at.lock().is_some_and(|at| at.elapsed() < RESENT_FOR);
         tokio::select! {
             changed = state.changed() => changed?,
-            () = sleep(TIMEOUT), if has_given_up => has_given_up = false,
+            () = sleep(TIMEOUT), if may_be_undone => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_state_is_repeated_while_a_request_that_was_given_up_may_yet_land() {
+        let (sender, mut bodies) = tokio::sync::mpsc::unbounded_channel();
+        let receive = async move |body: String| {
+            sender.send(body.clone()).unwrap();
+            if body == "clear" {
+                std::future::pending::<()>().await;
+            }
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+        let (states, state) = watch::channel(Bytes::from("clear"));
+        tokio::spawn(post_each(crate::client::builder().build().unwrap(), url, state, Arc::default()));
+        assert_eq!(bodies.recv().await.unwrap(), "clear");
+        states.send_replace("warm".into());
+        for _ in 0..3 {
+            assert_eq!(tokio::time::timeout(RESENT_FOR / 10, bodies.recv()).await.unwrap().unwrap(), "warm");
         }
     }
 }
