@@ -27,6 +27,7 @@ pub mod history;
 pub mod inquiry;
 pub mod intervals;
 pub mod io;
+pub mod maintenance;
 pub mod message;
 pub mod notes;
 pub mod packets;

@@ -164,7 +164,8 @@ pub fn sensor_digest(depot: &str, sensor: &str) -> String {
 pub fn sensor_in_ids((id, depot): (DepotId, &str), sensors: &[Sensor], no: SensorNo, numbered_to: Version) -> String {
     let is_named = |&(sensor, earlier): &(&Sensor, &[Sensor])| {
         // The successor that a restore gives a sensor is as old as that one.
-        sensor.added > numbered_to || earlier.iter().any(|it| it.added == sensor.added && it.name == sensor.name)
+        let may_share_name = |it: &&Sensor| it.added == sensor.added && it.retired.or(sensor.retired).is_some();
+        sensor.added > numbered_to || earlier.iter().filter(may_share_name).any(|it| it.name == sensor.name)
     };
     match sensors.get(..=usize::from(no)).and_then(<[Sensor]>::split_last).filter(is_named) {
         Some((sensor, _)) => sensor_digest(depot, &sensor.name),

@@ -182,6 +182,7 @@ pub enum Change {
     RevokeAgain(Revocations),
     /// Answer at once, though depots have yet to send again what had been covered before a migration.
     CallItARestore,
+    /// A [`Change::Maintain`] in a log of release 0.4.0, whose hubs have a history without it.
     Maintenance(crate::Maintenance),
     /// Wait no longer for what these hubs have of the catalog's history.
     GiveUpOnHubs(Vec<String>),
@@ -196,6 +197,7 @@ pub enum Change {
         chosen: Chosen<String>,
     },
     PatchFleet(Box<FleetPatch>),
+    Maintain(crate::Maintenance),
 }
 
 impl Change {

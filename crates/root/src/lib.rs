@@ -52,7 +52,8 @@ pub use self::state::catalog_copy::{CatalogCopy, Item};
 pub use self::state::catch_up::Reached;
 pub use self::state::clock::ClockVerdict;
 pub use self::state::excursions::{
-    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Hold, Maintenance, MaintenanceWindow, RuleCaption,
+    Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Maintenance, MaintenanceWindow, OwedPage, Pages,
+    RuleCaption,
 };
 pub use self::state::paging::{Delivered, Notice};
 pub use self::state::registry::RegistryChange;

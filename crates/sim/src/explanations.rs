@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_query::{Extent, Millis, Profile, RuleText, SensorNo, Time, UnlessText};
 
+use crate::clock::EPOCH;
 use crate::excursions::Rule;
 use crate::pick;
 use crate::plan::Plan;
@@ -97,12 +98,20 @@ impl Plan {
 }
 
 impl World {
+    /// The time up to which a sensor's readings should have been covered. Log time may be ahead of the truth, and a logger is waited for.
+    fn heard_to(&self, depot: usize, sensor: SensorNo) -> Time {
+        let sensor = &self.oracle.roster.depots[depot].sensors[usize::from(sensor)];
+        let profiles = sensor.profiles.iter().map(|it| it.1).chain([sensor.profile_in(sensor.added.unwrap_or(0))]);
+        let wait = profiles.filter_map(|it| it.uploads_every).max().map_or(0, |wait| wait + SILENT_AFTER);
+        self.oracle.truths[depot].covered_to.min(EPOCH + self.now) - wait
+    }
+
     /// Whether the covered readings explain all of an excursion.
     pub fn is_truly_explained(&self, depot: usize, sensor: SensorNo, Extent { start, end, .. }: Extent) -> bool {
         let (entry, truth) = (&self.oracle.roster.depots[depot], &self.oracle.truths[depot]);
         self.plan.unless.as_ref().is_some_and(|unless| {
             let spells = unless.spells(&entry.sensors[usize::from(sensor)].labels, entry, truth, truth.covered_to);
-            unless.until(&spells, start) >= end.or(Some(truth.covered_to))
+            unless.until(&spells, start) >= end.or(Some(self.heard_to(depot, sensor)))
         })
     }
 
@@ -117,7 +126,7 @@ impl World {
             let (entry, truth) =
                 (&self.oracle.roster.depots[id.depot as usize], &self.oracle.truths[id.depot as usize]);
             let (start, until) = (it.start(id), it.explained_until);
-            let lasted_to = it.end.unwrap_or(truth.covered_to - EXPIRES_WITHIN);
+            let lasted_to = it.end.unwrap_or(self.heard_to(id.depot as usize, id.sensor) - EXPIRES_WITHIN);
             ensure!(
                 !it.is_explained || Some(lasted_to) <= until,
                 "an excursion is explained for too long: {id:?}, {it:?}"

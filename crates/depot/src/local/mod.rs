@@ -186,13 +186,14 @@ impl LocalExcursions {
             (progress.began_after, progress.lacks_a_beginning) = (last_gap, true);
         }
         let (time, rules) = (follower.time(), follower.rules());
-        let digest = readings_digest(&log.tip_at(time)?);
+        let tip = log.tip_at(time)?;
+        let digest = readings_digest(&tip);
         let has_more = time < to || follower.has_newcomers();
         for event in events {
             Arc::make_mut(&mut progress.record).take((&self.name, depot), event, !progress.rules.contains(&event.rule));
         }
         if !has_more {
-            Record::review(&mut progress.record, (&self.name, depot), time);
+            Record::review(&mut progress.record, (&self.name, depot), (time, &tip), depot.date(now));
             for sent in depot.previewed.take_firsts(depot.confirmed) {
                 // The log would not give that id again, so it is saved at once.
                 if Arc::make_mut(&mut progress.record).name_as_previewed((&self.name, depot), sent) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_query::{
-    ExcursionEvent, Extent, Extremes, Limit, Log, Monitor, RuleCaption, RuleId, RunEnd, SensorNo, Stage, Time,
-    sensor_in_ids,
+    ExcursionEvent, Extent, Extremes, Limit, Log, Monitor, RuleCaption, RuleId, RunEnd, Sensor, SensorNo, Stage, Time,
+    Tip, lasted_to, sensor_in_ids,
 };
 
 use super::previewed::Sent;
@@ -64,7 +64,12 @@ enum Naming {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Record(BTreeMap<Key, LocalExcursion>);
+pub(super) struct Record(
+    BTreeMap<Key, LocalExcursion>,
+    /// How many were left when room was last made.
+    #[serde(skip)]
+    usize,
+);
 
 /// The numbers that a sensor's runs under a rule go on through.
 fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'a SensorNo) -> &'a [SensorNo] {
@@ -144,6 +149,7 @@ impl Record {
                     .into_iter()
                     .for_each(|key| _ = self.0.entry(key).and_modify(|it| it.extent.explain(stage)));
             }
+            Stage::UploadedTo(_) => return,
             _ if rule_end || retirement && !has_read() => return,
             Stage::Confirmed(start) => (start, RunEnd::Open),
             Stage::Found { start, end } => (start, end),
@@ -173,8 +179,7 @@ impl Record {
                 self.0.entry(key).and_modify(|it| (it.extent, it.changed_at, it.is_interrupted) = (extent, at, false));
             }
         } else if let Some(new) = self.new_excursion((name, depot), key, run, at) {
-            self.0.insert(key, LocalExcursion { may_repeat: is_of_new_rule, ..new });
-            self.keep_newest(2 * MOST_KEPT);
+            self.add(key, LocalExcursion { may_repeat: is_of_new_rule, ..new });
         }
     }
 
@@ -255,11 +260,22 @@ impl Record {
         numbering.relabels.stay(sensor).iter().flat_map(of_number)
     }
 
-    /// Call once every rule has been followed to `time`. It copies the record only if there is something to change.
-    pub fn review<L: Log>(record: &mut Arc<Record>, (name, depot): (&str, &Depot<L>), time: Time) {
+    /// Call once every rule has been followed to `time`, whose `tip` that is. `date` is the true time. It copies the record only if there is something to change.
+    pub fn review<L: Log>(
+        record: &mut Arc<Record>,
+        (name, depot): (&str, &Depot<L>),
+        (time, tip): (Time, &Tip),
+        date: Time,
+    ) {
         let site = &depot.numbering.layout.site;
         let heard_at = |it: &Monitor| Some((it.rule, depot.log.tip().facts.heard_at(it.terms.ended?)?));
         let rule_ends = BTreeMap::from_iter(depot.numbering.layout.monitors.iter().filter_map(heard_at));
+        let lasted_to = |sensor: SensorNo| {
+            let last = depot.numbering.relabels.newest(sensor, &tip.last);
+            let entry = depot.numbering.layout.sensors.get(usize::from(last.map_or(sensor, |it| it.sensor)));
+            let profile = entry.map(Sensor::profile).unwrap_or_default();
+            lasted_to(profile, time.min(date), last.map_or(Time::MIN, |it| it.time.min(time)))
+        };
         let reviewed = |(&key, old): (&Key, &LocalExcursion)| {
             let (mut extent, caption) = (old.extent, site.rule(key.1));
             let cut_at =
@@ -274,7 +290,8 @@ impl Record {
             {
                 (extent.end, extent.is_cut) = (extent.end.min(Some(end.max(extent.start))), true);
             }
-            let (is_explained, rule) = (extent.is_explained(time), caption.unwrap_or(&old.rule));
+            let is_explained = extent.explained_until.is_some() && extent.is_explained(lasted_to(key.0));
+            let rule = caption.unwrap_or(&old.rule);
             // Restored roots may lack a rule until a hub gives it back.
             let is_interrupted = old.is_interrupted || caption.is_none();
             ((extent, is_explained, is_interrupted, rule)
@@ -285,11 +302,11 @@ impl Record {
         };
         let changed = Vec::from_iter(record.0.iter().filter_map(reviewed));
         let doubted = Vec::from_iter(record.0.iter().filter(|it| it.1.may_repeat).map(|it| *it.0));
-        if !changed.is_empty() || !doubted.is_empty() || record.0.len() > MOST_KEPT {
+        if !changed.is_empty() || !doubted.is_empty() || record.surplus().next().is_some() {
             let record = Arc::make_mut(record);
             record.0.extend(changed);
             doubted.into_iter().for_each(|key| record.drop_repeat((name, depot), key));
-            record.keep_newest(MOST_KEPT);
+            record.keep_newest();
         }
     }
 
@@ -325,12 +342,44 @@ impl Record {
         self.0.insert(key, LocalExcursion { may_repeat: false, ..new });
     }
 
-    /// Drops the oldest that have ended, once there are more than `most`.
-    fn keep_newest(&mut self, most: usize) {
-        if self.0.len() > most {
-            let mut starts = Vec::from_iter(self.0.values().map(|it| it.extent.start));
-            let oldest = *starts.select_nth_unstable(self.0.len() - MOST_KEPT).1;
-            self.0.retain(|_, it| it.extent.start >= oldest || it.extent.end.is_none());
+    fn add(&mut self, key: Key, new: LocalExcursion) {
+        self.0.insert(key, new);
+        // Making room takes a pass over the list, and makes none while all are open.
+        if self.0.len() > 2 * self.1.max(MOST_KEPT) {
+            self.keep_newest();
         }
+    }
+
+    /// The oldest that have ended, once there are too many.
+    fn surplus(&self) -> impl Iterator<Item = Key> {
+        let oldest = (self.0.len() > MOST_KEPT).then(|| {
+            let mut starts = Vec::from_iter(self.0.values().map(|it| it.extent.start));
+            *starts.select_nth_unstable(self.0.len() - MOST_KEPT).1
+        });
+        let older = |oldest| self.0.iter().filter(move |(_, it)| it.extent.start < oldest && it.extent.end.is_some());
+        oldest.into_iter().flat_map(older).map(|it| *it.0)
+    }
+
+    fn keep_newest(&mut self) {
+        Vec::from_iter(self.surplus()).iter().for_each(|key| drop(self.0.remove(key)));
+        self.1 = self.0.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mass_thaw_takes_few_passes_over_the_list() {
+        // All zeros are an open excursion with no names.
+        let open: LocalExcursion = postcard::from_bytes(&[0; 100]).unwrap();
+        let (mut record, mut passes) = (Record::default(), 0);
+        for sensor in 0..60_000 {
+            record.add((sensor, 0, 0), open.clone());
+            passes += usize::from(record.1 == record.0.len());
+            assert!(passes <= 3, "after {sensor}");
+        }
+        assert_eq!((record.all().count(), record.surplus().count()), (60_000, 0));
     }
 }

@@ -9,6 +9,7 @@ use tiertrack_query::{
     Catalog, Coverage, DepotId, FleetDiff, FleetEdit, Millis, Problems, QueryText, RuleText, Time, Version,
 };
 
+use crate::maintenance::Maintenance;
 use crate::{CoveredRelease, Token, TokenHash};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +78,7 @@ pub enum Act {
         depot: DepotId,
         release: CoveredRelease,
     },
+    Maintenance(Maintenance),
 }
 
 /// A network as it was founded, or as it was migrated.

@@ -70,7 +70,9 @@ pub fn are_sane_events(events: &[ExcursionEvent], cursor: Cursor, sensors: usize
     events.iter().all(|event| {
         let is_range = |Extremes { min, max }| -MAX_VALUE <= min && min <= max && max <= MAX_VALUE;
         let is_reading = match event.stage {
-            Stage::Confirmed(time) | Stage::Ended(time) | Stage::Cut(time) => (0..=cursor.newest).contains(&time),
+            Stage::Confirmed(time) | Stage::Ended(time) | Stage::Cut(time) | Stage::UploadedTo(time) => {
+                (0..=cursor.newest).contains(&time)
+            }
             Stage::Found { start, end } => start >= 0 && (start..=cursor.newest).contains(&end.time().unwrap_or(start)),
             Stage::Explained { from, to, until } | Stage::ExplainedAtMost { from, to, until } => {
                 [from, to, until].iter().all(|it| (0..2 * crate::END_OF_TIME).contains(it))

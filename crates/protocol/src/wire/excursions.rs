@@ -44,6 +44,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Found { start, end: RunEnd::After(_) } => (7, start),
             Stage::Explained { from, .. } => (8, from),
             Stage::ExplainedAtMost { from, .. } => (9, from),
+            Stage::UploadedTo(time) => (10, time),
         };
         coder.int(Field::Excursion, &[on(4), context!(on(4), *rule)], 0, &mut kind);
         let of_kind = |part: u8| [context!(on(part), kind), context!(on(part), kind, *rule)];
@@ -56,10 +57,10 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             Stage::Explained { to, until, .. } | Stage::ExplainedAtMost { to, until, .. } => (to, until),
             _ => (0, 0),
         };
-        if kind >= 5 {
+        if (5..10).contains(&kind) {
             coder.int(Field::Excursion, &of_kind(9), when.into(), &mut end);
         }
-        if kind >= 8 {
+        if (8..10).contains(&kind) {
             coder.int(Field::Excursion, &of_kind(10), end.into(), &mut until);
         }
         *stage = match kind {
@@ -72,6 +73,7 @@ fn code_list(coder: &mut Coder, time: Time, is_history: bool, events: &mut Vec<E
             7 => Stage::Found { start: when, end: RunEnd::After(end) },
             8 => Stage::Explained { from: when, to: end, until },
             9 => Stage::ExplainedAtMost { from: when, to: end, until },
+            10 => Stage::UploadedTo(when),
             _ => Stage::Ended(when),
         };
         if coder.is(Field::Flag, &[on(6)], extremes.is_some()) {

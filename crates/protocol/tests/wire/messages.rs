@@ -123,6 +123,7 @@ fn silences() -> BoxedStrategy<Vec<(u16, Option<Silence>)>> {
 fn events() -> BoxedStrategy<Vec<ExcursionEvent>> {
     let stage = prop_oneof![
         Just(Stage::Continuing),
+        any::<u32>().prop_map(|time| Stage::UploadedTo(time.into())),
         any::<[u32; 3]>().prop_map(|it| it.map(i64::from)).prop_map(|[from, to, until]| Stage::ExplainedAtMost {
             from,
             to,

@@ -28,7 +28,7 @@ pub use self::extent::Extent;
 pub use self::follower::Follower;
 pub use self::preview::{Preview, as_repeatable};
 pub(super) use self::search::RunSearch;
-pub use self::spells::explain;
+pub use self::spells::{explain, lasted_to};
 use self::tracks::Tracks;
 pub use self::trial::{FoundRun, RuleTrial, RunFinder, SilentRun};
 use super::chains::STRETCH;
@@ -85,6 +85,8 @@ pub enum Stage {
     Explained { from: Time, to: Time, until: Time },
     /// None that starts in this range is explained beyond `until`. A spell has ended whose start is no longer in the log.
     ExplainedAtMost { from: Time, to: Time, until: Time },
+    /// A logger has uploaded its readings up to this time, so any run that is open has [lasted](lasted_to) that long.
+    UploadedTo(Time),
 }
 
 impl Stage {

@@ -26,7 +26,7 @@ pub use self::chains::STRETCH;
 use self::chains::last_late;
 pub use self::excursions::{
     CHECKPOINT, Events, ExcursionEvent, ExcursionFinder, Extent, Extremes, Follower, FoundRun, Preview, RuleTrial,
-    RunEnd, RunFinder, SilentRun, Stage, as_repeatable, explain,
+    RunEnd, RunFinder, SilentRun, Stage, as_repeatable, explain, lasted_to,
 };
 pub use self::fill::{FillPass, Portion};
 use self::latest::{Latest, admitted};

@@ -15,6 +15,7 @@ impl State {
     pub(super) fn administer(&mut self, who: String, time: Time, change: Change) -> Outcome {
         match change {
             Change::Acknowledge { ids, note } => self.acknowledge(&ids, Acknowledgement { by: who, at: time, note }),
+            Change::Maintain(change) => self.maintain(who, time, change),
             Change::Maintenance(change) => self.change_maintenance(who, time, change),
             Change::CallItARestore => self.call_it_a_restore(who, time),
             Change::AcceptClock { root } => self.accept_clock(who, time, root),
@@ -57,6 +58,7 @@ impl State {
     pub(super) fn replay(&mut self, entry: Entry) {
         match entry.act {
             Act::LetGo { depot, covered_to } => return self.owe(depot, covered_to, entry.time),
+            Act::Maintenance(change) => return drop(self.change_maintenance(entry.who, entry.time, change)),
             Act::Released { depot, release } => return self.recall_release(depot, release),
             _ => {}
         }
@@ -158,6 +160,7 @@ impl State {
         let (serials, tokens) = (&revocations.certificates - self.access.revoked(), self.access.revoke(revocations));
         let what = match act {
             Act::Begin(_) | Act::LetGo { .. } | Act::Released { .. } => unreachable!("nobody asks for it"),
+            Act::Maintenance(_) => unreachable!("it changes no catalog"),
             Act::Fleet(_) => {
                 let diff = diff.unwrap_or_default();
                 self.tell_of_new_homes(&diff);

@@ -13,6 +13,9 @@ mod events;
 mod explanations;
 mod maintenance;
 mod merging;
+mod owed;
+#[cfg(test)]
+mod paging_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -25,13 +28,15 @@ use tiertrack_query::{
     Shared, Time,
 };
 
-pub use self::maintenance::{Hold, Maintenance, MaintenanceWindow};
 use self::merging::BySensor;
+use self::owed::AlertHistory;
+pub use self::owed::{OwedPage, Pages};
 use super::fair_shares::Excess;
 use super::overlaps::Repeat;
 use super::paging::Outbox;
 use crate::State;
 use tiertrack_protocol::Cursor;
+pub use tiertrack_protocol::maintenance::{Maintenance, MaintenanceWindow};
 pub use tiertrack_protocol::notes::Acknowledgement;
 use tiertrack_protocol::time::Mono;
 pub use tiertrack_query::RuleCaption;
@@ -77,6 +82,10 @@ pub struct Excursion {
     /// It has not outlasted that.
     #[serde(default)]
     pub is_explained: bool,
+    /// Its newest reading that is known of, if its sensor uploads in batches.
+    uploaded_to: Option<Time>,
+    #[serde(default)]
+    alerts: AlertHistory,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -90,7 +99,7 @@ struct Page {
 
 impl Page {
     fn count(&mut self, excursion: &Excursion, by: isize) {
-        if excursion.acknowledgements.is_empty() {
+        if !excursion.is_acknowledged() {
             self.unacknowledged = self.unacknowledged.strict_add_signed(by);
             self.explained = self.explained.strict_add_signed(by * isize::from(excursion.is_explained));
         }
@@ -127,7 +136,7 @@ pub struct ExcursionRecord {
     /// Of those whose starts have moved.
     #[serde(default)]
     widened: Shared<BTreeSet<ListPlace>>,
-    /// Those with an explanation that have changed since it was last judged whether they are explained.
+    /// Those with an explanation or an excuse that have changed since it was last judged whether they page.
     #[serde(default)]
     unreviewed: BTreeSet<ExcursionId>,
     /// When each that is open and explained will no longer be. An entry may outlive that.
@@ -206,7 +215,7 @@ impl ExcursionRecord {
     }
 
     fn amend(&mut self, id: ExcursionId) -> &mut Excursion {
-        if self.get(id).is_some_and(|it| it.explained_until.is_some()) {
+        if self.get(id).is_some_and(|it| it.explained_until.is_some() || it.alerts.is_excused) {
             self.unreviewed.insert(id);
         }
         self.page(id).excursions.get_mut(&id).expect("only a listed excursion is amended")

@@ -38,6 +38,15 @@ pub struct Notice {
     /// When the roots learned that it was over.
     pub ended_at: Option<Time>,
     pub resolved_at: Option<Time>,
+    /// That of the [page](crate::OwedPage) that fired.
+    pub noticed_at: Option<Time>,
+}
+
+impl Notice {
+    /// Whether this page has been sent, or a later one.
+    pub(super) fn has_paged(&self, noticed_at: Option<Time>) -> bool {
+        self.fired_at.is_some() && self.noticed_at >= noticed_at
+    }
 }
 
 /// Alerts that have paged, and ends that an Alertmanager has accepted. Even an empty one shows that there is an
@@ -47,6 +56,9 @@ pub struct Delivered {
     pub time: Time,
     pub fired: Vec<ExcursionId>,
     pub resolved: Vec<ExcursionId>,
+    /// Of the [pages](crate::OwedPage) that have fired, where they have one.
+    #[serde(default)]
+    pub noticed_at: BTreeMap<ExcursionId, Time>,
 }
 
 impl Outbox {
@@ -97,14 +109,20 @@ impl ExcursionRecord {
 }
 
 impl State {
-    pub(super) fn take_delivered(&mut self, Delivered { time, fired, resolved }: Delivered) {
+    pub(super) fn take_delivered(&mut self, Delivered { time, fired, resolved, noticed_at }: Delivered) {
         self.excursions.outbox.1 = true;
         let notices = &mut self.excursions.outbox.0;
         for id in fired {
-            notices.entry(id).and_modify(|notice| notice.fired_at = notice.fired_at.or(Some(time)));
+            let page = noticed_at.get(&id).copied();
+            if let Some(notice) = notices.get_mut(&id).filter(|notice| !notice.has_paged(page)) {
+                (notice.fired_at, notice.noticed_at, notice.resolved_at) = (Some(time), page, None);
+            }
         }
         for id in resolved {
-            notices.entry(id).and_modify(|notice| notice.resolved_at = notice.resolved_at.or(Some(time)));
+            // It may have opened again since.
+            if let Some(notice) = notices.get_mut(&id).filter(|notice| notice.ended_at.is_some()) {
+                notice.resolved_at.get_or_insert(time);
+            }
         }
     }
 }

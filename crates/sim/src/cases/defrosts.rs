@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use tiertrack_query::{Reading, Time};
+use tiertrack_query::{Profile, Reading, Time};
 
 use super::fixtures::{COLD, CUT, MEND, START, WARM, WIPE, hushed, now, plan, play};
 use crate::action::Action;
@@ -56,11 +56,23 @@ impl Story {
         self.play_in(fridge(), faults)
     }
 
-    fn play_in(&self, mut world: World, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
+    fn play_in(&self, world: World, faults: &[(Time, Action)]) -> [Option<Time>; 2] {
+        self.play_as(world, faults, |began_at, second| self.readings(began_at, second))
+    }
+
+    /// `sent` gives the readings that come in each second.
+    fn play_as(
+        &self,
+        mut world: World,
+        faults: &[(Time, Action)],
+        sent: impl Fn(Time, Time) -> Vec<Reading>,
+    ) -> [Option<Time>; 2] {
         let mut firsts = [None; 2];
         let began_at = now(&world);
         for second in 0..self.warm.end.max(90) {
-            world.send(1, &self.readings(began_at, second)).unwrap();
+            if let readings @ [_, ..] = &sent(began_at, second)[..] {
+                world.send(1, readings).unwrap();
+            }
             faults.iter().filter(|it| it.0 == second).for_each(|it| world.act(it.1).unwrap());
             world.run_for(1000).unwrap();
             let mut listed = world.sites[1].listing().into_iter().flat_map(|it| it.excursions());
@@ -76,8 +88,15 @@ impl Story {
     }
 }
 
+/// The first so many of its sensors have this profile.
+fn fridge_with(profile: Profile, sensors: usize) -> Plan {
+    let mut plan = fridge_plan();
+    plan.roster.depots[1].sensors[..sensors].iter_mut().for_each(|it| it.profiles = vec![(None, profile)]);
+    plan
+}
+
 fn pages(world: &World) -> bool {
-    world.control.state.excursions().notices().next().is_some()
+    world.control.state.pages().owed(now(world)).next().is_some()
 }
 
 #[track_caller]
@@ -145,14 +164,37 @@ fn a_depot_that_is_cut_off_in_a_defrost_is_paged_for_by_the_roots_own_clock() {
     assert_alarms_at([siren, page.map(|second| second - 25)], 40);
 }
 
-/// The judge of explanations looks after each command.
 #[test]
-fn an_explanation_ends_with_the_report_that_covers_its_end_however_far_that_leaps() {
-    let mut plan = fridge_plan();
-    plan.unless.as_mut().unwrap().grace = HOUR / 2;
-    let steps = [(60, Action::Reboot { depot: 1, error: HOUR })];
-    let [_, page] = Story { warm: 10..90, heard_until: 35, ..DEFROST }.play_in(hushed(plan), &steps);
-    assert!(page.is_some());
+fn a_log_that_has_leapt_ahead_neither_ends_an_explanation_nor_prolongs_it() {
+    let leap = [(2, Action::Reboot { depot: 1, error: HOUR })];
+    assert_eq!(DEFROST.play(&leap), [None; 2]);
+    assert_alarms_at(Story { warm: 10..90, ..DEFROST }.play(&leap), 40);
+}
+
+/// The upload at 33 s has the end of the defrost, and the next has the probe's recovery.
+#[test]
+fn a_loggers_defrost_pages_only_once_an_upload_shows_it_past_its_grace_or_fails_to_come() {
+    let play = |story: Story, last_upload| {
+        let world = hushed(fridge_with(Profile { uploads_every: Some(30_000), ..Profile::default() }, 2));
+        story.play_as(world, &[], |began_at, second| {
+            let seconds = (second - 29..=second).filter(|_| second % 30 == 3 && second <= last_upload);
+            seconds.flat_map(|second| story.readings(began_at, second)).collect()
+        })
+    };
+    assert_eq!(play(DEFROST, 90), [None; 2]);
+    assert_alarms_at(play(Story { warm: 10..90, ..DEFROST }, 90), 63);
+    assert_alarms_at(play(DEFROST, 33), 80);
+}
+
+/// Its one reading is dated 35 s, and stands for the rule's `for`.
+#[test]
+fn the_end_of_a_defrost_is_told_to_a_probe_whose_clock_is_fast() {
+    let world = hushed(fridge_with(Profile { period: Some(60_000), ..Profile::default() }, 1));
+    let firsts = DEFROST.play_as(world, &[], |began_at, second| {
+        let probe = (second == 10).then(|| DEFROST.readings(began_at, 35)[0]);
+        probe.into_iter().chain([DEFROST.readings(began_at, second)[1]]).collect()
+    });
+    assert_alarms_at(firsts, 40);
 }
 
 #[test]

@@ -61,10 +61,9 @@ impl Shift {
     pub fn check(&self, state: &State) -> Result<()> {
         let (listed, record) = (listed(state), state.excursions());
         ensure!(listed == self.notes, "the notes are not those that were written: {listed:?}, not {:?}", self.notes);
-        let waiting = record
-            .newest_first(None, false)
-            .filter(|(_, it)| it.acknowledgements.is_empty() && !it.is_explained)
-            .count();
+        let unexplained = || record.newest_first(None, false).filter(|(_, it)| !it.is_explained);
+        ensure!(unexplained().all(|(_, it)| it.is_waiting() || it.acknowledged().is_some()), "no note is asked for");
+        let waiting = unexplained().filter(|(_, it)| it.is_waiting()).count();
         ensure!(record.unacknowledged() == waiting, "the count of excursions with no note is wrong: not {waiting}");
         Ok(())
     }

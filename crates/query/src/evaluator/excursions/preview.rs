@@ -111,7 +111,11 @@ pub fn as_repeatable<K: Ord>(events: Vec<ExcursionEvent>, track: impl Fn(&Excurs
             }
             Stage::Ended(time) => Some(RunEnd::At(time)),
             Stage::Cut(time) => Some(RunEnd::Cut(time)),
-            Stage::Continuing | Stage::Found { .. } | Stage::Explained { .. } | Stage::ExplainedAtMost { .. } => None,
+            Stage::Continuing
+            | Stage::Found { .. }
+            | Stage::Explained { .. }
+            | Stage::ExplainedAtMost { .. }
+            | Stage::UploadedTo(_) => None,
         };
         if let Some(&place) = places.first().filter(|_| is_continuing || end.is_some()) {
             list[place].extremes =

@@ -18,7 +18,7 @@ use std::ops::ControlFlow;
 use super::late::unless_gone;
 use super::{ExcursionEvent, Stage};
 use crate::evaluator::series::{Numbered, Series};
-use crate::{Layout, Log, Logged, Millis, Profile, Record, Relabels, Replayed, SensorNo, Time, Unless};
+use crate::{Layout, Log, Logged, Millis, Monitor, Profile, Record, Relabels, Replayed, SensorNo, Time, Tip, Unless};
 
 /// A sensor is silent after this long without a reading, beyond what its profile allows.
 const SILENT_AFTER: Millis = 10_000;
@@ -42,13 +42,14 @@ pub fn explain(
             starts.entry((event.rule, event.sensor)).or_default().insert(start);
         }
     }
-    let newest = unless_gone(log.tip_at(after))?.map_or(Time::MAX, |tip| tip.newest().unwrap_or(after).max(after));
+    let (before, tip) = (unless_gone(log.tip_at(after))?, unless_gone(log.tip_at(to))?.unwrap_or_default());
     let mut news = Vec::new();
-    for (group, turns) in groups.iter().zip(turns(log, &groups, (after, to))?) {
+    for (group, turns) in groups.iter().zip(turns((log, &tip), &groups, (after, to))?) {
         let &Unless { rule, at_most, ref sensors, .. } = group.unless;
         let mut tell = |sensor, stage| news.push(ExcursionEvent { rule, sensor, at: to, stage, extremes: None });
-        // No later start can have been listed before this step. So a sensor that flaps faster than the rule's `for` causes no events.
-        let last_listed = newest - layout.monitors.iter().find(|it| it.rule == rule).map_or(0, |it| it.terms.held_for);
+        group.uploads(&tip, after).for_each(|it| tell(it.sensor, Stage::UploadedTo(it.time)));
+        // So a sensor that flaps faster than the rule's `for` causes no events.
+        let last_listed = before.as_ref().map_or(Time::MAX, |before| group.last_listed(before, after));
         let ranges = turns.iter().map(|time| (time - at_most, last_listed.min(time + group.unless.reach())));
         for range in joined(ranges.filter(|range| range.0 <= range.1), 0) {
             let (new, old) = (group.covers(range, to)?, group.covers(range, after)?);
@@ -71,8 +72,14 @@ pub fn explain(
     Ok(news)
 }
 
+/// How long a run that is open `now` is taken to have lasted, given that it has a reading at `read_to`. Both are by the readings' clock,
+/// which log time may be far ahead of. A logger's run may have ended in readings that it has yet to upload.
+pub fn lasted_to(profile: Profile, now: Time, read_to: Time) -> Time {
+    profile.uploads_every.map_or(now, |wait| now - wait - SILENT_AFTER).max(read_to)
+}
+
 /// For each group, the times of the readings at which a step may have begun, ended or moved a spell.
-fn turns(log: &dyn Log, groups: &[Group], (after, to): (Time, Time)) -> io::Result<Vec<BTreeSet<Time>>> {
+fn turns((log, tip): (&dyn Log, &Tip), groups: &[Group], (after, to): (Time, Time)) -> io::Result<Vec<BTreeSet<Time>>> {
     let (mut turns, mut by_cause) = (vec![BTreeSet::new(); groups.len()], BTreeMap::<_, Vec<_>>::new());
     for (place, group) in groups.iter().enumerate() {
         group.stays().into_iter().flatten().for_each(|&no| by_cause.entry(no).or_default().push(place));
@@ -93,7 +100,6 @@ fn turns(log: &dyn Log, groups: &[Group], (after, to): (Time, Time)) -> io::Resu
         }
         ControlFlow::Continue(())
     }))?;
-    let tip = unless_gone(log.tip_at(to))?.unwrap_or_default();
     for (sensor, last) in by_cause.keys().filter_map(|&no| Some((no, tip.last_of(no)?))) {
         for place in places(sensor).filter(|&place| groups[place].may_hold(sensor, last)) {
             let falls_silent = (after..to).contains(&(last.logged_at + groups[place].silent_after(sensor)));
@@ -129,6 +135,31 @@ impl<'a> Group<'a> {
 
     fn profile(&self, sensor: SensorNo) -> Profile {
         self.layout.sensors[usize::from(sensor)].profile()
+    }
+
+    fn monitors(&self) -> impl Iterator<Item = &Monitor> {
+        self.layout.monitors.iter().filter(|it| it.rule == self.unless.rule)
+    }
+
+    /// No later start can have been listed by this log time, whose `tip` that is. With a period, one reading is enough for an excursion.
+    fn last_listed(&self, tip: &Tip, time: Time) -> Time {
+        let held_for = self.monitors().next().map_or(0, |it| it.terms.held_for);
+        let have_periods_changed = self.monitors().any(|it| !it.period_changes.is_empty());
+        let periodic =
+            self.unless.sensors.iter().filter(|&&no| have_periods_changed || self.profile(no).period.is_some());
+        let lasts = periodic.filter_map(|&no| tip.last_of(no)).map(|it| it.time);
+        lasts.fold(tip.newest().unwrap_or(time).max(time) - held_for, Time::max)
+    }
+
+    /// The newest reading of each logger that has sent it since that log time, unless it shows that no run is open.
+    fn uploads(&self, tip: &Tip, after: Time) -> impl Iterator<Item = Numbered> {
+        let loggers = self.unless.sensors.iter().filter(|&&no| self.profile(no).uploads_every.is_some());
+        let lasts = loggers.filter_map(|&sensor| Some(Numbered { sensor, logged: tip.last_of(sensor)? }));
+        lasts.filter(move |last| {
+            let may_hold =
+                |it: &Monitor| it.predicate.reads_previous() || it.predicate.holds(last.logged, None::<Logged>);
+            last.logged_at > after && self.monitors().any(may_hold)
+        })
     }
 
     fn silent_after(&self, sensor: SensorNo) -> Millis {

@@ -1,4 +1,4 @@
-//! The notes on an excursion. Each is kept, in the order in which the roots took them.
+//! The notes on an excursion. Each is kept, oldest first. The roots' own are in the order in which they took them, whatever their clocks said.
 
 use std::sync::Arc;
 
@@ -14,9 +14,14 @@ impl Excursion {
         self.acknowledgements.last().map(Arc::as_ref)
     }
 
+    /// A note from while it was shown as explained, or as over, does not count.
+    pub fn is_acknowledged(&self) -> bool {
+        self.notes().any(|note| Some(note.at) >= self.alerts.renewed_at)
+    }
+
     /// Whether it needs someone to acknowledge it.
     pub fn is_waiting(&self) -> bool {
-        self.acknowledgements.is_empty() && !self.is_explained
+        !self.is_acknowledged() && !self.is_explained
     }
 
     pub fn notes(&self) -> impl Iterator<Item = &Acknowledgement> {
@@ -27,6 +32,15 @@ impl Excursion {
 impl ExcursionRecord {
     pub(super) fn add_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>) {
         self.recounting(id, |it| it.acknowledgements = it.acknowledgements.iter().cloned().chain([given]).collect());
+    }
+
+    /// For one that may have been on its way while later ones were written.
+    pub(super) fn insert_note(&mut self, id: ExcursionId, given: Arc<Acknowledgement>) {
+        self.recounting(id, |it| {
+            let mut notes = std::mem::take(&mut it.acknowledgements).into_vec();
+            notes.insert(notes.iter().rposition(|it| it.at <= given.at).map_or(0, |place| place + 1), given);
+            it.acknowledgements = notes.into();
+        });
     }
 }
 

@@ -1,13 +1,14 @@
 //! Takes the notes that were made at depots.
 //!
 //! A depot sends each until it hears that the roots have it, and again after a restore. Only it knows who wrote a note, so it is trusted
-//! for that, on its own excursions alone. The audit log names the depot.
+//! for that, on its own excursions and those that it took for its own before it heard of a move. The audit log names the depot.
 
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_protocol::notes::DepotNote;
 use tiertrack_protocol::relay::Outcome;
 use tiertrack_protocol::time::Duration;
-use tiertrack_query::{DepotId, SensorNo};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
+use tiertrack_query::DepotId;
 
 use super::ExcursionId;
 use crate::State;
@@ -33,21 +34,25 @@ impl State {
         let who = format!("depot {}", self.catalog.depots[depot as usize].name);
         let what = format!("acknowledged {} for {}: {}", self.title_of(id), given.by, given.note);
         self.access.record(AuditEntry { time: self.ticked_at.unwrap_or(given.at), who, what });
-        self.excursions.add_note(id, given.clone().into());
+        self.excursions.insert_note(id, given.clone().into());
         Outcome::Taken
     }
 
     /// The excursion with a note's id, or else the one that has the same run. If the roots have that in parts, it is the part that has its start.
     fn subject_of(&self, depot: DepotId, note: &DepotNote) -> Option<ExcursionId> {
-        let (record, sensors) = (&self.excursions, &self.catalog.depots[depot as usize].sensors);
-        let numbers = (0..=SensorNo::MAX).zip(sensors).filter(|it| it.1.name == note.sensor);
+        let (record, places) = (&self.excursions, self.catalog.places_of([&*note.sensor]));
+        let had_it_until = places.iter().filter(|it| it.0 == depot).filter_map(|it| record.retired_at.get(it)).max();
         let rules = || record.rules.iter().filter(|it| it.1.name == note.rule);
-        let ids = numbers.flat_map(|(no, _)| rules().flat_map(move |(&rule, _)| record.of_track(depot, no, rule)));
+        let ids = places.iter().flat_map(|&(at, no)| rules().flat_map(move |(&rule, _)| record.of_track(at, no, rule)));
         let fits = ids.filter_map(|id| {
             let extent = record.get(id)?.extent(id);
+            if id.depot != depot && had_it_until < Some(&extent.start.max(note.acknowledgement.at - CLOCK_TOLERANCE)) {
+                return None;
+            }
             let is_named = id.start <= note.to && record.text_of(&self.catalog, id) == note.excursion;
             (is_named || extent.overlaps(note.from, note.to.max(note.from + 1))).then_some((
                 is_named,
+                id.depot == depot,
                 extent.overlaps(note.from, note.from + 1),
                 !extent.is_cut,
                 id,

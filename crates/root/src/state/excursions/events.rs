@@ -18,6 +18,8 @@ impl State {
         let Some(rule) = self.catalog.rules.get(rule_id) else { return };
         if let Stage::Explained { .. } | Stage::ExplainedAtMost { .. } = stage {
             return self.take_explanation(report, event, ended_repeats);
+        } else if let Stage::UploadedTo(time) = stage {
+            return self.take_upload(report, event, time);
         }
         // What has been cut stays so, though a depot repeats its open excursions after a change of fleet.
         let was_over = before.is_past_end_of(rule.terms) || self.timed_ends.is_past(depot, &event);

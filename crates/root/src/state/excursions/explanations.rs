@@ -4,7 +4,7 @@
 //! cut off in a defrost cannot hide a unit that stays warm.
 
 use tiertrack_protocol::timing::STALE_AFTER;
-use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time};
+use tiertrack_query::{ExcursionEvent, Extremes, RunEnd, Stage, Time, lasted_to};
 
 use super::merging::Run;
 use super::{ExcursionId, Report};
@@ -32,6 +32,21 @@ impl State {
         }
     }
 
+    pub(super) fn take_upload(
+        &mut self,
+        report: Report,
+        ExcursionEvent { rule, sensor, .. }: ExcursionEvent,
+        to: Time,
+    ) {
+        let id = ExcursionId { start: to, depot: report.depot, sensor, rule };
+        for &sensor in self.run_numbers(&id, report.relabels) {
+            if let Some(&start) = self.excursions.open.get(&(id.depot, sensor, rule)) {
+                let it = self.excursions.amend(ExcursionId { start, sensor, ..id });
+                it.uploaded_to = it.uploaded_to.max(Some(to));
+            }
+        }
+    }
+
     /// Only after all of a report's events is it known whether what they list is explained.
     fn review_explained(&mut self) {
         while !self.excursions.unreviewed.is_empty() {
@@ -53,23 +68,34 @@ impl State {
 
     /// An open excursion is known to have lasted as far as its depot is covered. Past that, its end may be on its way for a while.
     fn lasted_to(&self, id: ExcursionId) -> Time {
-        self.cursor(id.depot).time.max(self.ticked_at.unwrap_or(0) - STALE_AFTER)
+        let (cursor, now) = (self.cursor(id.depot), self.ticked_at.unwrap_or(0));
+        // Log time stays ahead long after a wrong clock. It is the roots that are behind only if the depot's clock and readings say so too.
+        let date = cursor.newest.min(now + 1000 * Time::from(cursor.clock_error)).max(now);
+        let profile = self.catalog.depots[id.depot as usize].sensors[usize::from(id.sensor)].profile();
+        let uploaded_to = self.excursions.get(id).and_then(|it| it.uploaded_to).unwrap_or(Time::MIN);
+        lasted_to(profile, cursor.time.min(date).max(now - STALE_AFTER), uploaded_to)
     }
 
     fn review_explanation(&mut self, id: ExcursionId) {
         let (lasted_to, now) = (self.lasted_to(id), self.ticked_at.unwrap_or(id.start));
         let record = &mut *self.excursions;
-        let Some((extent, was_explained)) = record.get(id).map(|it| (it.extent(id), it.is_explained)) else { return };
+        let Some(it) = record.get(id) else { return };
+        let (extent, was_explained, is_excused) = (it.extent(id), it.is_explained, it.alerts.is_excused);
         let is_explained = extent.is_explained(lasted_to);
         let expiry = extent.explained_until.filter(|_| is_explained && extent.end.is_none());
         record.expiring.extend(expiry.map(|until| (until, id)));
-        if is_explained == was_explained {
+        if is_explained == was_explained && (is_explained || !is_excused) {
             return;
         }
-        record.recounting(id, |excursion| excursion.is_explained = is_explained);
         if is_explained {
+            record.recounting(id, |it| {
+                // Each is listed, or opened again, before its report says that it is explained.
+                it.alerts.has_alerted |= it.alerts.renewed_at.unwrap_or(it.listed_at) < now;
+                it.is_explained = true;
+            });
             return record.outbox.forget(id);
         }
+        record.recounting(id, |it| it.renew(now));
         record.raise_alert(&self.catalog, id);
         extent.end.into_iter().for_each(|_| record.outbox.ended(id, now));
     }

@@ -145,7 +145,7 @@ impl State {
 
     /// Widens one of the excursions that a run has `overlapped`, and returns whether it could.
     pub(super) fn merge_run(&mut self, run: Run, overlapped: &[ExcursionId]) -> bool {
-        let record = &mut *self.excursions;
+        let (record, now) = (&mut *self.excursions, self.ticked_at.unwrap_or(run.id.start));
         let old = BTreeMap::from_iter(overlapped.iter().filter_map(|&id| Some((id, record.get(id)?.extent(id)))));
         let mut new = Vec::from_iter(old.values().copied());
         let is_merged = Extent::of_run(run.id.start, run.end, run.extremes).merge_into(&mut new);
@@ -153,7 +153,10 @@ impl State {
             record.reshape(id, new);
             if old.end.is_some() && new.end.is_none() {
                 record.open.insert((id.depot, id.sensor, id.rule), id.start);
-                record.recounting(id, |excursion| excursion.is_explained = false);
+                record.recounting(id, |excursion| {
+                    excursion.alerts.has_alerted |= !excursion.is_explained;
+                    excursion.renew(now);
+                });
                 record.raise_alert(&self.catalog, id);
             }
         }

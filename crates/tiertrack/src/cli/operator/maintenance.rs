@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use serde_json::{Value, json, to_value};
 use tiertrack_query::Time;
 
@@ -58,7 +59,9 @@ pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
         }),
         Some(Change::Add { labels, from, to, length, note }) => {
             let length = length.unwrap_or_default().as_millis().try_into()?;
-            let to = to.unwrap_or(from.unwrap_or(crate::clock::now().wall.to_time()).saturating_add(length));
+            // Windows go by the network's time, whatever this machine's clock says.
+            let time = client.get("/api/v1/status")?["time"].as_i64().context("the root did not tell its time")?;
+            let to = to.unwrap_or(from.unwrap_or(time).saturating_add(length));
             let asked = to_value(NewWindow { labels: selector(labels)?, from, to, note })?;
             output.print(client.post(PATH, &asked)?, |AddedWindow { window, warnings }| {
                 warnings.iter().for_each(|it| eprintln!("warning: {it}"));

@@ -35,6 +35,34 @@ impl AlertmanagerArgs {
         // The URL may hold a password.
         let proxy = self.alertmanager_proxy.clone().map(Proxy::all).transpose().map_err(reqwest::Error::without_url)?;
         let client = || proxy.iter().cloned().fold(builder_trusting(authorities.clone()), |it, proxy| it.proxy(proxy));
-        self.alertmanager.iter().map(|base| Alertmanager::new(base.as_str(), client())).collect()
+        let mut all = Vec::<Alertmanager>::new();
+        for base in &self.alertmanager {
+            let mut next = Alertmanager::new(base.as_str(), client())?;
+            // Tenants of one service may differ only in their passwords.
+            if all.iter().any(|it| it.name == next.name) {
+                next.name = format!("{} (number {})", next.name, all.len() + 1);
+            }
+            all.push(next);
+        }
+        Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Failures are kept by these names.
+    #[test]
+    fn alertmanagers_at_one_address_have_names_of_their_own() {
+        let urls = ["http://am/one", "http://am/two/", "http://a:secret@am", "http://b:secret@am"];
+        let args = AlertmanagerArgs {
+            alertmanager: urls.map(|it| it.parse().unwrap()).into(),
+            alertmanager_ca: None,
+            alertmanager_proxy: None,
+            escalate_after: Duration::ZERO,
+        };
+        let names = Vec::from_iter(args.open().unwrap().into_iter().map(|it| it.name));
+        assert_eq!(names, ["am:80/one", "am:80/two", "am:80", "am:80 (number 4)"]);
     }
 }

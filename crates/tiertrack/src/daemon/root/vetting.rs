@@ -75,6 +75,7 @@ impl Root {
             | Change::GiveUpOnHubs(_)
             | Change::AcceptClock { .. }
             | Change::SettlePending { .. }
+            | Change::Maintain(_)
             | Change::Maintenance(_)
             | Change::Acknowledge { .. } => {
                 if matches!(change, Change::CreateToken { .. }) {

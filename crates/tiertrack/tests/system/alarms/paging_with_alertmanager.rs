@@ -1,5 +1,6 @@
 //! Whether a person is paged, as seen by the receiver behind a real Alertmanager.
 
+mod identities;
 mod workflow;
 
 use std::fs;

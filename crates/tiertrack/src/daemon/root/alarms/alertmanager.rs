@@ -41,6 +41,7 @@ const REST_PER_LIST: u32 = 9;
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const DROPPING: &str =
     "it accepts alerts and drops them, for being past a limit such as --alerts.per-alertname-limit; raise that";
+const ALERTS_PATH: &str = "/api/v2/alerts";
 const MOST_REDIRECTS: usize = 10;
 const ALERTS_A_REQUEST: usize = 500;
 /// In one entry of the group's log.
@@ -50,6 +51,8 @@ const OUR_LABELS: [&str; 4] = ["alertname", "severity", "noticed_at", "past_limi
 
 #[derive(Clone, Debug)]
 pub struct Alertmanager {
+    /// Its address, without any password. No other of this root's has the same name.
+    pub name: String,
     url: Url,
     client: reqwest::Client,
     /// Forgotten whenever a request fails.
@@ -79,10 +82,12 @@ fn check_taken(reply: reqwest::Result<Response>) -> anyhow::Result<()> {
 
 impl Alertmanager {
     pub fn new(base: &str, client: reqwest::ClientBuilder) -> anyhow::Result<Alertmanager> {
-        let url = format!("{}/api/v2/alerts", base.trim_end_matches('/')).parse()?;
+        let url: Url = format!("{}{ALERTS_PATH}", base.trim_end_matches('/')).parse()?;
+        let (host, port) = (url.host_str().unwrap_or(""), url.port_or_known_default().unwrap_or(0));
+        let name = format!("{host}:{port}{}", url.path().trim_end_matches(ALERTS_PATH));
         let redirects = Policy::custom(|it| if is_the_same_request(&it) { it.follow() } else { it.stop() });
         let client = client.timeout(TIMEOUT).redirect(redirects).build()?;
-        Ok(Alertmanager { url, client, contact: Arc::default(), muting: Arc::default() })
+        Ok(Alertmanager { name, url, client, contact: Arc::default(), muting: Arc::default() })
     }
 
     /// Keeps it up to date while this root leads, and tells it when this root cannot know the alarms.
@@ -91,7 +96,7 @@ impl Alertmanager {
     }
 
     async fn send_alarms(&self, root: &Root, page: &str) {
-        let host = self.host();
+        let host = self.name.clone();
         let (mut sent, mut sure_at, mut repeated_at) = (Ledger::new(), Instant::now(), None::<Instant>);
         let mut swept_at = None;
         loop {
@@ -125,7 +130,7 @@ impl Alertmanager {
                         .delivered(&host, if contact.is_dropping() { Err(DROPPING.into()) } else { Ok(()) });
                 }
                 if repeat && swept_at.is_none_or(|at| !contact.is_unbroken_since(at)) {
-                    swept_at = self.end_leftovers(root, &contact).await.ok().map(|()| Instant::now());
+                    swept_at = self.end_leftovers(root, &contact).await.unwrap_or(false).then(Instant::now);
                 }
                 anyhow::Ok(note_sent(&mut sent, due, &contact, &self.muting()))
             };
@@ -154,11 +159,10 @@ impl Alertmanager {
         let mut rest = ROUND;
         loop {
             sleep(rest).await;
-            let (alarms, excursions) = root.glance(|state| (state.alarm_record(), state.excursions())).await;
-            let is_owed = move || {
-                alarms.alerts().any(|(_, it)| it.alert.is_owed)
-                    || excursions.notices().any(|(_, it)| it.fired_at.is_none())
-            };
+            let ((alarms, pages), now) =
+                (root.glance(|state| (state.alarm_record(), state.pages())).await, root.time());
+            let is_owed =
+                move || alarms.alerts().any(|(_, it)| it.alert.is_owed) || pages.owed(now).any(|(.., it)| !it.is_paid);
             if !(root.leads() && blocking(is_owed).await) {
                 (*self.muting.lock(), rest) = (Arc::default(), ROUND);
                 continue;
@@ -183,31 +187,28 @@ impl Alertmanager {
     }
 
     /// Resolves the alerts that it still has, whose ends it missed under another leader, and recalls those from after a backup.
-    async fn end_leftovers(&self, root: &Root, contact: &Contact) -> anyhow::Result<()> {
+    /// Returns whether that is all. Restored roots cannot judge the alert of an excursion that they have yet to list again.
+    async fn end_leftovers(&self, root: &Root, contact: &Contact) -> anyhow::Result<bool> {
         let firing = self.list("alerts").await?;
-        let look =
-            |state: &State| (state.alarm_record(), state.shared_catalog(), state.excursions(), state.founded_at());
-        let ((alarms, catalog, excursions, network), now) = (root.glance(look).await, contact.now());
+        let look = |state: &State| (state.alarm_record(), state.pages(), state.founded_at());
+        let ((alarms, pages, network), now) = (root.glance(look).await, contact.now());
         let time = root.time();
         let sort = blocking(move || {
             let ours = remembered(&alarms, now).map(|(trouble, episode)| alert(trouble, episode, now)["labels"].take());
             let (ours, firing) =
                 (HashSet::from_iter(ours), serde_json::from_slice::<Vec<Value>>(&firing).unwrap_or_default());
-            let forgotten = |ids| leftovers::forgotten(&catalog, &excursions, ids, time);
-            let ends = leftovers::ends(&firing, &ours, alarms.is_restored, forgotten, now);
+            let excursions = leftovers::Excursions::new(&pages, time);
+            let ends = leftovers::ends(&firing, &ours, alarms.is_restored, |it| excursions.is_over(it), now);
+            let is_done = !alarms.is_restored || firing.iter().all(|it| !excursions.is_unlisted(&it["labels"]));
             let known = ours.into_iter().chain(ends.iter().map(|it| it["labels"].clone())).collect();
-            (leftovers::recalled(&firing, &known, network), ends)
+            (leftovers::recalled(&firing, &known, network), ends, is_done)
         });
-        let (recalled, ends) = sort.await;
+        let (recalled, ends, is_done) = sort.await;
         for recalled in recalled.chunks(MOST_RECORDED).map(Vec::from) {
             let verdicts = Verdicts { time: root.time(), recalled, ..Verdicts::default() };
             root.commit(Command::Alarms(verdicts)).await.map_err(|error| anyhow::anyhow!(error.message))?;
         }
-        if ends.is_empty() { Ok(()) } else { self.post(&ends).await }
-    }
-
-    pub(super) fn host(&self) -> String {
-        format!("{}:{}", self.url.host_str().unwrap_or(""), self.url.port_or_known_default().unwrap_or(0))
+        if ends.is_empty() { Ok(is_done) } else { self.post(&ends).await.map(|()| is_done) }
     }
 
     /// What is known of its clock and its timers. It is asked if that is not recent. `now` is used if it tells no time.

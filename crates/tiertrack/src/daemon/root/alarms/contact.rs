@@ -27,6 +27,8 @@ const FIRES_AT_LEAST: Duration = Duration::from_secs(20);
 /// Its counters do not say whose notification failed. While others succeed, it may be someone else's receiver that is broken,
 /// so an alert is then in doubt after this long. By default Alertmanager pages again after four hours.
 const WAITS_AMONG_SUCCESSES: Duration = Duration::from_secs(3 * 3600);
+/// Its timers may run this late.
+const LOOK_SLACK: Duration = Duration::from_secs(2);
 /// Its time is known only to the second, and is that of a reply which took a while to come.
 const CLOCK_DOUBT: Millis = 2000;
 
@@ -44,6 +46,8 @@ pub struct Contact {
     configured_at: Instant,
     /// Some of its routes have hours in which they notify nobody.
     has_quiet_hours: bool,
+    /// The longest that it may leave an alert before it tries to notify anyone.
+    looks_within: Duration,
     fires_for: Duration,
     notifications: Option<Notifications>,
     /// When each of those counts was last seen to have grown.
@@ -109,6 +113,7 @@ impl Contact {
             since: last.map_or(asked_at, |last| last.since),
             configured_at: last.filter(|last| last.config == config).map_or(asked_at, |last| last.configured_at),
             has_quiet_hours: has_quiet_hours(&config),
+            looks_within: longest_timer(&config).saturating_add(PEER_WAIT.saturating_mul(peers as u32)),
             fires_for: fires_for(&config, peers as u32),
             config,
             notifications: last.and_then(|last| last.notifications),
@@ -162,6 +167,21 @@ impl Contact {
         before.filter(|&before| before >= self.since).unwrap_or_else(Instant::now)
     }
 
+    /// Whether an alert that has fired until now has had a turn of every timer, and was seen not to be muted. It can then be resolved.
+    pub fn has_looked_at(&self, muting: &Muting, alert: Fingerprint, firing_since: Instant) -> bool {
+        let Muting::Watched(watch) = muting else { return false };
+        let from = firing_since.max(self.configured_at).max(watch.heard_since(alert));
+        let is_unmuted = watch.listed_at > from && (watch.shows_quiet_hours || !self.has_quiet_hours);
+        is_unmuted && from.elapsed() > self.looks_within.saturating_add(LOOK_SLACK)
+    }
+
+    /// Whether some notification has succeeded since an alert began to fire, and none has failed. `None` while a failure may be uncounted.
+    pub fn has_notified(&self, firing_since: Instant) -> Option<bool> {
+        let is_clean = self.failed_at < Some(firing_since) && self.succeeded_at > Some(firing_since);
+        let is_counted = self.asked_at.saturating_duration_since(firing_since) >= self.fires_for;
+        if self.is_unbroken_since(firing_since) { is_counted.then_some(is_clean) } else { Some(false) }
+    }
+
     /// It goes by when the counts and the list were read, and not by the present. A receiver that hangs is not counted as
     /// failing until a whole interval has passed.
     pub fn paging(&self, muting: &Muting, alert: Fingerprint, firing_since: Instant) -> Paging {
@@ -200,16 +220,20 @@ fn has_quiet_hours(config: &str) -> bool {
     keys.any(|key| key.starts_with("mute_time_intervals:") || key.starts_with("active_time_intervals:"))
 }
 
-/// Alertmanager prints its configuration in one way, with the top route's settings indented by two spaces. It may wait for all its
-/// `peers` before each attempt, and counts no failure meanwhile.
-fn fires_for(config: &str, peers: u32) -> Duration {
+/// Alertmanager prints its configuration in one way, with the top route's settings indented by two spaces.
+fn longest_timer(config: &str) -> Duration {
     let longest = TIMERS.map(|(key, default)| {
         let is_set = config.lines().any(|line| line.strip_prefix("  ").is_some_and(|rest| rest.starts_with(key)));
         let texts = config.lines().filter_map(|line| line.trim_start_matches([' ', '-']).strip_prefix(key));
         let lengths = texts.map(|text| humantime::parse_duration(text.trim()).unwrap_or(default));
         lengths.chain((!is_set).then_some(default)).max().unwrap_or(default)
     });
-    let alone = longest[0].max(longest[1]).saturating_mul(2).max(FIRES_AT_LEAST);
+    longest[0].max(longest[1])
+}
+
+/// It may wait for all its `peers` before each attempt, and counts no failure meanwhile.
+fn fires_for(config: &str, peers: u32) -> Duration {
+    let alone = longest_timer(config).saturating_mul(2).max(FIRES_AT_LEAST);
     alone.saturating_add(PEER_WAIT.saturating_mul(peers).saturating_mul(2))
 }
 

@@ -1,6 +1,6 @@
 //! The alerts that stand for one excursion.
 //!
-//! Alertmanager knows an alert by its labels, and reports one whose labels change as resolved. So the excursion's own alert never changes,
+//! Alertmanager knows an alert by its labels, and reports one whose labels change as resolved. So the alert of one page never changes,
 //! and what people have done about it goes in two more: one that inhibits it once somebody has it, and one for a second receiver if nobody
 //! does. A route's `group_wait` could not do that, since it is skipped for an alert that started long ago, as any with a long `for` has.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tiertrack_query::{DEFAULT_SEVERITY, Time};
-use tiertrack_root::{Excursion, Hold, Notice};
+use tiertrack_root::{Excursion, Notice, OwedPage};
 
 use super::contact::period;
 use crate::daemon::excursions::ListedExcursion;
@@ -18,31 +18,25 @@ use crate::utc::rfc3339;
 
 pub const NAMES: [&str; 3] = ["TiertrackExcursion", "TiertrackAcknowledged", "TiertrackUnacknowledged"];
 /// Labels that a sensor's own must not replace.
-const OUR_LABELS: [&str; 6] = ["alertname", "severity", "excursion", "rule", "sensor", "depot"];
+const OUR_LABELS: [&str; 7] = ["alertname", "severity", "excursion", "rule", "sensor", "depot", "noticed_at"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Standing {
     pub is_firing: bool,
-    /// By maintenance.
-    pub is_held: bool,
-    pub is_acknowledged: bool,
+    pub page: OwedPage,
     /// It has been listed for long enough to have been escalated at some time, and whether it is now.
     is_old: bool,
     is_escalated: bool,
 }
 
 impl Standing {
-    pub fn of(it: &Excursion, notice: &Notice, hold: Hold, (now, escalate_after): (Time, Duration)) -> Standing {
-        let free_since = if let Hold::FreeSince(time) = hold { time } else { Time::MAX };
+    pub fn of(it: &Excursion, page: OwedPage, (now, escalate_after): (Time, Duration)) -> Standing {
         let is_long_since = |time: Time| u128::try_from(now - time).is_ok_and(|age| age >= escalate_after.as_millis());
-        // A note from while it was explained or held does not show that anyone knows it has outlasted that.
-        let (is_held, is_acknowledged) = (hold == Hold::Held, it.notes().any(|note| note.at >= free_since));
         Standing {
-            is_firing: !is_held && (it.end.is_none() || notice.fired_at.is_none()),
-            is_held,
-            is_acknowledged,
+            is_firing: !page.is_held && (it.end.is_none() || !page.is_paid),
+            page,
             is_old: is_long_since(it.listed_at),
-            is_escalated: it.end.is_none() && !is_acknowledged && is_long_since(it.listed_at.max(free_since)),
+            is_escalated: it.end.is_none() && !page.is_held && !page.is_taken && is_long_since(page.since),
         }
     }
 }
@@ -54,30 +48,37 @@ pub fn alerts(
     (start, now): (Time, Time),
     page: &str,
 ) -> Vec<Value> {
-    let Standing { is_firing, is_held, is_acknowledged, is_old, is_escalated } = standing;
+    let Standing { is_firing, page: OwedPage { is_held, is_taken, .. }, is_old, is_escalated } = standing;
     let kinds = [
         (true, is_firing, if is_held { "Held for maintenance: " } else { "" }),
-        (it.acknowledged.is_some(), is_firing && is_acknowledged, "Acknowledged: "),
+        (it.acknowledged.is_some(), is_firing && is_taken, "Acknowledged: "),
         (is_old, is_escalated, if is_escalated { "Nobody has acknowledged this: " } else { "No longer escalated: " }),
     ];
     let resolved_at = notice.ended_at.max(notice.fired_at).filter(|_| !is_firing && !is_held).unwrap_or(Time::MAX);
     let sent = NAMES.into_iter().zip(kinds).filter(|(_, kind)| kind.0);
     let period = |is_firing: bool| period(start, (!is_firing).then_some(resolved_at), now);
-    sent.map(|(name, (_, is_firing, opening))| alert((name, opening), it, notice, period(is_firing), page)).collect()
+    let labels = |name| labels(name, it, notice, standing.page);
+    sent.map(|(name, (_, is_firing, opening))| alert((labels(name), opening), it, period(is_firing), page)).collect()
+}
+
+/// As Alertmanager keeps them, which is without those that are empty.
+pub fn labels(name: &str, it: &ListedExcursion, notice: &Notice, page: OwedPage) -> Value {
+    let (ListedExcursion { id, rule, sensor, depot, .. }, noticed_at) = (it, page.noticed_at.map(rfc3339));
+    let ours = [name, notice.severity.as_deref().unwrap_or(DEFAULT_SEVERITY), id, rule, sensor, depot];
+    let ours = ours.into_iter().chain(noticed_at.as_deref());
+    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
+    labels.extend(notice.labels.iter().map(|(name, text)| (label_name(name, &OUR_LABELS), text.as_str())));
+    labels.retain(|_, text| !text.is_empty());
+    json!(labels)
 }
 
 fn alert(
-    (name, opening): (&str, &str),
+    (labels, opening): (Value, &str),
     it: &ListedExcursion,
-    notice: &Notice,
     (starts, ends): (String, String),
     page: &str,
 ) -> Value {
     let ListedExcursion { id, rule, sensor, depot, .. } = it;
-    let ours = [name, notice.severity.as_deref().unwrap_or(DEFAULT_SEVERITY), id, rule, sensor, depot];
-    let mut labels: BTreeMap<_, _> = OUR_LABELS.map(String::from).into_iter().zip(ours).collect();
-    labels.extend(notice.labels.iter().map(|(name, text)| (label_name(name, &OUR_LABELS), text.as_str())));
-
     let (value, start) = (it.with_unit(it.worst()), rfc3339(it.start));
     let limit = match (it.above, it.below) {
         (Some(limit), _) => format!(", above the limit of {}", it.with_unit(limit)),
@@ -115,23 +116,17 @@ fn alert(
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_root::Acknowledgement;
-
     use super::*;
 
     #[test]
-    fn an_excursion_that_outlasts_a_hold_needs_a_new_note_and_has_the_whole_wait_before_it_is_escalated() {
-        let mut it = Excursion::default();
-        it.acknowledgements = [Acknowledgement { by: "shift".into(), at: 50, note: "a defrost".into() }.into()].into();
-        let standing = |hold, now| {
-            let it = Standing::of(&it, &Notice::default(), hold, (now, Duration::from_millis(30)));
-            [it.is_firing, it.is_acknowledged, it.is_escalated]
+    fn an_excursion_that_outlasts_a_hold_has_the_whole_wait_before_it_is_escalated() {
+        let standing = |page, now| {
+            let it = Standing::of(&Excursion::default(), page, (now, Duration::from_millis(30)));
+            [it.is_firing, it.is_escalated]
         };
-        assert_eq!(standing(Hold::FreeSince(Time::MIN), 200), [true, true, false]);
-        assert_eq!(standing(Hold::Held, 90), [false; 3]);
-        assert_eq!(
-            [129, 130].map(|now| standing(Hold::FreeSince(100), now)),
-            [[true, false, false], [true, false, true]]
-        );
+        let free = OwedPage { since: 100, ..OwedPage::default() };
+        assert_eq!(standing(OwedPage { is_taken: true, ..free }, 200), [true, false]);
+        assert_eq!(standing(OwedPage { is_held: true, ..free }, 200), [false; 2]);
+        assert_eq!([129, 130].map(|now| standing(free, now)), [[true, false], [true, true]]);
     }
 }

@@ -12,19 +12,20 @@ use std::collections::{HashMap, HashSet};
 
 use reqwest::Url;
 use serde_json::{Value, json};
-use tiertrack_query::{Catalog, Time};
-use tiertrack_root::{Alert, Episode, ExcursionRecord, Hold, Trouble};
+use tiertrack_query::Time;
+use tiertrack_root::{Alert, Episode, ExcursionId, Pages, Trouble};
 
-use super::contact::period;
-use super::excursion_alerts::NAMES;
+use super::contact::{Fingerprint, period};
+use super::excursion_alerts::{NAMES, labels};
+use crate::daemon::excursions::ListedExcursion;
 
 /// What to send for those of the `firing` alerts that are over. `ours` has the labels of each alarm's alert that the state knows.
-/// `forgotten` chooses among the ids of excursions.
-pub fn ends<'a>(
-    firing: &'a [Value],
+/// `is_page_over` is given the labels of each excursion's alert.
+pub fn ends(
+    firing: &[Value],
     ours: &HashSet<Value>,
     is_restored: bool,
-    forgotten: impl FnOnce(Vec<&'a str>) -> HashSet<&'a str>,
+    is_page_over: impl Fn(&Value) -> bool,
     now: Time,
 ) -> Vec<Value> {
     let trouble = |labels: &Value| {
@@ -41,9 +42,8 @@ pub fn ends<'a>(
     let is_replaced = |labels: &Value| {
         newest.get(&trouble(labels)).is_some_and(|&at| !is_restored || labels["noticed_at"].as_str() < at)
     };
-    let forgotten = forgotten(firing.iter().filter_map(|it| it["labels"]["excursion"].as_str()).collect());
     let is_over = |labels: &Value| match NAMES.iter().any(|name| labels["alertname"] == *name) {
-        true => labels["excursion"].as_str().is_some_and(|id| forgotten.contains(id)),
+        true => is_page_over(labels),
         false => !ours.contains(labels) && is_replaced(labels),
     };
     let end = |alert: &Value| {
@@ -79,12 +79,38 @@ pub fn recalled(firing: &[Value], known: &HashSet<Value>, network: Option<Time>)
     firing.iter().filter(|it| !known.contains(&it["labels"])).filter_map(recall).collect()
 }
 
-/// Those of these excursions that are listed, and of which nothing is to be sent for now.
-pub fn forgotten<'a>(catalog: &Catalog, record: &ExcursionRecord, texts: Vec<&'a str>, now: Time) -> HashSet<&'a str> {
-    let free = record.notices().filter(|&(id, notice)| record.hold_of(catalog, id, notice, now) != Hold::Held);
-    let awaited: HashSet<_> = free.map(|(id, _)| record.text_of(catalog, id)).collect();
-    let is_listed = |text: &str| record.ids_of(catalog, &[text.into()]).is_ok_and(|ids| record.get(ids[0]).is_some());
-    texts.into_iter().filter(|&text| !awaited.contains(text) && is_listed(text)).collect()
+/// Tells the alerts that the pager looks after from those that nobody does.
+pub struct Excursions<'a> {
+    pages: &'a Pages,
+    tended: HashSet<Fingerprint>,
+}
+
+impl Excursions<'_> {
+    pub fn new(pages: &Pages, now: Time) -> Excursions<'_> {
+        let free = pages.owed(now).filter(|(.., page)| !page.is_held).filter_map(|(id, notice, page)| {
+            let listed = ListedExcursion::new(&pages.catalog, &pages.record, id, pages.record.get(id)?);
+            Some(NAMES.map(|name| Fingerprint::of(&labels(name, &listed, notice, page))))
+        });
+        Excursions { pages, tended: free.flatten().collect() }
+    }
+
+    /// Its excursion is listed, and is to have no alert for now, or one with other labels.
+    pub fn is_over(&self, labels: &Value) -> bool {
+        self.is_listed(labels) == Some(true) && !self.tended.contains(&Fingerprint::of(labels))
+    }
+
+    /// It is of one of our depots, and its excursion is not listed.
+    pub fn is_unlisted(&self, labels: &Value) -> bool {
+        self.is_listed(labels) == Some(false) && self.pages.catalog.depots.iter().any(|it| labels["depot"] == it.name)
+    }
+
+    fn is_listed(&self, labels: &Value) -> Option<bool> {
+        let Pages { catalog, record, .. } = self.pages;
+        let ids = record.ids_of(catalog, &[labels["excursion"].as_str()?.into()]);
+        // Ids have only numbers for some depots, so another network may have the same.
+        let is_ours = |id: ExcursionId| labels["depot"] == catalog.depots[id.depot as usize].name;
+        Some(ids.is_ok_and(|ids| record.get(ids[0]).is_some() && is_ours(ids[0])))
+    }
 }
 
 #[cfg(test)]
@@ -98,7 +124,7 @@ mod tests {
         let excursion = |id: &str| json!({"alertname": "TiertrackExcursion", "excursion": id});
         let all = [breach("q", "1"), excursion("over"), breach("q", "2"), breach("another's", "1"), excursion("open")];
         let firing = Vec::from_iter(all.iter().map(|labels| json!({"labels": labels})));
-        let ends = ends(&firing, &[breach("q", "2")].into(), false, |_| ["over"].into(), 1_800_000_000_000);
+        let ends = ends(&firing, &[breach("q", "2")].into(), false, |it| it["excursion"] == "over", 1_800_000_000_000);
         assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..2]);
     }
 
@@ -111,7 +137,7 @@ mod tests {
         let all = [None, Some("1"), Some("3")].map(breach);
         for (known, ended) in [(None, 0), (Some("2"), 2), (Some("4"), 3)] {
             let firing = Vec::from_iter(all.iter().map(|labels| json!({"labels": labels})));
-            let ends = ends(&firing, &[breach(known)].into(), true, |_| [].into(), 1_800_000_000_000);
+            let ends = ends(&firing, &[breach(known)].into(), true, |_| false, 1_800_000_000_000);
             assert_eq!(Vec::from_iter(ends.iter().map(|it| it["labels"].clone())), all[..ended], "{known:?}");
         }
     }

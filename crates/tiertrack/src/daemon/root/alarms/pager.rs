@@ -4,12 +4,12 @@
 //! state says that it [has paged](Contact::paging), even if its excursion was over before the roots learned of it, and its
 //! text then says so. One that may not have paged fires until a person acknowledges it. No root's clock has a part in that, and a new leader fires nothing that an old one has resolved.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use tiertrack_query::{Catalog, Time};
-use tiertrack_root::{Command, Delivered, Excursion, ExcursionId, ExcursionRecord, Notice};
+use tiertrack_query::Time;
+use tiertrack_root::{Command, Delivered, Excursion, ExcursionId, Notice, OwedPage, Pages};
 use tokio::time::sleep;
 
 use super::ROUND;
@@ -22,6 +22,8 @@ use crate::daemon::root::handle::blocking;
 
 /// However soon it has paged, so that it is seen in Alertmanager too.
 const FIRES_AT_LEAST: Duration = Duration::from_secs(60);
+/// An alert that maintenance cuts short may have to page again. With short timers, this much firing spares it that.
+const FIRES_BEFORE_HOLD: Duration = Duration::from_secs(8);
 /// Half of this is added to the time from a reading to its alert.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Alertmanager keeps alerts only in memory, so after its restart it needs them again.
@@ -41,6 +43,27 @@ struct Sent {
     /// Enough to resolve it, should it leave the replicated state while this Alertmanager is out of reach.
     labels: Vec<Value>,
     fingerprint: Fingerprint,
+    /// Maintenance resolved it once Alertmanager had looked at it. Only its counters have yet to show whether that paged.
+    was_looked_at: bool,
+}
+
+impl Sent {
+    fn ends(&self, id: ExcursionId, now: Time) -> impl Iterator<Item = Value> {
+        let (starts, ends) = period(id.start, Some(Time::MAX), now);
+        self.labels.iter().map(move |labels| json!({"labels": labels, "startsAt": starts, "endsAt": ends}))
+    }
+
+    /// The same page, with the start or the end of its hold put off for some seconds if that may show it to have paged.
+    fn settling(&self, page: OwedPage, contact: &Contact) -> OwedPage {
+        if page.is_paid || page.noticed_at != self.standing.page.noticed_at {
+            page
+        } else if self.standing.is_firing {
+            OwedPage { is_held: page.is_held && self.since.elapsed() >= FIRES_BEFORE_HOLD, ..page }
+        } else {
+            let may_have_paged = self.was_looked_at && contact.has_notified(self.since) != Some(false);
+            OwedPage { is_held: page.is_held || may_have_paged, ..page }
+        }
+    }
 }
 
 pub struct Pager {
@@ -69,7 +92,7 @@ impl Pager {
     /// Keeps the Alertmanager up to date while this root leads.
     pub async fn run(mut self, root: Root) {
         let (mut seen, mut round_at, mut is_caught_up) = (None, Instant::now(), false);
-        let health = format!("{} (excursions)", self.alertmanager.host());
+        let health = format!("{} (excursions)", self.alertmanager.name);
         loop {
             sleep(LOOK_EVERY).await;
             // A root may lead while it is still replaying its log, where excursions that were resolved long ago are open.
@@ -81,7 +104,8 @@ impl Pager {
             }
             // New excursions are then committed facts, and need no barrier. Only a repeat could undo a newer leader's word.
             let is_round = round_at.elapsed() >= ROUND && root.be_sure().await.is_ok();
-            let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+            let pages = root.glance(|state| state.pages()).await;
+            let record = &pages.record;
             if seen.replace(record.changes()) == Some(record.changes()) && !is_round {
                 continue;
             }
@@ -99,7 +123,7 @@ impl Pager {
             };
             let now = root.time();
             let batch;
-            (batch, self) = blocking(move || (self.batch(&catalog, &record, (now, is_round), &contact), self)).await;
+            (batch, self) = blocking(move || (self.batch(&pages, (now, is_round), &contact), self)).await;
             let Batch { alerts, sent, withdrawn, mut delivered } = batch;
             delivered.time = root.time();
             round_at = if is_round { Instant::now() } else { round_at };
@@ -113,6 +137,9 @@ impl Pager {
                     sleep(ROUND).await;
                 }
                 root.alarm_health.delivered(&health, outcome);
+            } else if is_round {
+                // Whatever it failed to send is no longer due.
+                root.alarm_health.delivered(&health, Ok(()));
             }
             if !(delivered.fired.is_empty() && delivered.resolved.is_empty()) {
                 // If this fails, the next round finds the same again.
@@ -122,22 +149,17 @@ impl Pager {
         }
     }
 
-    fn batch(
-        &mut self,
-        catalog: &Catalog,
-        record: &ExcursionRecord,
-        (now, is_round): (Time, bool),
-        contact: &Contact,
-    ) -> Batch {
+    fn batch(&mut self, pages: &Pages, (now, is_round): (Time, bool), contact: &Contact) -> Batch {
         let (mut batch, mut repeats, muting) = (Batch::default(), Vec::new(), self.alertmanager.muting());
-        let known = (contact, &*muting);
-        for (id, notice) in record.notices() {
-            let (Some(excursion), sent) = (record.get(id), self.sent.get(&id)) else { continue };
-            let hold = record.hold_of(catalog, id, notice, now);
-            let standing = Standing::of(excursion, notice, hold, (now, self.escalate_after));
+        let (known, mut owed) = ((contact, &*muting), HashSet::new());
+        for (id, notice, page) in pages.owed(now) {
+            let (Some(excursion), sent) = (pages.record.get(id), self.sent.get(&id)) else { continue };
+            let page = sent.map_or(page, |sent| sent.settling(page, contact));
+            let standing = Standing::of(excursion, page, (now, self.escalate_after));
             let due = (id, notice, excursion, standing);
+            owed.extend(is_round.then_some(id));
             match sent {
-                None if standing.is_held => {}
+                None if page.is_held => {}
                 Some(sent) if (&sent.excursion, sent.standing) == (excursion, standing) => {
                     let is_ripe = standing.is_firing
                         && !sent.has_paged
@@ -145,28 +167,27 @@ impl Pager {
                     repeats
                         .extend((is_round && (is_ripe || sent.at.elapsed() >= REPEAT_AFTER)).then_some((sent.at, due)));
                 }
-                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, (catalog, record), due, known),
+                _ if batch.alerts.len() < MOST_NEW => self.add(&mut batch, pages, due, known),
                 _ => {}
             }
-            if let Some(sent) = sent.filter(|sent| is_round && !sent.standing.is_held) {
-                batch.delivered.fired.extend((sent.has_paged && notice.fired_at.is_none()).then_some(id));
-                batch
-                    .delivered
-                    .resolved
-                    .extend((!sent.standing.is_firing && notice.resolved_at.is_none()).then_some(id));
+            if let Some(sent) = sent.filter(|sent| is_round && sent.standing.page.noticed_at == page.noticed_at) {
+                let has_paged = sent.has_paged || sent.was_looked_at && contact.has_notified(sent.since) == Some(true);
+                if has_paged && !page.is_paid {
+                    batch.delivered.fired.push(id);
+                    batch.delivered.noticed_at.extend(page.noticed_at.map(|at| (id, at)));
+                }
+                let is_resolved = sent.standing == standing && !standing.is_firing && !page.is_held;
+                batch.delivered.resolved.extend((is_resolved && notice.resolved_at.is_none()).then_some(id));
             }
         }
         repeats.sort_unstable_by_key(|(at, _)| *at);
         for (_, due) in repeats.into_iter().take(MOST_REPEATED) {
-            self.add(&mut batch, (catalog, record), due, known);
+            self.add(&mut batch, pages, due, known);
         }
         if is_round {
-            self.sent.retain(|&id, sent| sent.standing.is_firing || record.notice(id).is_some());
-            for (&id, sent) in self.sent.iter().filter(|(id, _)| record.notice(**id).is_none()).take(MOST_REPEATED) {
-                let (starts, ends) = period(id.start, Some(Time::MAX), contact.now());
-                batch
-                    .alerts
-                    .extend(sent.labels.iter().map(|it| json!({"labels": it, "startsAt": starts, "endsAt": ends})));
+            self.sent.retain(|id, sent| sent.standing.is_firing || owed.contains(id));
+            for (&id, sent) in self.sent.iter().filter(|(id, _)| !owed.contains(id)).take(MOST_REPEATED) {
+                batch.alerts.extend(sent.ends(id, contact.now()));
                 batch.withdrawn.push(id);
             }
         }
@@ -176,19 +197,30 @@ impl Pager {
     fn add(
         &self,
         batch: &mut Batch,
-        (catalog, record): (&Catalog, &ExcursionRecord),
+        pages: &Pages,
         (id, notice, excursion, standing): (ExcursionId, &Notice, &Excursion, Standing),
-        known @ (contact, _): (&Contact, &Muting),
+        known @ (contact, muting): (&Contact, &Muting),
     ) {
-        let listed = ListedExcursion::new(catalog, record, id, excursion);
+        let listed = ListedExcursion::new(&pages.catalog, &pages.record, id, excursion);
         let alerts =
             alerts(&listed, (notice, standing), (id.start.min(excursion.listed_at), contact.now()), &self.page);
-        let since =
-            contact.firing_since(self.sent.get(&id).filter(|sent| !sent.standing.is_held).map(|sent| sent.since));
-        let fingerprint = Fingerprint::of(&alerts[0]["labels"]);
-        let has_paged = !standing.is_held && has_paged(known, standing, fingerprint, since);
+        let (fingerprint, last) = (Fingerprint::of(&alerts[0]["labels"]), self.sent.get(&id));
+        if let Some(replaced) = last.filter(|it| it.fingerprint != fingerprint && it.standing.is_firing) {
+            batch.alerts.extend(replaced.ends(id, contact.now()));
+        }
+        let (since, has_paged, was_looked_at) = match last.filter(|it| it.fingerprint == fingerprint) {
+            Some(last) if standing.page.is_held => {
+                let is_looked_at = last.standing.is_firing && contact.has_looked_at(muting, fingerprint, last.since);
+                (last.since, last.has_paged, last.was_looked_at || is_looked_at)
+            }
+            last => {
+                let since = contact.firing_since(last.filter(|it| it.standing.is_firing).map(|it| it.since));
+                (since, has_paged(known, standing, fingerprint, since), false)
+            }
+        };
         let (excursion, labels) = (excursion.clone(), alerts.iter().map(|it| it["labels"].clone()).collect());
-        batch.sent.push((id, Sent { excursion, standing, at: Instant::now(), since, has_paged, labels, fingerprint }));
+        let at = Instant::now();
+        batch.sent.push((id, Sent { excursion, standing, at, since, has_paged, labels, fingerprint, was_looked_at }));
         batch.alerts.extend(alerts);
     }
 }
@@ -201,6 +233,6 @@ pub fn parse_page_url(text: &str) -> Result<String, &'static str> {
 
 /// A note proves that a person knows, whatever Alertmanager has done.
 fn has_paged((contact, muting): (&Contact, &Muting), it: Standing, alert: Fingerprint, since: Instant) -> bool {
-    let enough = if it.is_acknowledged { Paging::Blocked } else { Paging::Paged };
+    let enough = if it.page.is_taken { Paging::Blocked } else { Paging::Paged };
     contact.paging(muting, alert, since) >= enough && since.elapsed() >= FIRES_AT_LEAST
 }

@@ -35,7 +35,7 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
         rule: record.rule(id.rule),
         extent: it.extent(id),
         is_explained: it.is_explained,
-        is_acknowledged: it.acknowledged().is_some(),
+        is_acknowledged: it.is_acknowledged(),
     }
 }
 

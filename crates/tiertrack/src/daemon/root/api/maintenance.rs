@@ -84,7 +84,7 @@ pub(super) async fn add(
         ));
     }
     let window = MaintenanceWindow { id, labels, from, to, note, by: who.name.clone(), at };
-    root.change(&who, Change::Maintenance(Maintenance::Add(window.clone().into()))).await?;
+    root.change(&who, Change::Maintain(Maintenance::Add(window.clone().into()))).await?;
     root.be_sure().await?;
     let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
     let window = record.maintenance().iter().find(|it| it.id == window.id).cloned().unwrap_or(window);
@@ -99,5 +99,5 @@ pub(super) async fn end(
     Admin(who): Admin,
     Path(id): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    root.change(&who, Change::Maintenance(Maintenance::End(id))).await.map(|_| StatusCode::NO_CONTENT)
+    root.change(&who, Change::Maintain(Maintenance::End(id))).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -1,0 +1,124 @@
+//! Which page an excursion is owed.
+//!
+//! Take from an excursion's own time what is explained, and what lies within a maintenance of its sensor. The last stretch that is left is
+//! owed a page. If none is left, nothing is owed. When the roots learned of any of that has no part in it, so an outage only delays a page.
+//!
+//! Alertmanager pages once for each set of labels. So a page that may follow another has a time of its own, which becomes a label.
+
+use std::collections::HashMap;
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tiertrack_protocol::timing::CLOCK_TOLERANCE;
+use tiertrack_query::{Catalog, Relabels, Shared, Time};
+
+use super::maintenance::spans;
+use super::{Excursion, ExcursionId, ExcursionRecord};
+use crate::state::timeline::Timeline;
+use crate::{Notice, State};
+
+/// What an excursion keeps of its alerts, since it outlives their [`Notice`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct AlertHistory {
+    /// When the roots last stopped showing it as explained, or as over. Whoever wrote a note before that saw no cause for alarm.
+    pub renewed_at: Option<Time>,
+    /// It had an alert before that.
+    pub has_alerted: bool,
+    /// Its notice was dropped, since maintenance covered it. Late readings may yet widen it.
+    pub is_excused: bool,
+}
+
+/// The last page that an excursion is owed, or has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OwedPage {
+    /// Tells it from the excursion's earlier pages, whose times are less.
+    pub noticed_at: Option<Time>,
+    /// When it could first be sent.
+    pub since: Time,
+    /// It waits for the end of a maintenance.
+    pub is_held: bool,
+    /// Somebody has written a note while it could page.
+    pub is_taken: bool,
+    /// It has paged, or somebody took it and it then ended in a maintenance.
+    pub is_paid: bool,
+}
+
+impl Excursion {
+    /// A note from the future was dated by a wrong clock, and may have been written at any time.
+    fn note_times(&self, now: Time) -> impl Iterator<Item = Time> {
+        self.notes().map(|note| note.at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
+    }
+
+    /// Call when it is no longer explained, excused or over.
+    pub(super) fn renew(&mut self, now: Time) {
+        let after = self.note_times(now).chain(self.alerts.renewed_at).map(|at| at + 1);
+        (self.alerts.renewed_at, self.is_explained) = (Some(after.fold(now, Time::max)), false);
+        self.alerts.is_excused = false;
+    }
+
+    /// `held` has the times at which its sensor is under maintenance.
+    fn page(&self, id: ExcursionId, notice: &Notice, held: &RangeSet<Time>, now: Time) -> Option<OwedPage> {
+        let (start, AlertHistory { renewed_at, has_alerted, .. }) = (self.start(id), self.alerts);
+        let first = self.explained_until.map_or(start, |until| until.max(start));
+        let unexplained = first..self.end.unwrap_or(now + 1).max(first + 1);
+        let Some(stretch) = held.gaps(&unexplained).last() else {
+            return self.end.is_none().then_some(OwedPage { is_held: true, ..OwedPage::default() });
+        };
+        let freed_at = held.iter().map(|span| span.end).rfind(|end| (start + 1..=stretch.start).contains(end));
+        let noticed_at = freed_at.max(renewed_at.filter(|_| has_alerted));
+        let free_from = freed_at.max(renewed_at).max(self.explained_until).unwrap_or(Time::MIN);
+        let is_held_at = |time| held.get(&time).is_some_and(|span| self.end.is_none_or(|end| span.start < end));
+        let is_taken = self.note_times(now).any(|at| at >= free_from && !is_held_at(at));
+        let is_paid = notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
+        Some(OwedPage {
+            noticed_at,
+            since: free_from.max(self.listed_at),
+            is_held: is_held_at(now) && (self.end.is_none() || !is_paid),
+            is_taken,
+            is_paid,
+        })
+    }
+}
+
+/// All that decides which pages are owed, at one moment.
+pub struct Pages {
+    pub catalog: Shared<Catalog>,
+    pub record: Shared<ExcursionRecord>,
+    timeline: Shared<Timeline>,
+}
+
+impl Pages {
+    /// Every excursion that has a page to send, hold or resolve, oldest first.
+    pub fn owed(&self, now: Time) -> impl Iterator<Item = (ExcursionId, &Notice, OwedPage)> {
+        self.all(now).filter_map(|(id, notice, page)| Some((id, notice, page?)))
+    }
+
+    fn all(&self, now: Time) -> impl Iterator<Item = (ExcursionId, &Notice, Option<OwedPage>)> {
+        let mut relabels = HashMap::new();
+        self.record.notices().filter_map(move |(id, notice)| {
+            let (it, mut held) = (self.record.get(id)?, RangeSet::new());
+            let (sensors, from) = (&self.catalog.depots[id.depot as usize].sensors, it.start(id).min(it.listed_at));
+            for window in self.record.maintenance().iter().filter(|window| from.min(now) < window.to) {
+                let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
+                held.extend(spans(window, (&self.catalog, &self.timeline), (id.depot, stay)));
+            }
+            Some((id, notice, it.page(id, notice, &held, now)))
+        })
+    }
+}
+
+impl State {
+    /// Cheap to take, so that it can be read at length while commands are applied.
+    pub fn pages(&self) -> Pages {
+        Pages { catalog: self.catalog.clone(), record: self.excursions.clone(), timeline: self.timeline.clone() }
+    }
+
+    /// Drops the notices of the excursions that are owed nothing.
+    pub(super) fn excuse(&mut self, now: Time) {
+        let excused = Vec::from_iter(self.pages().all(now).filter(|it| it.2.is_none()).map(|it| it.0));
+        for id in excused {
+            self.excursions.outbox.forget(id);
+            self.excursions.recounting(id, |it| it.alerts.is_excused = true);
+        }
+    }
+}
