@@ -16,3 +16,5 @@ They are not counted unasked. The operator has said that nothing is to wait for 
 **Found by a tester of the fix.** The stretch left the list as soon as the depot was brought back. If that had been switched off, and was retired again, nothing listed the readings. Now only a report that covers the stretch
 takes it off for good (`it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_again`).
 The reset that brings a depot back covers one more millisecond, which `reset_at` shows. The list begins after that: to include it called covered time lost, as the simulator found with seed 51.
+
+Such readings [now count unasked](retired-depots-late-readings.md), and both tests have been replaced.

@@ -207,7 +207,7 @@ impl<L: Log> Depot<L> {
     }
 }
 
-fn still_pending(batches: Vec<Batch>) -> Vec<Batch> {
+pub(super) fn still_pending(batches: Vec<Batch>) -> Vec<Batch> {
     let mut batches = without_resolved(batches);
     batches.retain_mut(|batch| {
         batch.readings.clear();

@@ -72,7 +72,16 @@ pub enum IntakeError {
 impl<L: Log> Depot<L> {
     /// Why it takes no readings at all for now, if it does not.
     pub fn check_ready(&self) -> Result<(), IntakeError> {
-        if self.config().is_some_and(|config| config.is_retired()) {
+        if self.is_retired() { Err(IntakeError::Retired) } else { self.check_can_settle() }
+    }
+
+    fn is_retired(&self) -> bool {
+        self.config().is_some_and(|config| config.is_retired())
+    }
+
+    /// The same for readings that have been acknowledged already. A retired depot settles those for as long as it reports.
+    pub(super) fn check_can_settle(&self) -> Result<(), IntakeError> {
+        if self.is_retired() && self.session.is_none() {
             return Err(IntakeError::Retired);
         }
         match (self.is_admitted(), self.clock.is_set()) {

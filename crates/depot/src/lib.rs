@@ -31,6 +31,7 @@ mod rebase;
 mod rejected;
 mod rejection_log;
 mod reporting;
+mod resets;
 mod rest;
 mod retirement;
 mod sealing;
@@ -52,9 +53,11 @@ use std::sync::Arc;
 
 use tiertrack_protocol::clock::LogClock;
 use tiertrack_protocol::io::Outbox;
-use tiertrack_protocol::message::ProcessId;
+use tiertrack_protocol::message::{Need, ProcessId};
 use tiertrack_protocol::time::{Duration, Mono};
-use tiertrack_protocol::timing::{CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, SEAL_LEASE, STALE_AFTER};
+use tiertrack_protocol::timing::{
+    CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, ROOT_TO_HUB_HEARTBEAT, SEAL_LEASE, STALE_AFTER,
+};
 use tiertrack_protocol::{DepotConfig, Effects, Event, Now, Route};
 use tiertrack_query::{Cut, Gap, Layout, Log, Millis, Time};
 
@@ -77,7 +80,7 @@ use self::offering::Queue;
 use self::opening::HeldWelcome;
 use self::parents::Parents;
 use self::pending::{Judging, PendingIndex};
-pub use self::pending::{MOST_PENDING, Origin};
+pub use self::pending::{MOST_PENDING, Origin, pending_in};
 use self::rejected::Unnoted;
 use self::rejection_log::RejectionLog;
 use self::session::Session;
@@ -110,7 +113,7 @@ pub struct Status {
     pub log_time: Time,
     /// How far the root is known to cover it, since this start.
     pub confirmed: Option<Time>,
-    /// That is recent enough for the root not to show it as stale.
+    /// Its hub answers and has a root, and nothing says that the root shows it as stale.
     pub is_heard: bool,
     /// No existing answer needs the readings logged by this time, even after a restart.
     pub totals_saved_to: Option<Time>,
@@ -324,13 +327,19 @@ impl<L: Log> Depot<L> {
             hub: self.parents.active_hub().map(str::to_owned),
             log_time: self.clock.at(now),
             confirmed: (self.confirmed >= 0).then_some(self.confirmed),
-            // A quiet depot may learn that one report has counted only when it makes the next.
-            is_heard: self.session.is_some()
-                && self.clock.at(now) <= self.confirmed + 2 * self.numbering.layout.stale_after.leeway() + STALE_AFTER,
+            is_heard: self.session.as_ref().is_some_and(|session| self.is_heard(now, session)),
             totals_saved_to: self.snapshots.saved_to(),
             fault: self.fault.clone(),
             has_no_room: self.has_no_room || self.unsaved != Unsaved::Nothing,
         }
+    }
+
+    /// A lost link shows within seconds, here or at the hub. Word of coverage is much slower: it waits for the root's next heartbeat and
+    /// then the hub's, and a quiet depot may get it only when it makes its next report.
+    fn is_heard(&self, now: Now, session: &Session) -> bool {
+        let known_to = self.confirmed + ROOT_TO_HUB_HEARTBEAT + session.tuning().heartbeat();
+        self.parents.need(now.mono, None) == Need::Standby
+            && self.clock.at(now) <= known_to + 2 * self.numbering.layout.stale_after.leeway() + STALE_AFTER
     }
 
     pub fn step(&mut self, now: Now, event: Event) -> Effects {

@@ -107,13 +107,12 @@ impl<L: Log> Depot<L> {
         let facts = &self.log.tip().facts;
         let lost =
             facts.lost.iter().filter(|range| range.1 > cursor.time && kept.lost.iter().all(|it| it.1 != range.1));
-        let reset = facts
+        let resets = facts
             .resets
             .iter()
-            .max()
             .filter(|reset| Some(reset.0) > kept.reset_at.max(cursor.reset_at))
             .map(|&(at, noticed_at)| Record::Reset { at, noticed_at });
-        lost.map(|&(from, to)| Record::Lost { from: from.max(cursor.time + 1), to }).chain(reset).collect()
+        lost.map(|&(from, to)| Record::Lost { from: from.max(cursor.time + 1), to }).chain(resets).collect()
     }
 
     /// What an open cut took may have been logged at any time before the next reading. If a slow clock has dated that, then at any

@@ -82,7 +82,7 @@ impl<L: Log> Depot<L> {
                 }
                 self.parents.hang_up(now.mono, conn, &mut self.out);
             }
-            HubToDepot::Retired => self.retire(now, conn)?,
+            HubToDepot::Retired(cursor) => self.retire(now, conn, *cursor)?,
             HubToDepot::Call if self.parents.active() == Some(conn) => {}
             HubToDepot::Call => {
                 let config = self.digest();

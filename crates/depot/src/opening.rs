@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tiertrack_protocol::message::{DepotToHub, HubHeartbeat, Welcome};
 use tiertrack_protocol::timing::SEAL_LEASE;
-use tiertrack_protocol::{Conn, Cursor, Now};
+use tiertrack_protocol::{Conn, CoveredRelease, Cursor, Now};
 use tiertrack_query::{Evaluator, Floor, Gap, Log, MemoryLog, Record, gap_in, gone, is_gone};
 
 use super::Depot;
@@ -99,7 +99,7 @@ impl<L: Log> Depot<L> {
                 && self.switch_past_losses(now, cursor.time)?.is_none()
                 && !self.outruns_a_move(cursor, release)?
             {
-                return Ok(Fit::Fits);
+                return self.fit_past_cursor(welcome, release);
             }
             let mut switch = self.switch_to_break(now, cursor)?;
             switch.records.extend(released);
@@ -120,10 +120,14 @@ impl<L: Log> Depot<L> {
         } else if self.outruns_a_move(cursor, release)? {
             Switch { records: Vec::from_iter(released), ..Switch::at(cursor.time) }
         } else {
-            return Ok(Fit::Fits);
+            return self.fit_past_cursor(welcome, release);
         };
         self.rebase(switch, cursor)?;
         Ok(Fit::NotYet)
+    }
+
+    fn fit_past_cursor(&mut self, welcome: &Welcome, missing: Option<CoveredRelease>) -> io::Result<Fit> {
+        Ok(if missing.is_none() && self.take_up_imposed_release(welcome)? { Fit::NotYet } else { Fit::Fits })
     }
 
     /// Has it fetched if need be. A full disk is waited out, since a break or a loss cannot be undone.

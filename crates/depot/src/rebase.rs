@@ -20,6 +20,8 @@ use super::full_disk::is_full;
 use super::numbering::Numbering;
 use super::standing::Standing;
 
+const RECORDS_AT_ONCE: usize = 10_000;
+
 /// A fetch of the log that ends at a cursor.
 pub(super) struct Rebuild {
     pub fetch: FetchId,
@@ -140,7 +142,7 @@ impl<L: Log> Depot<L> {
         // Its records may be of sensors that only the note in memory has.
         self.save_unsaved_note()?;
         self.start_boot();
-        batches.push(Batch { logged_at: sealed + 1, boot: self.boot, readings: Vec::new(), others: records });
+        batches.extend(in_batches(sealed + 1, self.boot, &records));
         let switched = self.write(true, |log| log.rebase(shared, base.as_ref(), &batches));
         if switched.as_ref().is_err_and(is_full) {
             self.make_room_for_rebase(shared, cursor);
@@ -175,6 +177,12 @@ impl<L: Log> Depot<L> {
         (self.dead_end, self.has_logged_heard) = (None, false);
         self.begin_offering(promised);
     }
+}
+
+/// At least one. A break logs again all that is pending, which can be more than one batch of the log holds.
+fn in_batches(logged_at: Time, boot: u64, records: &[Record]) -> impl Iterator<Item = Batch> {
+    let parts = records.chunks(RECORDS_AT_ONCE).chain(records.is_empty().then_some(records));
+    parts.map(move |part| Batch { logged_at, boot, readings: Vec::new(), others: part.to_vec() })
 }
 
 /// The end of what was fetched, from as far back as it can be replayed. `None` if a hole leaves nowhere to start.

@@ -1,9 +1,9 @@
 //! A depot that has been retired gets no more configs, so it would never hear that a token was revoked. It therefore
 //! gives up all of them, and takes no more readings. Its log stays as it is, and what counts of it is still archived.
-//! It says how far its readings go, since it may have taken some after its last report. The root lists those as lost.
+//! It says how far its readings go. If that is past its last report, the root has it welcomed again until it has reported them.
 //!
 //! Only the root's word that it was *retired* does this. Roots that were restored from an old backup may not know a depot
-//! at all, and that one must go on logging. Any later welcome brings a config, and so undoes it.
+//! at all, and that one must go on logging. A depot that is brought back is given tokens again, which undoes it.
 
 use std::collections::HashMap;
 use std::io;
@@ -17,7 +17,7 @@ use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Conn, Cursor, DepotConfig, Now};
 
 impl<L: Log> Depot<L> {
-    pub(super) fn retire(&mut self, now: Now, conn: Conn) -> io::Result<()> {
+    pub(super) fn retire(&mut self, now: Now, conn: Conn, cursor: Cursor) -> io::Result<()> {
         let mono = now.mono;
         if let Some(own) = self.session.as_ref().map(|session| session.conn).filter(|&own| own != conn) {
             // A welcome from another hub may be the newer news, unless that hub has lost the root, as it does if it was retired
@@ -30,7 +30,14 @@ impl<L: Log> Depot<L> {
         }
         // Its session would open under the config that this is about to empty, and no later welcome would bring another.
         self.held_welcome.take().into_iter().for_each(|held| self.seek_again(mono, held.conn));
-        if let Some(time) = self.log.tip().last.iter().flatten().map(|last| last.logged_at).max() {
+        let has_place = self.has_place(cursor)? && !self.standing.is_offering();
+        if has_place {
+            self.confirmed = self.confirmed.max(cursor.time.min(self.sealed));
+        }
+        if let Some(last) = self.log.tip().last_reading_logged_at().filter(|&last| last > self.confirmed) {
+            // What an old image or a clone holds would count after the cursor, whenever it was logged.
+            let is_trimmed = self.log.gaps().iter().any(|gap| last <= gap.to);
+            let time = if has_place || is_trimmed { last } else { last.max(cursor.time + 1) };
             self.parents.send(mono, conn, DepotToHub::LoggedTo(time), &mut self.out);
         }
         // No welcome follows, so a clock that has leapt need not be believed.

@@ -18,6 +18,7 @@ use super::filling::Owed;
 use super::hearing::rule_ends_after;
 use super::local::FormerIds;
 use super::numbering::Numbering;
+use super::resets::Resets;
 use super::silence::{freshness, silent};
 use super::upload::{Trickle, Upload};
 use tiertrack_protocol::backlog::{MOST_LATE, MOST_OLD, STEP_ENTRIES, is_backlog};
@@ -78,8 +79,7 @@ pub(super) struct Session {
     received: Option<Received>,
     /// Where a backlog ends that the root has part of, until the first report.
     staged_through: Option<Time>,
-    /// No report goes past this.
-    until: Time,
+    resets: Resets,
     trickle: Trickle,
     pub has_reported: bool,
     /// It is catching up or cannot seal its log, so it would be no more current at another hub.
@@ -130,7 +130,7 @@ impl Session {
             upload: None,
             piece_bytes: 0,
             received: welcome.received,
-            until: welcome.until.unwrap_or(Time::MAX),
+            resets: Resets::new(welcome, log),
             staged_through: welcome.staged_through.filter(|&time| time > cursor.time),
             trickle: Trickle::default(),
             has_reported: false,
@@ -249,7 +249,7 @@ impl Session {
 
     /// The next report should go no further than this.
     pub fn furthest(&self) -> Time {
-        self.staged_through.unwrap_or(Time::MAX).min(self.until)
+        self.staged_through.unwrap_or(Time::MAX)
     }
 
     pub fn reported(&self) -> Time {
@@ -399,7 +399,7 @@ impl Session {
             mark: Some(tip.mark),
             log: log_id,
             hole,
-            reset_at: old.reset_at.max(tip.facts.reset_at.filter(|at| (0..time).contains(at))),
+            reset_at: self.resets.report(&tip.facts, time, time < to).or(old.reset_at),
             damaged_files: log.damaged_files(),
             is_restored: false,
             freshness: freshness(&self.numbering, &self.evaluator, fleet),

@@ -507,7 +507,7 @@ impl Hub {
         }
         // A sync that somebody else caused may arrive ahead of the answer to an adoption that is still in flight.
         let answered = is_first || sync.answers;
-        let (mut gone, mut brought_back, mut leaving) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut gone, mut leaving) = (Vec::new(), Vec::new());
         // Most syncs follow a parking or another hub's adoption, and leave the hub with nothing new to say.
         let mut has_news = answered;
         for (&depot, member) in self.members.iter_mut() {
@@ -517,7 +517,6 @@ impl Hub {
                 }
                 leaving.extend((membership.evicted && member.is_quiet() && !member.is_leaving()).then_some(depot));
                 has_news |= member.sync(membership, is_first);
-                brought_back.extend(member.until.take_if(|_| !sync.retired.contains(&depot)).map(|_| depot));
             } else if member.is_adopted() && sync.gone.as_ref().is_some_and(|gone| !gone.contains(&depot)) {
                 member.acknowledge_all_told();
             } else if member.is_adopted() || (member.is_adoption_sent() && answered) {
@@ -526,7 +525,6 @@ impl Hub {
         }
         sync.holders.into_iter().for_each(|(depot, process)| self.follow_holder(depot, process));
         has_news |= gone.iter().any(|depot| !self.members[depot].is_parking());
-        brought_back.into_iter().for_each(|depot| self.invite(depot));
         leaving.into_iter().for_each(|depot| self.ask_for_last_report(depot));
         gone.into_iter().for_each(|depot| self.dismiss(depot));
 

@@ -90,7 +90,7 @@ pub enum DepotToHub {
     },
     /// Answers [`HubToDepot::Challenge`], with its time.
     Echo(Mono),
-    /// Answers [`HubToDepot::Retired`], with the log time of its last reading.
+    /// Answers [`HubToDepot::Retired`], with the log time of its last reading, or one past the cursor if that is of another log.
     LoggedTo(Time),
     /// Answers [`HubToDepot::WantRecords`], with as much of the start of that as its link carries in about half a second.
     Records(Extract),
@@ -191,8 +191,8 @@ pub enum HubToDepot {
     },
     /// Another process has this depot's place, until its turn is over. The link is then closed.
     Copy,
-    /// In place of a welcome: the root says that this depot has been retired from the fleet.
-    Retired,
+    /// In place of a welcome: the root says that this depot has been retired from the fleet, and is covered up to this cursor.
+    Retired(Box<Cursor>),
     Archived(Archived),
     /// Follows [`HubToDepot::Retired`]: pieces will be asked for, up to the root's last cursor.
     Drain {
@@ -242,8 +242,8 @@ pub struct Welcome {
     pub is_staging: bool,
     /// As in the [`Place`].
     pub came_through: Option<String>,
-    /// As in the [`Place`].
-    pub until: Option<Time>,
+    /// The root has not been told of the cursor's `reset_at`, so a later one must not take its place.
+    pub has_untold_reset: bool,
     /// As in the [`Place`].
     pub boot_ends: Vec<Mark>,
     /// As in the [`Place`].
@@ -656,8 +656,6 @@ pub struct Sync {
     pub archive: Option<u64>,
     /// The process that has each member's place. A place may have been lost with a link.
     pub holders: BTreeMap<DepotId, ProcessId>,
-    /// The members that have left the fleet. For any other, [`Place::until`] no longer holds.
-    pub retired: Vec<DepotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -696,7 +694,7 @@ pub struct Place {
     pub per_depot: Spans<MeasureNo>,
     pub home: Home,
     pub digest: Digest,
-    /// It has left the fleet, and the other fields mean nothing. A name that the root never knew has no place at all.
+    /// It has left the fleet, and no other field but `cursor` means anything. A name that the root never knew has no place at all.
     pub retired: bool,
     /// It only brings up to date a move that is under way here.
     pub is_renewal: bool,
@@ -704,8 +702,6 @@ pub struct Place {
     pub config: Option<Arc<DepotConfig>>,
     /// The hub that its covered log last came through, if that is another.
     pub came_through: Option<String>,
-    /// It is retired, and is only to report again what had been covered up to this time before a restore.
-    pub until: Option<Time>,
     /// If it has had a break: the last marks of its covered log's earlier boots, oldest first. No copy of that log may be left to tell them.
     pub boot_ends: Vec<Mark>,
     /// One that had been covered before a restore, and that `cursor` is short of.

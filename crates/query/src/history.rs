@@ -79,6 +79,12 @@ impl Tip {
         self.last.iter().flatten().map(|last| last.logged_at).max().max(self.facts.last_at)
     }
 
+    /// The log time of the last reading that counts, in order or late, or that may still be pending.
+    pub fn last_reading_logged_at(&self) -> Option<Time> {
+        let in_order = self.last.iter().flatten().map(|last| last.logged_at);
+        in_order.chain(self.facts.late.values().copied()).chain(self.facts.pending.until()).max()
+    }
+
     /// No reading so far is later than this.
     pub fn newest(&self) -> Option<Time> {
         self.last.iter().flatten().map(|last| last.time).max().max(self.facts.broke.map(|it| it.newest))

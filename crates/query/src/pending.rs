@@ -66,6 +66,11 @@ impl PendingSpans {
         self.0.first().map(|span| span.from)
     }
 
+    /// Nor after this.
+    pub fn until(&self) -> Option<Time> {
+        self.0.last().map(|span| span.to)
+    }
+
     pub(crate) fn keep(&mut self, logged_at: Time) {
         match self.0.last_mut().filter(|last| logged_at <= last.to) {
             Some(last) => last.count = last.count.saturating_add(1),

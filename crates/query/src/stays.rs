@@ -28,7 +28,7 @@ pub struct Departure {
     pub moved_at: Time,
     /// The depot that the sensor was last put at, by this move or a later one, and its name.
     pub now_at: (DepotId, String),
-    /// The version by which this depot had been retired too. Nobody waits for its release then, so nothing more may count in the stay.
+    /// The version by which this depot had been retired too. Readers of the archive do not wait for its release then.
     pub closed: Option<Version>,
 }
 

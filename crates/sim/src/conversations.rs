@@ -147,7 +147,10 @@ fn unsimulated() -> [Sent; 4] {
             RootToHub::Moves(24, moves.into()),
             RootToHub::Refused,
         ]),
-        Sent::HubDown(vec![HubToDepot::Ask { id, question }, HubToDepot::Retired]),
+        Sent::HubDown(vec![
+            HubToDepot::Ask { id, question },
+            HubToDepot::Retired(tiertrack_protocol::Cursor::START.into()),
+        ]),
         Sent::Depot(vec![DepotToHub::Tell { id, samples: vec![sample], truncated: true }, DepotToHub::LoggedTo(27)]),
     ]
 }

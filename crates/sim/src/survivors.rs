@@ -49,10 +49,13 @@ impl World {
     /// For a network at rest.
     pub fn check_survivors_count(&self) -> Result<()> {
         let ledger = &self.oracle.ledger;
+        for (depot, site) in self.sites.iter().enumerate() {
+            let is_gone = site.process.is_none() && self.oracle.roster.depots.get(depot).is_none_or(|it| it.retired);
+            let owed = site.holdings.first_owed(ledger).filter(|_| !is_gone);
+            ensure!(owed.is_none(), "an acknowledged reading was never counted: d{depot} has {owed:?}");
+        }
         for depot in self.oracle.roster.working_depots() {
             let (holdings, truth) = (&self.sites[depot].holdings, &self.oracle.truths[depot]);
-            let owed = holdings.first_owed(ledger);
-            ensure!(owed.is_none(), "an acknowledged reading was never counted: d{depot} has {owed:?}");
             let is_shown =
                 |logged_at| truth.is_listed_as_lost(logged_at) || !truth.resets.is_empty() && truth.takeovers > 1;
             let hidden = holdings.destroyed.iter().find(|it| !is_accounted_for(ledger, it.0) && !is_shown(it.1));
@@ -118,7 +121,7 @@ impl World {
             // One that was kept for a slow clock meets its sensor's retirement next, if it is dated after the log heard of that.
             let is_too_late = doubt == Doubt::Retired
                 || doubt == Doubt::Clock && depots.iter().any(|&depot| self.was_retired_before(depot, (id, time)));
-            let has_no_judge = depots.iter().any(|&depot| roster.depots[depot].retired)
+            let has_no_judge = depots.iter().any(|&it| roster.depots[it].retired && self.sites[it].process.is_none())
                 || (depots.len() > 1 || is_too_late) && is_homeless;
             let is_ahead = doubt == Doubt::Clock && time > self.shown.0.time;
             if !(depots.iter().any(|&depot| holes[depot] >= Some(time)) || has_no_judge || is_ahead) {

@@ -80,7 +80,15 @@ fn answers(
     let heartbeat =
         HubHeartbeat { clock: now.mono, wall_offset: Some(now.wall_offset()), confirmed: -1, ..Default::default() };
     let (digest, restore_id) = (config.digest, like.restore_id());
-    let welcome = Welcome { cursor, until, digest, restore_id, config: Some(config), heartbeat, ..Welcome::default() };
+    let welcome = Welcome {
+        cursor,
+        staged_through: until,
+        digest,
+        restore_id,
+        config: Some(config),
+        heartbeat,
+        ..Welcome::default()
+    };
     let welcome = Encoder::default().encode(&HubToDepot::Welcome(welcome.into()));
 
     let (mut decoder, mut answers) = (Decoder::default(), Vec::new());

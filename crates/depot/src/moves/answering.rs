@@ -52,7 +52,7 @@ impl<L: Log> Depot<L> {
         if self.session.as_ref().is_none_or(|session| session.conn != conn) || self.hear_of_note(&message) {
             return;
         }
-        let outcome = self.check_ready().and_then(|()| match &message.body {
+        let outcome = self.check_can_settle().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
             Body::Note(_) => Ok(()),
             Body::Pass(parcel) => self.take_parcel(now, &message, parcel),

@@ -6,6 +6,7 @@
 //!
 //! After a restore, a release that had been covered may be in another disk's log. The depot rebases onto that, as it would have without
 //! the restore. If nobody has it, the depot releases at the cursor, so that all that follows is passed on and checked.
+//! So it does where the root has imposed a release, while the depot was retired and away.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,11 +16,11 @@ use tiertrack_protocol::message::Welcome;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{REDIAL_EVERY, RELEASE_WAIT};
 use tiertrack_protocol::{CoveredRelease, Cursor, Now};
-use tiertrack_query::{Departure, Log, Record, SensorNo, Time, Version};
+use tiertrack_query::{Log, Record, SensorNo, Time, Version};
 
 use super::stays_of;
 use crate::Depot;
-use crate::rebase::Rebuilding;
+use crate::rebase::{Rebuilding, Switch};
 
 #[derive(Default)]
 pub struct Releasing {
@@ -51,7 +52,7 @@ impl<L: Log> Depot<L> {
         if self.releasing.queue_taken.is_some_and(|fleet| fleet < version) && now.mono < until {
             return until;
         }
-        if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_ready().is_ok() {
+        if now.mono >= self.releasing.retry_at && self.session.is_some() && self.check_can_settle().is_ok() {
             let Err(error) = self.log_records(now, vec![Record::Release(version)]) else { return now.mono };
             self.note_failure(&error, "cannot release the sensors that have moved away");
             self.releasing.retry_at = now.mono + 2 * REDIAL_EVERY;
@@ -59,15 +60,29 @@ impl<L: Log> Depot<L> {
         now.mono + REDIAL_EVERY
     }
 
-    /// The release that a welcome names, unless it is in this log.
-    pub(crate) fn missing_release(
-        &self,
-        Welcome { cursor, release, .. }: &Welcome,
-    ) -> io::Result<Option<CoveredRelease>> {
-        match release.filter(|it| cursor.released < it.version && it.version <= self.numbering.layout.fleet) {
-            Some(release) if !self.has_place(cursor_of(release, *cursor))? => Ok(Some(release)),
-            _ => Ok(None),
+    fn named_release(&self, Welcome { cursor, release, .. }: &Welcome) -> Option<CoveredRelease> {
+        release.filter(|it| cursor.released < it.version && it.version <= self.numbering.layout.fleet)
+    }
+
+    /// The release that a welcome names, unless this log goes on from the cursor to its place.
+    pub(crate) fn missing_release(&self, welcome: &Welcome) -> io::Result<Option<CoveredRelease>> {
+        match self.named_release(welcome) {
+            Some(it) if it.time > welcome.cursor.time && self.has_place(cursor_of(it, welcome.cursor))? => Ok(None),
+            release => Ok(release),
         }
+    }
+
+    /// Call if no release is missing. Rebases at the place of one that earlier roots imposed, unless the log has kept to it since.
+    /// Returns whether it did.
+    pub(crate) fn take_up_imposed_release(&mut self, welcome: &Welcome) -> io::Result<bool> {
+        let Some(release) = self.named_release(welcome) else { return Ok(false) };
+        let place = cursor_of(release, welcome.cursor);
+        let is_own = self.log.tip_at(release.time).is_ok_and(|tip| tip.facts.released >= release.version);
+        if is_own || !self.outruns_a_move(place, Some(release))? {
+            return Ok(false);
+        }
+        self.rebase(Switch { records: vec![Record::Release(release.version)], ..Switch::at(release.time) }, place)?;
+        Ok(true)
     }
 
     /// Takes the next step towards the log that has a release. Returns whether there was one.
@@ -98,8 +113,7 @@ impl<L: Log> Depot<L> {
             .filter(|it| it.1.left.as_ref().is_some_and(|it| it.version > cursor.released));
         for sensor in firsts.filter_map(|(&no, _)| numbering.layout.sensors.get(usize::from(no))) {
             for (numbers, stay) in stays_of(numbering, &sensor.name) {
-                let is_over = |left: &Departure| left.closed.is_some() || left.version <= over_by;
-                let limit = stay.left.as_ref().map(|left| if is_over(left) { -1 } else { left.moved_at });
+                let limit = stay.left.as_ref().map(|left| if left.version <= over_by { -1 } else { left.moved_at });
                 limits.extend(numbers.iter().filter_map(|&no| Some((no, limit?))));
             }
         }

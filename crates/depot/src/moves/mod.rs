@@ -45,7 +45,7 @@ impl<L: Log> Depot<L> {
         let Some((last, latest)) = stays().next() else { return Place::Here };
         let released = self.log.tip().facts.released;
         let takes_it = |(_, stay): &(SensorNo, &Stay)| {
-            let left = stay.left.as_ref().filter(|left| left.version > released && left.closed.is_none());
+            let left = stay.left.as_ref().filter(|left| left.version > released);
             left.is_some_and(|left| stay.came < Some(time) && time <= left.moved_at)
         };
         if matches!(origin, Origin::Broker | Origin::Offered)

@@ -52,7 +52,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn judge_some(&mut self, now: Now) -> Result<usize, IntakeError> {
-        self.check_ready()?;
+        self.check_can_settle()?;
         self.follow_pending()?;
         let early = self.reject_early(now)?;
         if early > 0 {

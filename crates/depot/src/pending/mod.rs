@@ -9,11 +9,12 @@ mod orders;
 
 use std::io;
 
-use tiertrack_query::{Doubt, Log, Time};
+use tiertrack_query::{Batch, Doubt, Log, Reading, Record, Time};
 
 pub(super) use self::index::{Kept, PendingIndex, Position};
 pub(super) use self::judging::Judging;
 use super::Depot;
+use super::holes::still_pending;
 
 /// A depot answers 503 rather than keep more. Each takes about 60 bytes of memory.
 pub const MOST_PENDING: usize = 1_000_000;
@@ -41,6 +42,23 @@ impl Origin {
     pub fn waives(self, doubt: Doubt) -> bool {
         self == Origin::Cleared(doubt) || self == Origin::Accepted
     }
+}
+
+/// The readings that are pending in a log's line or on its branches, each after the log time at which it was kept.
+pub fn pending_in(log: &dyn Log) -> io::Result<Vec<(Time, Reading)>> {
+    let mut index = PendingIndex::default();
+    index.follow(log, 0)?;
+    let kept = index.sensors().flat_map(|no| index.within(no, Time::MIN..=Time::MAX));
+    let mut all = Vec::from_iter(
+        kept.map(|Kept { sensor, time, value, kept_at, .. }| (kept_at, Reading { sensor, time, value })),
+    );
+    for branch in log.branches() {
+        for Batch { logged_at, others, .. } in still_pending(log.branch(branch)?) {
+            let row = |it| if let Record::Pending { reading, .. } = it { Some((logged_at, reading)) } else { None };
+            all.extend(others.into_iter().filter_map(row));
+        }
+    }
+    Ok(all)
 }
 
 impl<L: Log> Depot<L> {

@@ -31,7 +31,7 @@ impl<L: Log> Depot<L> {
     }
 
     fn obey(&mut self, now: Now, action: PendingAction, chosen: Chosen) -> Result<PendingList, IntakeError> {
-        self.check_ready()?;
+        self.check_can_settle()?;
         self.follow_pending()?;
         let can_settle = |wait| match action {
             PendingAction::List => false,

@@ -74,7 +74,6 @@ pub(crate) struct Member {
     /// From the place that it came by.
     pub staged_through: Option<Time>,
     /// As in its place.
-    pub until: Option<Time>,
     pub release: Option<tiertrack_protocol::CoveredRelease>,
     pub boot_ends: Vec<Mark>,
     batches: VecDeque<Additions>,
@@ -125,7 +124,6 @@ impl Member {
             intervals: place.per_depot.into_iter().collect(),
             silent: Silent::default(),
             staged_through: place.staged_through,
-            until: place.until,
             release: place.release,
             boot_ends: place.boot_ends,
             batches: VecDeque::new(),
@@ -651,6 +649,10 @@ impl Member {
     /// Its maxima and minima, as the root was last told them.
     pub fn told_per_depot(&self) -> &Intervals<MeasureNo> {
         &self.told.per_depot
+    }
+
+    pub fn told_reset_at(&self) -> Option<Time> {
+        self.told.cursor.reset_at
     }
 
     /// The confirmation that the root was last told of.

@@ -174,8 +174,8 @@ impl Hub {
     /// Takes the root's word on a depot.
     pub(crate) fn place(&mut self, name: &str, place: Option<Place>) {
         let retired = place.as_ref().filter(|place| place.retired).map(|place| (place.depot, None));
-        let is_retired = retired.is_some();
-        let Some(mut place) = place.filter(|_| !is_retired) else {
+        let last_cursor = retired.and(place.as_ref()).map(|place| place.cursor);
+        let Some(mut place) = place.filter(|place| !place.retired) else {
             tracing::warn!(depot = name, "this depot is not in the fleet");
             // The root has kept nothing, so the depot's next link is news even if it looks like this one.
             self.announcer.repeat(name);
@@ -183,8 +183,8 @@ impl Hub {
                 let link = self.links.get_mut(&conn).expect("it was there a moment ago");
                 link.session.disown();
                 link.retired = retired;
-                if is_retired {
-                    self.send(conn, &HubToDepot::Retired);
+                if let Some(cursor) = last_cursor {
+                    self.send(conn, &HubToDepot::Retired(cursor.into()));
                 }
             }
             return;

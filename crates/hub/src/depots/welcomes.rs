@@ -49,7 +49,7 @@ impl Hub {
         };
         let member = depot.and_then(|it| self.members.get(&it));
         let came_through = link.session.place().and_then(|place| place.came_through.clone());
-        let until = member.map(|it| it.until).or(link.session.place().map(|it| it.until)).flatten();
+        let has_untold_reset = member.is_some_and(|it| it.told_reset_at() != cursor.reset_at);
         let release = member.map(|it| it.release).or(link.session.place().map(|it| it.release)).flatten();
         let ends = link.session.place().map(|it| &it.boot_ends).or(member.map(|it| &it.boot_ends));
         let boot_ends = tiertrack_protocol::boot_ends::before(cursor, ends.into_iter().flatten().copied());
@@ -75,7 +75,7 @@ impl Hub {
             is_staging: depot.and_then(|depot| self.members.get(&depot)).is_some_and(Member::is_staging),
             came_through,
             staged_through,
-            until,
+            has_untold_reset,
             boot_ends,
             release: release.filter(|it| it.version > cursor.released),
         };

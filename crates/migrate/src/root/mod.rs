@@ -32,6 +32,14 @@ pub fn recorded_revocations(snapshot: &[u8]) -> bool {
 
 /// Reads a snapshot of this release or of any earlier one.
 pub fn state(snapshot: &[u8]) -> Result<State, Error> {
+    let mut state = state_to_replay_on(snapshot)?;
+    if release_of(snapshot) == Some(Release::V0_4) {
+        state.end_release_0_4();
+    }
+    Ok(state)
+}
+
+fn state_to_replay_on(snapshot: &[u8]) -> Result<State, Error> {
     let Some(release) = release_of(snapshot) else { return State::restore(snapshot).map_err(Error::new) };
     if release == Release::V0_1 {
         return first_release::state(&snapshot[1..]);

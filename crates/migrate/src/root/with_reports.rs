@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tiertrack_query::{DepotId, Millis};
 use tiertrack_root::{Reached, State};
 
-use super::state;
+use super::state_to_replay_on;
 use crate::{Error, Release, Value};
 
 pub const LOG_VERSION: u64 = 13;
@@ -18,7 +18,8 @@ pub const LOG_VERSION: u64 = 13;
 type Claims = BTreeMap<(DepotId, u64), Reached>;
 
 pub fn replay(snapshot: Option<&[u8]>, entries: &[Vec<u8>], restore_id: Option<u64>) -> Result<State, Error> {
-    let (mut made, mut claims) = (snapshot.map(state).transpose()?.unwrap_or_default(), Claims::new());
+    let (mut made, mut claims) = (snapshot.map(state_to_replay_on).transpose()?.unwrap_or_default(), Claims::new());
+    made.act_as_release_0_4();
     for entry in entries {
         match entry.split_first() {
             Some((0, commands)) => {
@@ -28,10 +29,14 @@ pub fn replay(snapshot: Option<&[u8]>, entries: &[Vec<u8>], restore_id: Option<u
                 }
             }
             // What that release had made of an older folder.
-            Some((1, converted)) => (made, claims) = (state(converted)?, Claims::new()),
+            Some((1, converted)) => {
+                (made, claims) = (state_to_replay_on(converted)?, Claims::new());
+                made.act_as_release_0_4();
+            }
             _ => return Err(Error::new("an entry of its log is of no known kind")),
         }
     }
+    made.end_release_0_4();
     let unreached = unreached(&made, claims);
     match restore_id {
         _ if unreached.is_empty() => {}

@@ -13,7 +13,7 @@ pub fn from_hub_to_depot(message: &HubToDepot, horizon: Horizon) -> Result<(), F
     match message {
         HubToDepot::Welcome(welcome) => check_welcome(welcome, horizon),
         HubToDepot::Heartbeat(heartbeat) => check_heartbeat(heartbeat, horizon),
-        HubToDepot::Drain { cursor, .. } => check_cursor(cursor, horizon),
+        HubToDepot::Drain { cursor, .. } | HubToDepot::Retired(cursor) => check_cursor(cursor, horizon),
         HubToDepot::CheckLinks(Some(home)) => check_home(home),
         HubToDepot::Archived(Archived { to, missed }) => {
             let ends = missed.iter().flat_map(|&(after, to)| [after, to]);

@@ -148,7 +148,7 @@ impl DepotView {
             is_unheard: depot.is_unheard && !depot.released,
             last_words: depot.losses.last_words().to_vec(),
             lost: depot.losses.ranges().to_vec(),
-            released: depot.released,
+            released: depot.released || depot.is_shut,
         }
     }
 

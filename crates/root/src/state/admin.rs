@@ -211,7 +211,7 @@ impl State {
         }
         if is_new_fleet {
             self.timeline.fleet_changed(self.catalog.version, time);
-            self.readmit_depots(before);
+            self.follow_retirements(before);
             for hub in (0..before.hubs.len() as HubId).filter(|&hub| !before.hubs[hub as usize].retired) {
                 if self.catalog.hubs[hub as usize].retired {
                     self.disconnect(hub);

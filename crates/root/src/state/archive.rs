@@ -91,15 +91,6 @@ impl State {
         }
     }
 
-    /// A depot that is retired while it is away goes on taking readings. They count only if it is brought back.
-    pub(super) fn hear_logged_to(&mut self, depot: DepotId, time: Time) {
-        let is_retired = self.catalog.depots.get(depot as usize).is_some_and(|entry| entry.retired_at.is_some());
-        if is_retired && time > self.cursor(depot).time && self.horizon.admits_log_time(time) {
-            let (known, now) = (&mut self.depots[depot as usize].uncounted, self.ticked_at.unwrap_or(time));
-            *known = known.filter(|known| known.0 >= time).or(Some((time, now)));
-        }
-    }
-
     /// A hub that drains a depot says what its next cursor would have.
     pub(super) fn hear_drained(&mut self, depot: DepotId, to: Time, lost: Option<(Time, Time)>) {
         // A hub is asked again once the one that has it has let it go.

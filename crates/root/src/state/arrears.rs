@@ -1,19 +1,23 @@
-//! Depots that were retired after the backup. What they had reported since then must count again, and nothing after that.
+//! Retired depots that have more to hand over.
 //!
-//! The history says how far each was covered when it was let go. Until restored roots cover it as far it is in **arrears**, and is placed
-//! as if it were in the fleet. Its machine may be gone, so it is waited for only briefly. The rest is then listed as lost, until it turns up.
+//! A depot takes readings until it hears of its retirement, and only it can settle those that it keeps as pending. Until all of that is
+//! covered it is in **arrears**, and is placed as if it were in the fleet. So it is until restored roots cover it as far as earlier ones did.
+//!
+//! Once it has reported its retirement it has no part in `latest`, and is **shut**: it loses its tokens, and answers list it as retired.
+//! Its machine may be gone, so it is waited for only while it reports. It is then let go, and is taken back whenever it turns up.
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::time::Mono;
-use tiertrack_protocol::timing::ARREARS_WAIT;
-use tiertrack_query::{DepotId, Time};
+use tiertrack_protocol::timing::{ARREARS_WAIT, RELAY_TIMEOUT};
+use tiertrack_query::{DepotId, HubId, Time};
 
 use super::State;
 use super::depots::List;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Arrears {
+    /// How far earlier roots had covered its depot.
     to: Time,
     /// When its depot was last heard of, and how far that was covered then.
     heard: (Mono, Time),
@@ -34,17 +38,37 @@ impl State {
         depot.uncounted = depot.uncounted.max((to > depot.reported.cursor.time).then_some((to, time)));
     }
 
-    /// How far a retired depot has yet to be covered. It cannot be once its values have been let go together with others'.
-    pub(super) fn arrears_of(&self, id: DepotId) -> Option<Time> {
-        let (depot, entry) = (&self.depots[id as usize], &self.catalog.depots[id as usize]);
-        let can_resume = !depot.released || depot.last_values.is_some() || depot.reported.cursor.covered_to().is_none();
-        let to = depot.arrears.filter(|_| entry.retired_at.is_some() && can_resume)?.to;
-        (to > depot.reported.cursor.time).then_some(to)
+    /// Whether a depot is retired, and has so much left that it is worth taking back.
+    fn owes(&self, id: DepotId) -> bool {
+        let (depot, cursor) = (&self.depots[id as usize], self.cursor(id));
+        if self.catalog.depots[id as usize].retired_at.is_none() {
+            return false;
+        }
+        // One whose values were let go together with others' has to break, which is worth it only for readings that it is known to have.
+        let can_resume = !depot.released || depot.last_values.is_some() || cursor.covered_to().is_none();
+        if self.is_as_release_0_4 {
+            return can_resume && depot.arrears.is_some_and(|it| it.to > cursor.time);
+        }
+        let has_readings = cursor.pending > 0 || depot.uncounted.is_some_and(|it| it.0 > cursor.time);
+        let is_wanted = depot.wanted_at.is_some_and(|at| self.now - at < RELAY_TIMEOUT);
+        let may_have_more = !self.has_heard_of_retirement(id) || cursor.looking_back.is_some() || is_wanted;
+        // The root can release the stays of one that has gone.
+        let is_releasing = !depot.released && self.last_departure(id) > cursor.released;
+        !depot.is_held && (has_readings || (may_have_more && can_resume) || is_releasing)
     }
 
-    /// Whether a retired depot is a source again, or still.
+    fn has_heard_of_retirement(&self, id: DepotId) -> bool {
+        self.cursor(id).fleet >= self.index.outline(id).head.sensors_version
+    }
+
+    /// Whether a retired depot is to report again, or still.
     pub fn is_in_arrears(&self, id: DepotId) -> bool {
-        self.arrears_of(id).is_some() && !self.depots[id as usize].released
+        self.owes(id) && !self.is_let_go(id)
+    }
+
+    /// Whether a depot is retired, and is in no cohort any more.
+    pub(super) fn is_let_go(&self, id: DepotId) -> bool {
+        self.depots[id as usize].released
     }
 
     pub(super) fn may_report(&self, id: DepotId) -> bool {
@@ -53,23 +77,104 @@ impl State {
 
     /// Whether a retired depot is to be kept for now. While the history is coming back, it may turn out to be in arrears.
     pub(super) fn awaits_arrears(&self, id: DepotId) -> bool {
-        let is_recent = |arrears: Arrears| self.now - arrears.heard.0 < ARREARS_WAIT;
-        self.is_rolling_forward() || self.arrears_of(id).and(self.depots[id as usize].arrears).is_some_and(is_recent)
+        let depot = &self.depots[id as usize];
+        // A quiet depot rests again once it has reported its retirement.
+        let wait = if self.has_heard_of_retirement(id) { ARREARS_WAIT + self.leeway(id) } else { ARREARS_WAIT };
+        let is_recent = depot.arrears.is_some_and(|arrears| self.now - arrears.heard.0 < wait);
+        self.is_rolling_forward() || (self.owes(id) && (is_recent || self.is_staging_for(id)))
+    }
+
+    /// A backlog moves no cursor until all of it has come, and needs nothing more of its depot.
+    fn is_staging_for(&self, id: DepotId) -> bool {
+        let cohort = self.depots[id as usize].cohort.map(|it| &self.cohorts[&it]).filter(|it| self.is_live(it));
+        cohort.and_then(|it| it.staged.as_ref()).is_some_and(|it| it.progress().0.depot == id)
+            && !self.is_as_release_0_4
+    }
+
+    /// Call when a depot has just been retired. One that has long been silent is not waited for at all.
+    pub(super) fn begin_arrears(&mut self, id: DepotId) {
+        if !self.is_as_release_0_4 {
+            self.note_heard_of(id, self.now.min(self.depots[id as usize].liveness.heard_at() + self.leeway(id)));
+        }
     }
 
     /// Call when a depot has a link to a hub.
     pub(super) fn resume_arrears(&mut self, id: DepotId) {
-        let Some(to) = self.arrears_of(id).filter(|_| self.depots[id as usize].released) else { return };
-        self.depots[id as usize].arrears = Some(Arrears { to, heard: (self.now, self.cursor(id).time) });
-        self.readmit(id);
+        if self.is_let_go(id) && self.owes(id) {
+            self.note_heard_of(id, self.now);
+            self.readmit(id);
+        }
+    }
+
+    fn note_heard_of(&mut self, id: DepotId, at: Mono) {
+        let depot = &mut self.depots[id as usize];
+        let (to, heard) = (depot.arrears.map_or(-1, |it| it.to), (at, depot.reported.cursor.time));
+        depot.arrears = Some(Arrears { to, heard });
+    }
+
+    /// A depot that has been told to go says how far its readings reach. Any past its cursor are listed as lost until they count.
+    pub(super) fn hear_logged_to(&mut self, hub: HubId, depot: DepotId, time: Time) {
+        let is_retired = self.catalog.depots.get(depot as usize).is_some_and(|entry| entry.retired_at.is_some());
+        if is_retired && time > self.cursor(depot).time && self.horizon.admits_log_time(time) {
+            let owed = self.owes(depot);
+            let (known, now) = (&mut self.depots[depot as usize].uncounted, self.ticked_at.unwrap_or(time));
+            *known = known.filter(|known| known.0 >= time).or(Some((time, now)));
+            if self.owes(depot) && !owed {
+                self.ask_for_retired(hub);
+            }
+        }
+    }
+
+    /// Call when readings are on their way to a depot. Their sensor may have been retired with it.
+    pub(super) fn want_depot(&mut self, id: DepotId) {
+        if self.catalog.depots[id as usize].retired_at.is_some() {
+            let owed = self.owes(id);
+            self.depots[id as usize].wanted_at = Some(self.now);
+            let last_hub = self.depots[id as usize].via.filter(|_| self.owes(id) && !owed);
+            last_hub.into_iter().for_each(|hub| self.ask_for_retired(hub));
+        }
+    }
+
+    /// After a sync, a hub names again the depots that it has turned away.
+    fn ask_for_retired(&mut self, hub: HubId) {
+        self.hubs[hub as usize].cohort().into_iter().for_each(|cohort| self.fence(cohort));
     }
 
     /// Call at each tick. One that is getting on is waited for.
     pub(super) fn tend_arrears(&mut self) {
+        let mut has_shut_any = false;
         for id in self.depots.list(List::Leaving) {
+            let is_retired = self.catalog.depots[id as usize].retired_at.is_some();
+            // A release comes once the depot has taken what its broker had queued.
+            let has_taken_all = || self.has_heard_of_retirement(id) && self.is_released(id, self.last_departure(id));
+            let is_to_shut = is_retired && has_taken_all() && !self.is_as_release_0_4;
             let depot = &mut self.depots[id as usize];
+            has_shut_any |= is_to_shut && !std::mem::replace(&mut depot.is_shut, true);
             let time = depot.reported.cursor.time;
             depot.arrears.iter_mut().filter(|it| it.heard.1 < time).for_each(|it| it.heard = (self.now, time));
         }
+        if has_shut_any {
+            self.revise(&self.catalog.clone(), false);
+        }
+    }
+
+    /// Call before commands of release 0.4.0 are replayed. It let a retired depot go at once, and its hubs' reports fit no other course.
+    pub fn act_as_release_0_4(&mut self) {
+        self.is_as_release_0_4 = true;
+        self.follow_access();
+    }
+
+    /// Call for any state of that release, after its commands. It took a retired depot's stays as released, and other depots may have
+    /// counted readings on that word.
+    pub fn end_release_0_4(&mut self) {
+        self.is_as_release_0_4 = false;
+        self.follow_access();
+        for id in self.catalog.depot_ids() {
+            let closed = self.departures(id).filter(|left| left.closed.is_some()).map(|left| left.version).max();
+            if let Some(version) = closed.filter(|&version| !self.is_released(id, version)) {
+                self.recall_release(id, self.release_at_cursor(id, version));
+            }
+        }
+        self.file_depots();
     }
 }

@@ -37,7 +37,12 @@ pub(crate) struct Depot {
     #[serde(default)]
     pub is_held: bool,
     pub arrears: Option<super::arrears::Arrears>,
-    /// The last that has come back with the history.
+    /// It has reported its retirement. It may go on reporting, but it has no tokens and no row waits for it.
+    #[serde(default)]
+    pub is_shut: bool,
+    /// When another depot last had readings to pass on to it, while it was retired.
+    pub wanted_at: Option<Mono>,
+    /// The last that has come back with the history, or that the root has imposed.
     pub release: Option<Box<CoveredRelease>>,
     /// Part of a backlog that no hub is sending at present.
     pub(super) staged: Option<super::staged::Staged>,
@@ -71,6 +76,8 @@ impl Default for Depot {
             released: false,
             is_held: false,
             arrears: None,
+            is_shut: false,
+            wanted_at: None,
             release: None,
             staged: None,
             is_unheard: false,
@@ -200,11 +207,6 @@ impl State {
             tuning: self.tuning,
             restore_id: self.restore_id,
             history: self.history_head(),
-            retired: named
-                .iter()
-                .copied()
-                .filter(|&id| self.catalog.depots[id as usize].retired_at.is_some())
-                .collect(),
             horizon: self.horizon,
             members: named.iter().map(membership).collect(),
             intervals: cohort.intervals.clone(),

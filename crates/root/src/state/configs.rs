@@ -18,6 +18,8 @@ use tiertrack_protocol::{DepotConfig, Digest, Role, Token};
 pub(crate) struct DepotAccess {
     common: Vec<Token>,
     own: BTreeMap<DepotId, Vec<Token>>,
+    /// No token is good at these.
+    shut: BTreeSet<DepotId>,
     pub revoked: Arc<[u64]>,
     /// The part of a config's digest that is the same for all.
     digest: Digest,
@@ -42,11 +44,17 @@ impl DepotAccess {
     }
 
     pub fn tokens(&self, depot: DepotId) -> Vec<Token> {
+        if self.shut.contains(&depot) {
+            return Vec::new();
+        }
         self.common.iter().chain(self.own.get(&depot).into_iter().flatten()).cloned().collect()
     }
 
     /// What these add to the digest of a depot's config.
     pub fn digest(&self, depot: DepotId) -> Digest {
+        if self.shut.contains(&depot) {
+            return digest_of_revoked(&self.revoked);
+        }
         self.digest.wrapping_add(self.own.get(&depot).map_or(0, |own| digest_of_tokens(own)))
     }
 }
@@ -145,6 +153,14 @@ impl Draft {
 }
 
 impl State {
+    /// Call when tokens, revocations or the fleet have changed.
+    pub(super) fn follow_access(&mut self) {
+        let access = DepotAccess::new(self.access.tokens(), self.access.revoked(), &self.index.depots);
+        let retired = (0..).zip(&self.catalog.depots).filter(|(_, entry)| entry.retired_at.is_some());
+        let shut = retired.map(|it| it.0).filter(|&id| self.depots.get(id as usize).is_some_and(|it| it.is_shut));
+        self.index.access = DepotAccess { shut: shut.collect(), ..access }.into();
+    }
+
     /// `message`, to be sent with the present configs of these depots.
     pub(super) fn with_configs(&self, message: RootToHub, depots: BTreeSet<DepotId>) -> Draft {
         let (compilers, access) = (self.index.compilers.clone(), self.index.access.clone());

@@ -40,10 +40,19 @@ impl State {
 
     fn is_departing(&self, id: DepotId) -> bool {
         let depot = &self.depots[id as usize];
-        match self.catalog.depots[id as usize].retired_at {
-            Some(_) => !depot.released && !self.awaits_arrears(id),
-            None => depot.breaks_at == Some(depot.reported.cursor.time),
-        }
+        self.must_break(id) || (self.is_to_be_let_go(id) && !depot.released && !self.awaits_arrears(id))
+    }
+
+    /// A retired depot does too, if it has more to hand over.
+    fn must_break(&self, id: DepotId) -> bool {
+        let is_retired = self.catalog.depots[id as usize].retired_at.is_some();
+        self.depots[id as usize].breaks_at == Some(self.cursor(id).time)
+            && self.may_report(id)
+            && !(is_retired && self.is_as_release_0_4)
+    }
+
+    fn is_to_be_let_go(&self, id: DepotId) -> bool {
+        self.catalog.depots[id as usize].retired_at.is_some() && !self.must_break(id)
     }
 
     fn departing(&self) -> BTreeSet<DepotId> {
@@ -81,7 +90,7 @@ impl State {
         if cohort.members.len() == 1 && !cohort.intervals.iter().any(is_inexact) {
             return Vec::new();
         }
-        let is_retired = self.catalog.depots[id as usize].retired_at.is_some();
+        let is_retired = self.is_to_be_let_go(id);
         let may_have_copy = is_retired && (self.depots[id as usize].values_asked.is_none() || self.awaits_values(id));
         // One that has only lost its hub is about to be adopted.
         let is_wanted = |&other: &DepotId| match other == id {
@@ -162,7 +171,7 @@ impl State {
         self.end_waits(id);
         let members = Vec::from_iter(self.cohorts[&id].members.iter().copied());
         if let [only] = members[..]
-            && self.catalog.depots[only as usize].retired_at.is_some()
+            && self.is_to_be_let_go(only)
         {
             let depot = &mut self.depots[only as usize];
             let (per_depot, silent) = (depot.reported.per_depot.clone(), depot.reported.silent.clone());
@@ -176,7 +185,7 @@ impl State {
     fn release(&mut self, id: DepotId) {
         assert!(self.hub_of(id).is_none(), "a depot is released only once no report can move its cursor");
         self.transfer(id, None);
-        let (old, is_retired) = (self.cursor(id), self.catalog.depots[id as usize].retired_at.is_some());
+        let (old, is_retired) = (self.cursor(id), self.is_to_be_let_go(id));
         let per_depot = self.depots[id as usize].reported.per_depot.iter().map(|(key, _)| (key, None)).collect();
         self.move_depot(id, if is_retired { old } else { old.after_break() }, &per_depot);
         self.cut_excursions(id, old.time);
@@ -198,10 +207,15 @@ impl State {
 
     /// Call after a change of fleet. A depot that is back and was still waiting to be let go simply carries on. One that was let go
     /// together with others, whose values nobody could part, has to break.
-    pub(super) fn readmit_depots(&mut self, before: &Catalog) {
-        for id in (0..before.depots.len() as DepotId).filter(|&id| before.depots[id as usize].retired_at.is_some()) {
-            if self.catalog.depots[id as usize].retired_at.is_none() {
-                self.readmit(id);
+    pub(super) fn follow_retirements(&mut self, before: &Catalog) {
+        for id in 0..before.depots.len() as DepotId {
+            match (before.depots[id as usize].retired_at, self.catalog.depots[id as usize].retired_at) {
+                (Some(_), None) => {
+                    self.depots[id as usize].is_shut = false;
+                    self.readmit(id);
+                }
+                (None, Some(_)) => self.begin_arrears(id),
+                _ => {}
             }
         }
     }
@@ -210,12 +224,13 @@ impl State {
         let depot = &mut self.depots[id as usize];
         if !std::mem::take(&mut depot.released) {
             (depot.evicted, depot.values_asked) = (false, None);
-            // A hub that has it in arrears would stop it short.
-            depot.arrears.take().and(depot.cohort).into_iter().for_each(|cohort| self.fence(cohort));
+            let fenced = depot.arrears.take().and(depot.cohort).filter(|_| self.is_as_release_0_4);
+            fenced.into_iter().for_each(|cohort| self.fence(cohort));
         } else if let Some(values) = depot.last_values.take() {
             self.put_back(id, LastValues::clone(&values));
         } else if depot.reported.cursor.covered_to().is_some() {
             let is_quiet = depot.losses.is_quiet_at(depot.reported.cursor);
+            depot.breaks_at = Some(depot.reported.cursor.time);
             self.release(id);
             self.depots[id as usize].losses.was_brought_back = is_quiet;
         }

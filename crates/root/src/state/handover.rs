@@ -56,7 +56,6 @@ impl State {
                 digest: self.index.digest(depot),
                 came_through: via.map(|via| self.catalog.hubs[via as usize].name.clone()),
                 is_renewal,
-                until: self.arrears_of(depot),
                 boot_ends: self.depots[depot as usize].losses.boot_ends_to_tell(self.cursor(depot)),
                 release: self.forgotten_release(depot),
                 staged_through: self.staged_through(depot),

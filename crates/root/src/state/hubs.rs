@@ -286,7 +286,7 @@ impl State {
             HubToRoot::OfferArchive(id) => self.hear_archive_offer(hub, id),
             HubToRoot::Drained { depot, to, lost } => self.hear_drained(depot, to, lost),
             HubToRoot::MovesStored { fleet, lacks_homes } => self.hear_moves_stored(fleet, lacks_homes),
-            HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(depot, time),
+            HubToRoot::LoggedTo(depot, time) => self.hear_logged_to(hub, depot, time),
             HubToRoot::Relayed(messages) => self.relay(hub, messages),
             HubToRoot::Values { depot, time, digest, values } => self.hear_values(depot, (time, digest), values),
             HubToRoot::Enrol(_) => {}

@@ -127,6 +127,9 @@ pub struct State {
     is_behind: bool,
     /// When an event was last applied that had waited long at its root.
     late_at: Option<Mono>,
+    /// See [`State::act_as_release_0_4`].
+    #[serde(skip)]
+    is_as_release_0_4: bool,
     pub(super) founded_at: Option<Time>,
     /// The leader's time at the last tick.
     ticked_at: Option<Time>,
@@ -300,7 +303,8 @@ impl State {
     /// Works out all that is not saved. A state that has just been deserialised lacks it.
     pub fn rederived(self) -> State {
         let mut state = self.saved();
-        state.index = Index::new(&state.catalog, state.access.tokens(), state.access.revoked()).into();
+        state.index = Index::new(&state.catalog).into();
+        state.follow_access();
         state.depots.touch_all();
         state.file_depots();
         state.ledger.rederive();

@@ -30,6 +30,14 @@ impl State {
         self.index.depots.get(depot).is_some_and(|&id| self.is_absent(id))
     }
 
+    /// How many readings an order gives up with no word from their depot. One that is retired and away may never give any, so an order
+    /// to discard all of its readings ends the wait for them.
+    pub fn written_off_by(&self, depot: &str, action: PendingAction, chosen: &Chosen<String>) -> Option<u32> {
+        let is_all = chosen.sensor.is_none() && chosen.from <= 0 && chosen.to >= END_OF_TIME;
+        let &id = self.index.depots.get(depot)?;
+        (action == PendingAction::Discard && is_all && self.is_let_go(id)).then(|| self.cursor(id).pending)
+    }
+
     pub(super) fn record_settling(
         &mut self,
         (who, time): (String, Time),
@@ -37,8 +45,12 @@ impl State {
         action: PendingAction,
         chosen: &Chosen<String>,
     ) -> Outcome {
-        if let Err(error) = self.choose_pending(depot, chosen) {
-            return Outcome::Refused(Problems(vec![error.to_string()]));
+        let id = match self.choose_pending(depot, chosen) {
+            Ok((id, _)) => id,
+            Err(error) => return Outcome::Refused(Problems(vec![error.to_string()])),
+        };
+        if self.written_off_by(depot, action, chosen).is_some() && !self.is_as_release_0_4 {
+            self.depots[id as usize].reported.cursor.pending = 0;
         }
         let verb = if action == PendingAction::Accept { "accept" } else { "discard" };
         let sensor = chosen.sensor.as_ref().map_or(String::new(), |name| format!(" of {name}"));

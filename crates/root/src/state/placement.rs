@@ -216,7 +216,12 @@ impl State {
                     changed.push(depot);
                 }
                 known => {
-                    let retired = known.map(|depot| Place { depot, retired: true, ..Place::default() });
+                    let retired = known.map(|depot| Place {
+                        depot,
+                        retired: true,
+                        cursor: self.cursor(depot),
+                        ..Place::default()
+                    });
                     unknown.extend(link.map(|_| (name, retired)));
                 }
             }

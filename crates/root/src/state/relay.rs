@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::relay::{Body, CoveredLog, Parcel, Relayed};
-use tiertrack_query::{Departure, DepotId, HubId, SensorNo, Stay};
+use tiertrack_query::{DepotId, HubId, SensorNo, Stay};
 
 use super::State;
 
@@ -20,7 +20,13 @@ impl State {
                 self.tell(hub, RootToHub::Relayed(from, message.reply(outcome.as_slice()), None));
                 continue;
             }
-            match self.route(hub, from, &message) {
+            let may_ask = self.may_ask(hub, from, &message);
+            match message.body {
+                Body::Check(..) if may_ask => self.impose_release(message.peer),
+                Body::Pass(_) if may_ask => self.want_depot(message.peer),
+                _ => {}
+            }
+            match may_ask.then(|| self.route(&message)).flatten() {
                 Some((next, log)) => {
                     self.tell(next, RootToHub::Relayed(message.peer, Relayed { peer: from, ..message }, log));
                 }
@@ -30,21 +36,23 @@ impl State {
         }
     }
 
-    /// The hub to give it to. A depot may speak only of sensors that it has had.
-    fn route(&self, hub: HubId, from: DepotId, message: &Relayed) -> Option<(HubId, Option<Box<CoveredLog>>)> {
-        let (to, is_up) = (message.peer, |hub: &HubId| self.hubs[*hub as usize].is_up());
-        let own_hub = self.hub_of(to).filter(is_up);
-        let has_had_all = |depot, parcel: &Parcel| {
+    /// A depot may speak only of sensors that it and its peer have both had.
+    fn may_ask(&self, hub: HubId, from: DepotId, message: &Relayed) -> bool {
+        let (Body::Check(_, parcel) | Body::Pass(parcel)) = &message.body else { return true };
+        let has_had_all = |depot| {
             let known = BTreeSet::from_iter(self.stays_at(depot, parcel).map(|it| it.0));
             parcel.names.iter().all(|name| known.contains(name))
         };
-        let (Body::Check(_, parcel) | Body::Pass(parcel)) = &message.body else { return Some((own_hub?, None)) };
-        if self.hub_of(from) != Some(hub) || !has_had_all(from, parcel) || !has_had_all(to, parcel) {
-            return None;
-        }
-        let Body::Check(fleet, _) = message.body else { return Some((own_hub?, None)) };
+        self.hub_of(from) == Some(hub) && has_had_all(from) && has_had_all(message.peer)
+    }
+
+    /// The hub to give it to.
+    fn route(&self, message: &Relayed) -> Option<(HubId, Option<Box<CoveredLog>>)> {
+        let (to, is_up) = (message.peer, |hub: &HubId| self.hubs[*hub as usize].is_up());
+        let own_hub = self.hub_of(to).filter(is_up);
+        let Body::Check(fleet, ref parcel) = message.body else { return Some((own_hub?, None)) };
         let departures = self.stays_at(to, parcel).filter_map(|(_, stay)| stay.left.as_ref());
-        let is_final = departures.filter(|left| left.version <= fleet).all(|left| self.is_over(to, left));
+        let is_final = departures.filter(|left| left.version <= fleet).all(|left| self.is_released(to, left.version));
         if !is_final || fleet > self.catalog.fleet_version {
             return None;
         }
@@ -53,13 +61,6 @@ impl State {
         let last = self.depots[to as usize].via.filter(|hub| is_up(hub) && message.id.is_multiple_of(2));
         let any = others.get((message.id / 2) as usize % others.len().max(1)).copied();
         Some((own_hub.or(last).or(any)?, Some(self.covered_log(to, parcel).into())))
-    }
-
-    /// Whether all that will ever count in a stay is covered.
-    fn is_over(&self, depot: DepotId, left: &Departure) -> bool {
-        let cursor = self.cursor(depot);
-        let is_gone = self.catalog.depots[depot as usize].retired_at.is_some() && self.hub_of(depot).is_none();
-        cursor.released >= left.version || left.closed.is_some_and(|closed| is_gone || cursor.version >= closed)
     }
 
     fn stays_at<'a>(&'a self, depot: DepotId, parcel: &'a Parcel) -> impl Iterator<Item = (&'a String, &'a Stay)> {

@@ -2,24 +2,61 @@
 //!
 //! Once a release is covered, the new depot counts whatever the old one's log lacks. Restored roots may be offered another disk's log
 //! that fits their cursor and has those readings. So the history names the log that was released, and the depot is held to it.
+//!
+//! A retired depot may never report a release. So when another depot asks about one that is away, the root **imposes** it at the cursor.
+//! If that depot turns up, whatever it has logged for those sensors since is passed on.
 
 use tiertrack_protocol::history::Act;
 use tiertrack_protocol::{CoveredRelease, Cursor};
-use tiertrack_query::DepotId;
+use tiertrack_query::{Departure, DepotId, Version};
 
 use super::State;
 
 impl State {
     /// Call when a report has raised a depot's [`Cursor::released`]. Hubs are sent the entry before any question that rests on it.
     pub(super) fn record_release(&mut self, depot: DepotId) {
-        let cursor @ Cursor { released: version, time, broke_at, .. } = self.cursor(depot);
-        let release = CoveredRelease { version, time, mark: cursor.mark(), broke_at };
+        let version = self.cursor(depot).released;
         if self.forgotten_release(depot).is_none() && version <= self.catalog.fleet_version {
-            self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Released { depot, release }));
+            self.enter_release(depot, version);
         }
     }
 
-    /// Takes up an entry that earlier roots made. A hub that lacked it may have welcomed the depot already, and has to do so again.
+    /// Releases all the stays that have ended at a depot, if it is retired and nothing waits for it.
+    pub(super) fn impose_release(&mut self, depot: DepotId) {
+        let is_retired = self.catalog.depots[depot as usize].retired_at.is_some();
+        let is_gone = is_retired && self.hub_of(depot).is_none() && !self.awaits_arrears(depot);
+        if is_gone && !self.is_as_release_0_4 && !self.is_released(depot, self.last_departure(depot)) {
+            let release = self.enter_release(depot, self.last_departure(depot));
+            self.recall_release(depot, release);
+        }
+    }
+
+    fn enter_release(&mut self, depot: DepotId, version: Version) -> CoveredRelease {
+        let release = self.release_at_cursor(depot, version);
+        self.record(self.entry(String::new(), self.ticked_at.unwrap_or(0), Act::Released { depot, release }));
+        release
+    }
+
+    pub(super) fn release_at_cursor(&self, depot: DepotId, version: Version) -> CoveredRelease {
+        let cursor @ Cursor { time, broke_at, .. } = self.cursor(depot);
+        CoveredRelease { version, time, mark: cursor.mark(), broke_at }
+    }
+
+    /// Whether all that will ever count is covered, in the stays at a depot that had ended by this version.
+    pub(super) fn is_released(&self, depot: DepotId, version: Version) -> bool {
+        let is_imposed = |it: CoveredRelease| it.version >= version && it == self.release_at_cursor(depot, it.version);
+        self.cursor(depot).released >= version || self.forgotten_release(depot).is_some_and(is_imposed)
+    }
+
+    pub(super) fn departures(&self, depot: DepotId) -> impl Iterator<Item = &Departure> {
+        self.catalog.depots[depot as usize].stays.values().filter_map(|stay| stay.left.as_ref())
+    }
+
+    pub(super) fn last_departure(&self, depot: DepotId) -> Version {
+        self.departures(depot).map(|left| left.version).max().unwrap_or(0)
+    }
+
+    /// Holds a depot to a release that its cursor lacks. A hub that lacked it may have welcomed the depot already, and has to do so again.
     pub(super) fn recall_release(&mut self, depot: DepotId, release: CoveredRelease) {
         self.depots[depot as usize].release = Some(release.into());
         if self.forgotten_release(depot).is_some() {

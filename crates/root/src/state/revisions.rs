@@ -76,7 +76,7 @@ impl State {
             let cells = self.index.cells_from(first);
             self.unsettled.extend(cells.filter(|cell| counts.get(&cell.query).is_none_or(|&old| cell.group >= old)));
         }
-        self.index.follow_access(self.access.tokens(), self.access.revoked());
+        self.follow_access();
 
         let linked = self.hubs.iter().filter(|record| record.active_link().is_some()).filter_map(HubRecord::cohort);
         for id in linked.collect::<Vec<_>>() {

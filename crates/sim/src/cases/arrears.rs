@@ -8,7 +8,7 @@ use crate::action::Action;
 use crate::trial::come_to_rest;
 use crate::world::World;
 
-/// It is cut off when it is retired, so its last readings never count.
+/// It is cut off when it is retired, and reports its last readings afterwards.
 fn retired() -> World {
     let mut world = running(plan());
     play(
@@ -22,30 +22,36 @@ fn source(world: &mut World) -> Source {
     world.control.answers(world.now, None).unwrap().retired.remove(0)
 }
 
-/// How far it is covered, its readings, and the settled windows that it has a part in.
-fn outcome(world: &mut World) -> (Option<Time>, u64, Vec<Option<f64>>) {
+/// How far it is covered of the time up to `at_most`, its readings, and the settled windows that it has a part in.
+fn outcome(world: &mut World, at_most: Option<Time>) -> (Option<Time>, u64, Vec<Option<f64>>) {
     let Source { covered_to, readings, .. } = source(world);
-    (covered_to, readings, all_rows(world, 0)[..3].iter().filter(|row| row.settled).map(|row| row.value).collect())
+    (
+        covered_to.min(at_most),
+        readings,
+        all_rows(world, 0)[..3].iter().filter(|row| row.settled).map(|row| row.value).collect(),
+    )
 }
 
 #[test]
-fn restored_roots_cover_a_retired_depot_just_as_far_again() {
+fn restored_roots_count_just_the_same_readings_of_a_retired_depot_again() {
     let mut world = retired();
-    let before = outcome(&mut world);
+    let before = outcome(&mut world, Some(Time::MAX));
     play(&mut world, &[(Action::RestoreRoots, 45_000)]);
-    assert_eq!(outcome(&mut world), before);
+    assert_eq!(outcome(&mut world, before.0), before);
     come_to_rest(&mut world).unwrap();
 }
 
 #[test]
 fn what_a_retired_depot_had_reported_is_listed_as_lost_until_it_is_switched_on() {
     let mut world = retired();
-    let before = outcome(&mut world);
+    let before = outcome(&mut world, Some(Time::MAX));
     play(&mut world, &[(Action::Kill { node: DEPOT }, 0), (Action::RestoreRoots, 120_000)]);
     let Source { covered_to, lost, .. } = source(&mut world);
     assert_eq!(lost, [(covered_to.unwrap() + 1, before.0.unwrap())]);
+    play(&mut world, &[(Action::BringBack { node: DEPOT }, 5000), (Action::Retire { node: DEPOT }, 20_000)]);
+    assert_eq!(source(&mut world).lost, lost);
     play(&mut world, &[(START, 45_000)]);
-    assert_eq!(outcome(&mut world), before);
+    assert_eq!(outcome(&mut world, before.0), before);
     come_to_rest(&mut world).unwrap();
 }
 

@@ -12,6 +12,7 @@ mod backlogs;
 mod budget;
 mod changes;
 mod clocks;
+mod closures;
 mod coincidences;
 mod compounds;
 mod copies;
@@ -37,6 +38,7 @@ mod loans;
 mod looking_back;
 mod lost_disks;
 mod lost_notes;
+mod lost_twice;
 mod moves;
 mod old_labels;
 mod on_site;
@@ -64,6 +66,7 @@ mod storage;
 mod strays;
 mod survivors;
 mod traces;
+mod uplink_status;
 
 use std::collections::BTreeMap;
 

@@ -1,10 +1,12 @@
 //! Pending readings outlast whatever happens to their depot's disk, and are kept once.
 
-use tiertrack_query::Time;
+use std::ops::ControlFlow;
+
+use tiertrack_query::{Batch, Log, Time};
 
 use super::after;
 use super::budget::{costly, network_of};
-use super::fixtures::{COLD, hushed, now, play};
+use super::fixtures::{COLD, hushed, now, play, wipe};
 use super::loans::{NEW, OLD, at_rest, dump, move_truck, plan, send, tallies};
 use crate::action::Action;
 use crate::clock::HOUR;
@@ -111,4 +113,26 @@ fn none_is_lost_if_their_sensor_comes_back_while_they_are_passed_on() {
         after(&mut world, Action::Heal, 30_000);
         assert_eq!(at_rest(&mut world), [(4, 0), (6, 0), (0, 0)], "{away} {delay}");
     }
+}
+
+#[test]
+fn a_break_keeps_many_in_several_batches() {
+    let (mut world, _) = waiting();
+    let many = Vec::from_iter((1..=25_000).rev().map(|age| (now(&world) - HOUR - age, COLD)));
+    many.chunks(5000).for_each(|part| drop((send(&mut world, 1, part), world.run_for(5000).unwrap())));
+    after(&mut world, Action::Backup { depot: 1 }, 0);
+    let live = (now(&world), COLD);
+    send(&mut world, 1, &[live]);
+    world.run_for(10_000).unwrap();
+    wipe(&mut world, 1, true);
+    play(&mut world, &[(Action::Restore { depot: 1 }, 0), (Action::Start { node: NEW }, 60_000)]);
+    assert!(world.shown.0.sources[1].broke_at.is_some());
+    assert_eq!(tallies(&world)[1].1, 25_010);
+    let mut largest = 0;
+    let mut measure = |_, batch: &Batch| {
+        largest = largest.max(batch.len());
+        ControlFlow::Continue(())
+    };
+    world.sites[1].log().batches(-1, Time::MAX, &mut measure).unwrap();
+    assert!(largest <= 10_000, "{largest}");
 }

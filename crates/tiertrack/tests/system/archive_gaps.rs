@@ -231,7 +231,7 @@ fn an_object_that_is_missing_at_the_start_of_a_period_is_named() {
 }
 
 #[test]
-fn what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_brought_back() {
+fn what_a_depot_logs_while_it_is_away_and_retired_counts_and_is_archived() {
     let mut network = Network::start_with(write_fleet, &QUICK);
     let relays = network.relay("d3", ["h1", "h2"]);
     archived(&network, "d3", "t3");
@@ -239,37 +239,8 @@ fn what_a_depot_logs_while_it_is_away_and_retired_is_listed_as_lost_until_it_is_
     applied(&network, &without(DEPOTS, "d3"), &without(SENSORS, "d3"));
     let logged_at = network.log("d3", "t3", 25.0);
     relays.iter().for_each(|relay| relay.set(Flow::Open));
-    let retired = eventually("the stretch is listed", || {
-        Some(network.snapshot()?["retired"][0].clone()).filter(|source| source["lost"][0].is_array())
-    });
-    assert_eq!(retired["lost"], json!([[retired["covered_to"].as_i64().unwrap() + 1, logged_at]]));
-    eventually("the alarm is raised", || {
-        network.api("r1").get("/api/v1/alarms").ok().filter(|it| it.to_string().contains("brought back until"))
-    });
-
-    applied(&network, DEPOTS, SENSORS);
-    assert_eq!(network.await_source("d3", "has counted it", |source| source["readings"] == 2)["lost"], json!([]));
-}
-
-#[test]
-fn it_stays_listed_if_the_depot_is_brought_back_while_it_is_off_and_retired_again() {
-    let mut network = Network::start_with(write_fleet, &QUICK);
-    let relays = network.relay("d3", ["h1", "h2"]);
-    archived(&network, "d3", "t3");
-    relays.iter().for_each(|relay| relay.set(Flow::Cut));
-    let retire = |network: &Network| applied(network, &without(DEPOTS, "d3"), &without(SENSORS, "d3"));
-    let lost = |network: &Network| {
-        eventually("the stretch is listed", || {
-            Some(network.snapshot()?["retired"][0]["lost"].clone()).filter(|lost| lost[0].is_array())
-        })
-    };
-    retire(&network);
-    network.log("d3", "t3", 25.0);
-    relays.iter().for_each(|relay| relay.set(Flow::Open));
-    let listed = lost(&network);
-
-    network.kill("d3");
-    applied(&network, DEPOTS, SENSORS);
-    retire(&network);
-    assert_eq!(lost(&network), listed);
+    let snapshot =
+        network.await_snapshot("it is archived", |it| it["retired"][0]["archived_to"].as_i64() >= Some(logged_at));
+    let retired = &snapshot["retired"][0];
+    assert_eq!((&retired["readings"], &retired["lost"], &retired["unarchived"]), (&json!(2), &json!([]), &json!(null)));
 }

@@ -43,6 +43,7 @@ mod prometheus;
 mod readers;
 mod releases;
 mod renewal;
+mod rescues;
 mod roots;
 mod scoped_tokens;
 mod screens;

@@ -1,6 +1,6 @@
 //! Lookups that follow from the catalog, the tokens and the revocations alone.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -10,7 +10,6 @@ use tiertrack_query::{
     Allowance, Catalog, Cell, DepotId, HubId, Key, MeasureNo, Outline, Query, QueryId, Rule, Span, Time, Version,
 };
 
-use crate::TokenEntry;
 use crate::state::configs::{Compilers, DepotAccess};
 use tiertrack_protocol::{Digest, Renumbering, Shared, Tuning};
 
@@ -100,7 +99,7 @@ impl SensorVersions {
 }
 
 impl Index {
-    pub fn new(catalog: &Catalog, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) -> Index {
+    pub fn new(catalog: &Catalog) -> Index {
         let depots = catalog.depot_ids();
         let outlines = in_shares(&depots, |share| {
             let mut compiler = catalog.compiler();
@@ -109,7 +108,6 @@ impl Index {
         let mut index = Index { outlines: outlines.concat(), ..Index::default() };
         index.follow_fleet(catalog);
         index.follow_queries(catalog, 0, &depots);
-        index.follow_access(tokens, revoked);
         index
     }
 
@@ -123,10 +121,6 @@ impl Index {
         self.sensors = working.map(|(_, outline)| outline.head.working_sensors as u64).sum();
         catalog.index_names();
         self.working_hubs = catalog.hubs.iter().filter(|hub| !hub.retired).count() as u64;
-    }
-
-    pub fn follow_access(&mut self, tokens: &BTreeMap<String, TokenEntry>, revoked: &BTreeSet<u64>) {
-        self.access = DepotAccess::new(tokens, revoked, &self.depots).into();
     }
 
     /// Forgets deleted queries, and takes in what these depots' outlines now give to `first` and later ones.

@@ -35,13 +35,14 @@ impl State {
     pub(in crate::state) fn renew_places(&mut self, reported: &[DepotId]) {
         let mut by_hub = BTreeMap::<HubId, Vec<Decision>>::new();
         for &depot in reported {
+            let may_report = self.placement.moves.contains_key(&depot) && self.may_report(depot);
             let Some(under_way) = self.placement.moves.get_mut(&depot).filter(|it| it.was_asked_for) else { continue };
             let record = &self.depots[depot as usize];
             let time = record.reported.cursor.time;
             if let Some(holder) = record.ownership.holder()
                 && std::mem::replace(&mut under_way.from_time, time) != time
                 && record.ownership.may_be_adopted_by(under_way.to)
-                && self.catalog.depots[depot as usize].retired_at.is_none()
+                && may_report
             {
                 let decision = Decision {
                     depot,

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::io;
 
 use tiertrack_log::Reader;
-use tiertrack_query::{Batch, Layout, Reading, Time};
+use tiertrack_query::{Layout, Reading, Time};
 
 use super::parse::Thousandths;
 
@@ -49,23 +49,21 @@ impl Csv {
         Csv::followed_by(reader, Vec::new(), layout, selection)
     }
 
-    /// The same, with `more` batches after those of the log's line.
+    /// The same, with `more` rows after those of the log's line.
     pub fn followed_by(
         reader: &Reader,
-        mut more: Vec<Batch>,
+        more: Vec<(Time, Reading)>,
         layout: &Layout,
         selection: Selection,
     ) -> io::Result<Csv> {
         let (from, to) = selection.log_times();
-        let after = from.saturating_sub(1);
-        more.retain(|batch| after < batch.logged_at && batch.logged_at <= to);
-        let rows = reader.scan(after, to)?.chain(more.into_iter().map(Ok)).flat_map(|batch| match batch {
+        let rows = reader.scan(from.saturating_sub(1), to)?.flat_map(|batch| match batch {
             Ok(batch) => Vec::from_iter(batch.counted().map(|reading| Ok((batch.logged_at, reading)))),
             Err(error) => vec![Err(error)],
         });
         let wanted = |name: &&String| selection.sensor.as_ref().is_none_or(|only| only == *name);
         Ok(Csv {
-            readings: Box::new(rows),
+            readings: Box::new(rows.chain(more.into_iter().map(Ok))),
             fields: layout.sensors.iter().map(|sensor| Some(&sensor.name).filter(wanted).map(|n| field(n))).collect(),
             all: selection.sensor.is_none(),
             piece: "logged_at,sensor,time,value\n".into(),

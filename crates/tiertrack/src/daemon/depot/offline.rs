@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use tiertrack_depot::layout_in_note;
+use tiertrack_depot::{layout_in_note, pending_in};
 use tiertrack_log::{Directory, DiskLog, Reader};
 use tiertrack_query::{Layout, Log, Time};
 use tracing::subscriber::{NoSubscriber, set_default};
@@ -43,13 +43,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             let mut log = draft(&dir)?;
             let layout = describe(&dir, &log.reader())?;
             // Damage is dealt with first, since that can change what comes just before it.
-            while let Err(error) = Csv::new(&log.reader(), &layout, selection.clone())
-                .and_then(|mut csv| csv.try_for_each(|piece| piece.map(drop)))
-            {
-                if !log.recover(&error)? {
-                    return Err(error.into());
+            let pending = loop {
+                let csv = Csv::new(&log.reader(), &layout, selection.clone());
+                match csv.and_then(|mut csv| csv.try_for_each(|it| it.map(drop))).and_then(|()| pending_in(&log)) {
+                    Err(error) if log.recover(&error)? => {}
+                    outcome => break outcome?,
                 }
-            }
+            };
             let reader = log.reader();
             new_damage(&dir, &reader)?
                 .iter()
@@ -57,7 +57,12 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             absences(&log)?.iter().for_each(|absence| eprintln!("{absence}"));
             let mut out = io::stdout().lock();
             let left = log.branches().into_iter().map(|id| log.branch(id)).collect::<io::Result<Vec<_>>>()?.concat();
-            match Csv::followed_by(&reader, left, &layout, selection)?
+            let (from, to) = selection.log_times();
+            let left = left.iter().filter(|batch| from <= batch.logged_at);
+            let left = left.flat_map(|batch| batch.counted().map(|reading| (batch.logged_at, reading)));
+            // A pending reading has yet to get the log time that it will count at, so no `from` is too late for it.
+            let more = Vec::from_iter(left.chain(pending).filter(|row| row.0 <= to));
+            match Csv::followed_by(&reader, more, &layout, selection)?
                 .try_for_each(|piece| out.write_all(piece?.as_bytes()))
             {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -118,6 +123,9 @@ fn absences(log: &DiskLog) -> io::Result<Vec<String>> {
     absences.extend(lost.map(|(from, to)| format!("Damage has taken what was logged from {from} to {to}.")));
     if !log.branches().is_empty() {
         absences.push("Some readings wait to be logged again. A dump has them last, and may have them twice.".into());
+    }
+    if let count @ 1.. = log.tip().facts.pending.count() {
+        absences.push(format!("{count} readings are pending, and do not count yet. A dump has them last."));
     }
     Ok(absences)
 }

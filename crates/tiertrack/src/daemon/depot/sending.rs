@@ -24,7 +24,7 @@ struct Row {
 
 pub fn send(dump: &Path, depot: &Client) -> anyhow::Result<()> {
     let unreadable = || format!("cannot read {} as what `tiertrack log dump` prints", dump.display());
-    let open = || csv::Reader::from_path(dump).map(csv::Reader::into_deserialize::<Row>).with_context(unreadable);
+    let open = || rows_of(dump).with_context(unreadable);
     open()?.try_for_each(|row| row.map(drop)).with_context(unreadable)?;
     let (mut rows, mut counts, mut rejected) = (open()?.peekable(), [0; 3], 0);
     while rows.peek().is_some() {
@@ -45,6 +45,17 @@ pub fn send(dump: &Path, depot: &Client) -> anyhow::Result<()> {
     println!("{accepted} accepted, {duplicate} duplicate, {pending} pending, {rejected} rejected");
     ensure!(rejected == 0, "some readings were rejected, so keep the dump");
     Ok(())
+}
+
+/// A first line is taken for the header, so without this check a reading there would be passed over.
+fn rows_of(dump: &Path) -> anyhow::Result<impl Iterator<Item = csv::Result<Row>>> {
+    let mut reader = csv::Reader::from_path(dump)?;
+    let header = reader.headers()?;
+    ensure!(
+        ["sensor", "time", "value"].into_iter().all(|name| header.iter().any(|it| it == name)),
+        "its first line must be the header `logged_at,sensor,time,value`"
+    );
+    Ok(reader.into_deserialize())
 }
 
 fn post(depot: &Client, batch: &Value) -> Result<Value, client::Error> {

@@ -31,7 +31,7 @@ impl Witness {
         let witness =
             Witness(outcome.inspect_err(|error| tracing::warn!("cannot use {}: {error}", path.display())).ok());
         // A lost disk's clock may have been ahead, and its loss is to be told only once.
-        witness.note(depot.log().tip().last.iter().flatten().map(|last| last.logged_at).max().unwrap_or(0));
+        witness.note(depot.log().tip().last_reading_logged_at().unwrap_or(0));
         witness
     }
 

@@ -86,7 +86,7 @@ pub(super) fn stranding(source: &Source, now: Time) -> Option<Sign> {
     if let Some(&(from, to)) = source.lost.last().filter(|_| is_recent) {
         let reason = format!(
             "it was retired before it had reported what it logged from {} to {}. That counts, and is archived, only if it is \
-             brought back until it has caught up",
+             left running until it has caught up",
             rfc3339(from),
             rfc3339(to)
         );

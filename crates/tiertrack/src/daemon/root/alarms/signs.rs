@@ -97,6 +97,8 @@ impl Signs {
         let mut signs = Self { time, of: of_depots.collect(), waiting: Vec::new() };
         let stranded = |it: &Source| Some((Trouble::ReadingsLost(it.depot.as_str().into()), stranding(it, time)?));
         signs.of.extend(answers.retired.iter().filter_map(stranded));
+        let abandoned = answers.retired.iter().filter(|it| it.pending > 0);
+        signs.of.extend(abandoned.map(|it| (Trouble::Pending(it.depot.to_string()), pending_at_retired(it))));
         let is_starting = answers.sources.iter().all(|source| source.covered_to.is_none());
         // For each hub that has a current depot of its own, whether any such depot reports through it.
         let mut is_used = BTreeMap::<&str, bool>::new();
@@ -197,6 +199,15 @@ fn pending(source: &Source) -> Sign {
     let reason = format!(
         "{} of its readings are kept and do not count yet; see `tiertrack pending list {}`",
         source.pending, source.depot
+    );
+    Sign::Present { reason, patience: PENDING_FOR }
+}
+
+/// A retired depot that has pending readings.
+fn pending_at_retired(Source { depot, pending, .. }: &Source) -> Sign {
+    let reason = format!(
+        "it is retired, and {pending} of its readings do not count yet. Keep it running, even with an empty disk, and see \
+         `tiertrack pending list {depot}`. Or give them up with `tiertrack pending discard {depot}`"
     );
     Sign::Present { reason, patience: PENDING_FOR }
 }
@@ -403,6 +414,18 @@ mod tests {
         let signs = Signs::read(&answers, &[hub("h1"), hub("h2")]).of;
         assert_eq!(signs[&Trouble::HubThrottled("h1".into())], Sign::Absent(7));
         assert!(matches!(signs[&Trouble::HubThrottled("h2".into())], Sign::Present { patience: THROTTLED_FOR, .. }));
+    }
+
+    #[test]
+    fn a_retired_depots_pending_readings_keep_their_alarm() {
+        let stands = |pending: u32| {
+            let source = serde_json::json!({"depot": "d", "hub": "h1", "home": "h1", "covered_to": 5, "readings": 0,
+                "stale": true, "silent": {}, "reset_at": null, "pending": pending});
+            let retired = vec![serde_json::from_value(source).unwrap()];
+            let signs = Signs::read(&Answers { time: 9 * LOSS_STANDS_FOR, retired, ..Answers::default() }, &[]).of;
+            matches!(signs.get(&Trouble::Pending("d".into())), Some(Sign::Present { .. }))
+        };
+        assert_eq!([0, 1].map(stands), [false, true]);
     }
 
     #[test]
