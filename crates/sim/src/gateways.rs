@@ -30,6 +30,8 @@ impl World {
         let site = &mut self.sites[depot];
         let heard = std::mem::take(&mut site.heard);
         batch.extend(if let Some(delivery) = &mut site.delivery { delivery.reorder(heard) } else { heard });
+        // A restore undoes a move that no hub had, and with it the number that a gateway has heard the device under.
+        batch.retain(|it| usize::from(it.sensor) < self.oracle.roster.depots[depot].sensors.len());
 
         let both = [Node::Depot(depot), Node::Copy(depot)];
         let is_shared = self.copies.get(&depot).is_some_and(|copy| copy.is_fed && copy.site.process.is_some());

@@ -75,3 +75,29 @@ pub enum Order {
     Equal,
     Greater,
 }
+
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
+    use super::*;
+
+    /// The plans of a folder that `is_as_expected` refuses.
+    fn unexpected(folder: &str, is_as_expected: impl Fn(Kept) -> bool + Sync) -> Vec<std::path::PathBuf> {
+        let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("plans").join(folder)).unwrap();
+        let paths = Vec::from_iter(files.map(|entry| entry.unwrap().path()));
+        paths.into_par_iter().with_min_len(16).filter(|path| !is_as_expected(Kept::read(path).unwrap())).collect()
+    }
+
+    #[test]
+    fn known_issue_each_open_plan_fails_as_it_did() {
+        let passing = unexpected("open", |mut kept| kept.fail_again(1, false).is_some());
+        assert!(passing.is_empty(), "see \"Kept plans\" in docs/lab.md for what to do with {passing:#?}");
+    }
+
+    #[test]
+    fn each_plan_whose_bug_was_fixed_passes() {
+        let failing = unexpected("fixed", |kept| trial::run(&kept.plan, false).is_ok());
+        assert!(failing.is_empty(), "{failing:#?}");
+    }
+}

@@ -80,3 +80,27 @@ fn unreached(state: &State, claims: Claims) -> BTreeMap<DepotId, Reached> {
     latest.retain(|&depot, claim| taken(state, depot).is_some_and(|taken| taken.covered_to < claim.covered_to));
     latest
 }
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Catalog, Fleet, FleetDepot, FleetHub, FleetSensor};
+    use tiertrack_root::Command;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "its new depot would not ask the old one")]
+    fn known_issue_a_move_that_the_upgrade_to_0_4_forgot_stays_forgotten() {
+        let fleet = |depot: &str| Fleet {
+            hubs: vec![FleetHub { name: "h".into(), address: None }],
+            depots: ["old", "new"].map(|name| FleetDepot { name: name.into(), hub: "h".into(), labels: vec![] }).into(),
+            sensors: vec![FleetSensor { name: "s".into(), depot: depot.into(), labels: vec![] }],
+            ..Fleet::default()
+        };
+        let mut catalog = Catalog::found(&fleet("old"), &[].into()).unwrap();
+        catalog.apply_verbatim(&fleet("new"), 0).unwrap();
+        let found = Command::Found { catalog: catalog.into(), tuning: Default::default(), admin: [0; 32], time: 0 };
+        let state = replay(None, &[postcard::to_stdvec(&(0_u8, vec![found])).unwrap()], None).unwrap();
+        assert!(!state.catalog().depots[1].stays.is_empty(), "its new depot would not ask the old one");
+    }
+}

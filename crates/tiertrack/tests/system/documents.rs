@@ -148,3 +148,28 @@ fn the_examples_about_vaccines_watch_thermometers_and_not_doors() {
         assert_eq!(query.groups.len(), 1, "{document} counts the door of the second depot");
     }
 }
+
+/// Whether a file or a folder has a test, or a script that the simulator plays.
+fn holds_tests(path: &Path) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| holds_tests(&entry.unwrap().path())),
+        Err(_) => {
+            path.parent().unwrap().ends_with("sim/scripts") || fs::read_to_string(path).unwrap().contains("test]")
+        }
+    }
+}
+
+#[test]
+fn every_section_of_the_promises_leads_to_its_tests() {
+    let promises = prose(&repository().join("PROMISES.md"));
+    let sections = Vec::from_iter(promises.split("\n## ").skip(1));
+    assert!(sections.len() > 10);
+    for section in sections {
+        let (_, tests) = section.split_once("\nTests:").unwrap_or_else(|| panic!("no tests for {section:.60}"));
+        let links = Vec::from_iter(tests.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0)));
+        assert!(!links.is_empty(), "no tests for {section:.60}");
+        for link in links.into_iter().filter(|link| link.starts_with("crates/")) {
+            assert!(holds_tests(&repository().join(link)), "{link} has no tests");
+        }
+    }
+}

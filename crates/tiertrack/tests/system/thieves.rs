@@ -18,7 +18,7 @@ use tiertrack_protocol::{DepotConfig, Route, Token};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::common::{Network, PATIENCE, RUNTIME, now, succeeded, until, write_fleet};
+use crate::common::{Network, PATIENCE, RUNTIME, now, refusal, succeeded, until, write_fleet};
 
 /// Kills `victim`, revokes it through `root`, and waits until `depot` has a config that says so. Its hub then knows too.
 fn revoke(network: &mut Network, victim: &str, root: &str, depot: &str) {
@@ -118,7 +118,7 @@ fn a_depot_takes_no_tokens_from_a_revoked_hub_even_after_a_restart() {
 
     network.await_ready("d1");
     let thief = tiertrack::client::Client::new(&network.node("d1").http, "the thief's");
-    assert!(thief.stream("/api/v1/readings").is_err());
+    assert_eq!(refusal(thief.stream("/api/v1/readings").map(drop)), 401);
     let logged_at = network.log("d1", "t1", 2.0);
     ["h2", "d2", "d3"].into_iter().for_each(|node| network.restart(node));
     assert_eq!(network.await_value("total", logged_at), Some(2.0));
