@@ -333,7 +333,8 @@ impl State {
             Some(from) => {
                 let founded = every.start_of(self.founded_at.unwrap_or(time));
                 let firsts = (id..id + query.parts()).filter_map(|part| self.ledger.first_window(part));
-                let oldest = firsts.min().unwrap_or(recent).min(recent).min(founded);
+                // A new query's past may be in its depots' logs, and not yet in the ledger.
+                let oldest = firsts.chain(query.since).min().unwrap_or(recent).min(recent).min(founded);
                 // The horizon is 1970 until depots have agreed on the date, and an unset clock can put a reading there.
                 oldest.max(from).max(current - (KEPT_WINDOWS + 2) * length)
             }
