@@ -16,7 +16,7 @@ use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
 use tiertrack_query::{DepotId, Doubt, Log, SensorNo, Time, Version};
 
-use crate::pending::{Kept, Position};
+use crate::pending::{AT_ONCE, Kept, Position};
 use crate::{Depot, IntakeError, Origin};
 
 /// The readings in a route's first parcel, and in each that follows a failure. So a depot that is away for a week costs little.
@@ -62,6 +62,8 @@ struct InFlight {
     /// depots may have passed a reading to each other.
     fleet: Version,
     kept: Vec<Kept>,
+    /// They are the last of their route's.
+    is_backwards: bool,
     has_settled_any: bool,
 }
 
@@ -87,10 +89,21 @@ impl<L: Log> Depot<L> {
         let mut due = Vec::from_iter(routes.into_iter().filter(|it| due_at(&it.0) <= Some(now.mono)));
         due.sort_by_key(|it| due_at(&it.0));
         for (route, ranges) in due.into_iter().take(room) {
+            // A value stands until the next reading that counts. So what lies before one is filled in from there, and leaves no false gap.
+            let is_backwards = matches!(route, Route::Check(_))
+                && ranges.iter().any(|(no, times)| self.last_time_of(self.name_of(*no)) > Some(*times.end()));
             let errand = self.errands.0.entry(route.clone()).or_default();
             let most = if errand.is_open { Parcel::MOST_READINGS } else { FIRST_PARCEL };
-            let (kept, fleet) = (self.pending.take_turn(&ranges, &mut errand.next, most), self.numbering.layout.fleet);
-            self.dispatch(now.mono, route, InFlight { id: 0, stop: 0, fleet, kept, has_settled_any: false });
+            let kept = match is_backwards {
+                true => self.pending.take_turn_backwards(&ranges, &mut errand.next, most.min(AT_ONCE)),
+                false => self.pending.take_turn(&ranges, &mut errand.next, most),
+            };
+            let fleet = self.numbering.layout.fleet;
+            self.dispatch(
+                now.mono,
+                route,
+                InFlight { id: 0, stop: 0, fleet, kept, is_backwards, has_settled_any: false },
+            );
         }
     }
 
@@ -128,7 +141,10 @@ impl<L: Log> Depot<L> {
             if parcel.size() <= most || flight.kept.len() == 1 {
                 break parcel;
             }
-            flight.kept.truncate((flight.kept.len() * most / parcel.size() * 7 / 8).max(1));
+            let (had, keeps) = (flight.kept.len(), (flight.kept.len() * most / parcel.size() * 7 / 8).max(1));
+            let first_left = flight.kept[if flight.is_backwards { had - keeps - 1 } else { keeps }];
+            flight.kept.drain(if flight.is_backwards { 0..had - keeps } else { keeps..had });
+            self.errands.0.entry(route.clone()).or_default().next = (first_left.sensor, first_left.time);
         };
         let body = if let Route::Check(_) = route { Body::Check(flight.fleet, parcel) } else { Body::Pass(parcel) };
         flight.id = self.next_relay_id();

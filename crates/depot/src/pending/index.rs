@@ -124,6 +124,25 @@ impl PendingIndex {
         kept
     }
 
+    /// The same, but the last so many before `next`, or else before their end. It moves that back.
+    pub fn take_turn_backwards(
+        &self,
+        ranges: &[(SensorNo, RangeInclusive<Time>)],
+        next: &mut Position,
+        most: usize,
+    ) -> Vec<Kept> {
+        let before = |end: Position| {
+            let rest = ranges.iter().filter(|it| it.0 <= end.0);
+            let rest = rest.flat_map(|(no, times)| self.within(*no, *times.start()..=end.min((*no, *times.end())).1));
+            Vec::from_iter(rest.rev().take(most))
+        };
+        let mut kept =
+            Some(before(*next)).filter(|kept| !kept.is_empty()).unwrap_or_else(|| before((SensorNo::MAX, Time::MAX)));
+        kept.reverse();
+        *next = kept.first().map_or(*next, |first| (first.sensor, first.time - 1));
+        kept
+    }
+
     /// The fewest records that end the wait of just these readings.
     pub fn resolutions(&self, ended: &[Kept]) -> Vec<Resolved> {
         let (mut ended, mut records) = (ended.to_vec(), Vec::new());
@@ -146,9 +165,14 @@ impl PendingIndex {
     }
 
     /// One sensor's, in order of time.
-    pub fn within(&self, sensor: SensorNo, times: RangeInclusive<Time>) -> impl Iterator<Item = Kept> + use<'_> {
+    pub fn within(
+        &self,
+        sensor: SensorNo,
+        times: RangeInclusive<Time>,
+    ) -> impl DoubleEndedIterator<Item = Kept> + use<'_> {
         let (first, last) = times.into_inner();
         let from = Kept { sensor, time: first, kept_at: Time::MIN, value: i64::MIN, was_ahead: false };
-        self.kept.range(from..).take_while(move |it| it.sensor == sensor && it.time <= last).copied()
+        let to = Kept { sensor, time: last, kept_at: Time::MAX, value: i64::MAX, was_ahead: true };
+        self.kept.range(from..to.max(from)).copied()
     }
 }

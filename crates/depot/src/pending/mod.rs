@@ -12,7 +12,7 @@ use std::io;
 use tiertrack_query::{Batch, Doubt, Log, Reading, Record, Time};
 
 pub(super) use self::index::{Kept, PendingIndex, Position};
-pub(super) use self::judging::Judging;
+pub(super) use self::judging::{AT_ONCE, Judging};
 use super::Depot;
 use super::holes::still_pending;
 

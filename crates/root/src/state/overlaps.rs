@@ -138,7 +138,7 @@ impl State {
                 None if self.merge_repeat(id, repeat, RunEnd::Open) => {}
                 None => self.list_repeat(id, repeat),
                 // As far as it was followed, it was the listed run.
-                Some(_) if twins.iter().any(|end| end.is_none_or(|(_, is_cut)| is_cut)) => {}
+                Some(own) if twins.iter().any(|it| it.is_none_or(|(end, is_cut)| is_cut && end >= own)) => {}
                 Some(end) => self.list_ended_excursion(id, repeat, end, true),
             }
         }

@@ -239,3 +239,36 @@ fn a_retired_depot_whose_log_nobody_has_breaks_and_is_let_go_for_good() {
     come_to_rest(&mut world).unwrap();
     assert!(world.shown.0.retired[0].broke_at.is_some());
 }
+
+fn total(world: &mut World) -> f64 {
+    fixtures::all_rows(world, 1).iter().filter_map(|row| row.value).sum()
+}
+
+#[test]
+fn a_restore_leaves_a_retired_depot_in_the_past_that_it_had_filled_in() {
+    let mut world = network();
+    after(&mut world, Action::BackupRoots, 1000);
+    let mut question = fixtures::count(10_000);
+    question.forms.from = Some(now(&world) - 10_000);
+    (0..20).for_each(|_| fixtures::read(&mut world, 0, COLD, 30_000));
+    let time = world.control.time(world.now);
+    fixtures::put_query(&mut world, time, question);
+    play(&mut world, &[(MEND, 120_000), (RETIRE, 30_000)]);
+    assert_eq!(total(&mut world), 20.0);
+    after(&mut world, Action::RestoreRoots, 180_000);
+    assert_eq!(total(&mut world), 20.0);
+}
+
+#[test]
+#[should_panic(expected = "a newer query leaves it out")]
+fn known_issue_a_query_that_is_newer_than_a_retirement_leaves_out_readings_that_count_later() {
+    let mut world = network();
+    play(&mut world, &[(CUT, 0), (RETIRE, 30_000)]);
+    let time = world.control.time(world.now);
+    fixtures::put_query(&mut world, time, fixtures::count(10_000));
+    world.run_for(30_000).unwrap();
+    read(&mut world, FRIDGE);
+    after(&mut world, MEND, 60_000);
+    assert_eq!(tallies(&world)[0], (1, 0));
+    assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
+}

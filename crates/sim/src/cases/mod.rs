@@ -39,6 +39,7 @@ mod looking_back;
 mod lost_disks;
 mod lost_notes;
 mod lost_twice;
+mod moved_runs;
 mod moves;
 mod old_labels;
 mod on_site;

@@ -1,0 +1,68 @@
+//! Runs of a sensor that moves while a depot is cut off, or that brings its memory with it.
+
+use super::after;
+use super::fixtures::{COLD, WARM, excursion_starts, hushed, now, put_rule};
+use super::loans::{OLD, at_rest, move_truck, plan, send};
+use crate::action::Action;
+use crate::world::World;
+
+fn network(has_period: bool) -> World {
+    let mut plan = plan();
+    let profile = tiertrack_query::Profile { period: has_period.then_some(3_600_000), ..Default::default() };
+    plan.roster.depots[0].sensors[0].profiles = vec![(Some(0), profile)];
+    let mut world = hushed(plan);
+    put_rule(&mut world, 15_000);
+    world.run_for(10_000).unwrap();
+    world
+}
+
+/// Every other reading is warm, so some parcel ends with one.
+#[test]
+fn a_moved_loggers_one_batch_lists_no_lone_warm_reading() {
+    for phase in 0..2 {
+        let mut world = network(true);
+        move_truck(&mut world, (0, 1), 10_000);
+        let reading = |age: i64| {
+            (now(&world) - age * 1000, if age > 0 && age % 2 == phase { WARM } else { COLD - age * age % 977 })
+        };
+        let memory = Vec::from_iter((0..5000).rev().map(reading));
+        send(&mut world, 1, &memory);
+        world.run_for(120_000).unwrap();
+        assert_eq!((at_rest(&mut world)[1], excursion_starts(&world)), ((5000, 0), vec![]));
+    }
+}
+
+#[test]
+fn a_run_is_listed_past_an_edit_of_its_rule_though_its_sensor_moves_in_the_same_outage() {
+    let mut world = network(false);
+    let stay_warm = |world: &mut World| {
+        for _ in 0..30 {
+            let reading = (now(world), WARM);
+            send(world, 0, &[reading]);
+            world.run_for(1000).unwrap();
+        }
+    };
+    after(&mut world, Action::cut(OLD, None), 1000);
+    stay_warm(&mut world);
+    put_rule(&mut world, 6000);
+    stay_warm(&mut world);
+    let last = now(&world) - 1000;
+    move_truck(&mut world, (0, 1), 5000);
+    after(&mut world, Action::Mend { node: OLD }, 40_000);
+    at_rest(&mut world);
+    assert!(world.control.state.excursions().newest_first(None, false).any(|(_, it)| it.end >= Some(last)));
+}
+
+#[test]
+#[should_panic(expected = "a run that had ended is listed")]
+fn known_issue_a_value_stands_though_a_reading_that_was_passed_on_had_ended_it() {
+    let mut world = network(true);
+    after(&mut world, Action::cut(OLD, None), 1000);
+    let opened = now(&world);
+    send(&mut world, 0, &[(opened, WARM)]);
+    move_truck(&mut world, (0, 1), 4000);
+    send(&mut world, 0, &[(opened + 4000, COLD)]);
+    world.run_for(25_000).unwrap();
+    after(&mut world, Action::Mend { node: OLD }, 40_000);
+    assert!(excursion_starts(&world).is_empty(), "a run that had ended is listed");
+}
