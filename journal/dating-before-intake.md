@@ -30,6 +30,8 @@ message would have tripled the syncs of an ordinary Zigbee site. It is kept in m
 
 ## Two measurements
 
+[A later decision](which-series-a-sensor-is.md) adds tags, and a copy at the roots.
+
 The first has the sensor. Rejecting both from the moment that a second is seen would stop a wrong one sooner, but would let one stray line stop a refrigerator's record. A line that is rejected, as a humidity of 85 is by a valid range, claims nothing.
 A lone field of another name is the same fault, so a series is a measurement and a field.
 

@@ -57,6 +57,8 @@ pub enum IntakeError {
     NotAdmitted,
     #[error("this depot is fetching its log from a hub, and cannot yet tell which readings it has; send them again")]
     Fetching,
+    #[error("this depot is asking the roots which series of line protocol its sensors are; send the lines again")]
+    AwaitsSeries,
     #[error("this depot's clock does not fit its log, and it has not yet reached a hub to learn the time")]
     ClockNotSet,
     #[error("a reading is over a minute ahead of this depot's time, which may itself be wrong; send the batch again")]

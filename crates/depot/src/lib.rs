@@ -7,6 +7,7 @@ mod archive;
 mod drill_down;
 pub mod fetch;
 mod filling;
+mod for_gateways;
 mod from_copy;
 mod full_disk;
 mod hearing;
@@ -187,6 +188,8 @@ pub struct Depot<L> {
     releasing: Releasing,
     /// The notes that are on their way, by the ids of their messages. Each has any reply, with the restore id of the roots that gave it.
     note_replies: BTreeMap<u64, Option<(u64, Option<tiertrack_protocol::relay::Outcome>)>>,
+    /// The roots' last word on claims, with the id of the message that it answers, until the daemon takes it.
+    heard_claims: Option<(u64, tiertrack_protocol::claims::Claims)>,
     /// How far the roots covered it when it last heard of a change of rules, since this start.
     rules_came_at: Time,
     /// The same for a welcome that told it of a rule's end, unless a hub with an older config has welcomed it since.
@@ -258,6 +261,7 @@ impl<L: Log> Depot<L> {
             answering: Answering::default(),
             releasing: Releasing::default(),
             note_replies: BTreeMap::new(),
+            heard_claims: None,
             rules_came_at: Time::MAX,
             ends_came_at: None,
             previewed: local::Previewed::default(),

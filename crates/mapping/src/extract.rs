@@ -4,13 +4,14 @@
 //! second raises an alarm, so it is kept for what was meant for one of the depot's sensors and cannot be read.
 
 use std::collections::{BTreeSet, HashSet};
+use std::num::NonZeroU64;
 
 use serde_json::Value;
 
 use crate::path::{Path, Scope};
 use crate::repeats::{self, WithRepeats};
 use crate::unread::{Seen, is_blank, is_container, parts};
-use crate::{Captures, Codec, Mapping, ValueRule, quote_non_numbers, time};
+use crate::{Captures, Codec, Mapping, ValueRule, quote_non_numbers, time, unmarked};
 
 /// A message is parsed whole, which takes up to sixteen times its size in memory.
 pub const MAX_MESSAGE: usize = 128 << 10;
@@ -37,6 +38,10 @@ pub struct Extracted {
     pub may_repeat_time: bool,
     /// Decimal text.
     pub value: String,
+    /// In line protocol, the key that it was under.
+    pub field: String,
+    /// A hash of its LoRaWAN frame, if its time is only when that was heard.
+    pub frame: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -89,6 +94,7 @@ impl Mapping {
         if message.len() > MAX_MESSAGE {
             return Err(Unusable::TooLarge);
         }
+        let message = &*unmarked(message);
         // An empty message clears a retained one, or tests a webhook.
         if message.trim_ascii().is_empty() {
             return Ok(Extraction::default());
@@ -108,7 +114,7 @@ impl Mapping {
 
     pub(crate) fn read(&self, captures: &Captures, message: &Value, site: Site) -> Result<Extraction, Unusable> {
         let (found, seen, read) = Default::default();
-        let mut reader = Reader { mapping: self, captures, site, found, seen, read, values: 0 };
+        let mut reader = Reader { mapping: self, captures, site, found, seen, read, values: 0, frame: None };
         let whole = Scope::of(message);
         let list = match &self.each {
             Some(path) => path.get(whole),
@@ -162,6 +168,8 @@ struct Reader<'a> {
     /// The values that were meant as readings.
     read: HashSet<*const Value>,
     values: usize,
+    /// Of the item that is being read.
+    frame: Option<NonZeroU64>,
 }
 
 type Dating = Result<Option<i64>, BadReading>;
@@ -174,6 +182,16 @@ impl Reader<'_> {
             self.found.extras.insert(format!("messages without {path}"));
             return Ok(());
         }
+        for (path, marks) in &mapping.unless {
+            if let Some(mark) =
+                path.get(item).map(as_text).filter(|own| each_of(marks).iter().any(|it| as_text(it) == *own))
+            {
+                self.seen.note([item.item].into_iter().chain(mapping.payload().and_then(|path| path.get(item))));
+                self.found.extras.insert(format!("messages whose {path} is {mark}"));
+                return Ok(());
+            }
+        }
+        self.frame = mapping.codec.as_ref().and_then(|codec| codec.frame(item));
         let (times, values_before) = (mapping.time.as_deref().unwrap_or_default(), self.values);
         let mut own = Vec::from_iter(times.iter().filter_map(|path| path.get(item)));
         let time = match own.first() {
@@ -229,7 +247,14 @@ impl Reader<'_> {
                 let name = rule.sensor.fill(key, captures, scope);
                 let is_taken = |name: &String| has_rivals && rule.path.is_wildcard() && !taken.insert(name.clone());
                 if !name.as_ref().is_ok_and(is_taken) {
-                    self.take(rule, name, value, time, scope, not_values.iter().any(|&it| std::ptr::eq(it, value)));
+                    self.take(
+                        rule,
+                        name,
+                        (key, value),
+                        time,
+                        scope,
+                        not_values.iter().any(|&it| std::ptr::eq(it, value)),
+                    );
                 }
             }
         }
@@ -240,14 +265,25 @@ impl Reader<'_> {
         &mut self,
         rule: &ValueRule,
         name: Result<String, BadReading>,
-        value: &Value,
+        (key, value): (&str, &Value),
         time: Dating,
         scope: Scope,
         has_other_use: bool,
     ) {
         let may_leave_out = rule.known_only || rule.path.is_wildcard();
         let may_repeat_time = self.mapping.time_may_repeat && scope.stored.is_none();
-        let reading = |sensor| Ok(Extracted { sensor, time: time?, may_repeat_time, value: rule.decimal(value)? });
+        let frame = self.frame.filter(|_| scope.stored.is_none() && matches!(time, Ok(Some(_))));
+        let field = if self.mapping.measurement.is_some() { key } else { "" };
+        let reading = |sensor| {
+            Ok(Extracted {
+                sensor,
+                time: time?,
+                may_repeat_time,
+                value: rule.decimal(value)?,
+                field: field.to_owned(),
+                frame,
+            })
+        };
         match name {
             // Zigbee2MQTT clears an action so.
             _ if value == "" => {}
@@ -268,7 +304,22 @@ impl Reader<'_> {
     }
 }
 
+/// The items of a list, or else the value itself.
+pub(crate) fn each_of(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}
+
+/// A tag is always text, so `2` and `"2"` are alike.
+fn as_text(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
 impl Codec {
+    fn frame(&self, item: Scope) -> Option<NonZeroU64> {
+        let (count, bytes) = (self.count.as_ref()?.get(item)?.as_u64()?, self.bytes.get(item).and_then(Value::as_str));
+        NonZeroU64::new(xxhash_rust::xxh3::xxh3_64_with_seed(bytes.unwrap_or_default().as_bytes(), count))
+    }
+
     /// Whether a device sent bytes that nothing has decoded. A frame on port 0 is for the network itself.
     fn has_failed(&self, item: Scope) -> bool {
         let has = |path: &Path| path.get(item).is_some_and(|value| !is_blank(value) && value != 0);

@@ -10,6 +10,7 @@ mod path;
 mod repeats;
 mod scalar;
 mod template;
+mod text;
 mod time;
 mod topic;
 mod unread;
@@ -25,6 +26,7 @@ pub use self::lines::Line;
 use self::path::Path;
 pub use self::scalar::quote_non_numbers;
 use self::template::Template;
+pub use self::text::unmarked;
 use self::time::Zone;
 pub use self::time::unix_millis;
 use self::topic::Pattern;
@@ -67,6 +69,12 @@ pub struct Mapping {
     /// The lines of line protocol that it reads.
     #[serde(skip_serializing_if = "Option::is_none")]
     measurement: Option<OneOrMore<String>>,
+    /// By path, the values that mark a message as one with no readings.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    unless: BTreeMap<Path, serde_json::Value>,
+    /// The tags that do not tell one series from another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ignore_tags: Option<OneOrMore<String>>,
 }
 
 /// Readings that a device stored while it was out of range, each with a time of its own.
@@ -85,6 +93,9 @@ struct Codec {
     port: Path,
     bytes: Path,
     decoded: Path,
+    /// The frame counter.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    count: Option<Path>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -221,9 +232,20 @@ impl Mapping {
         if !(1..=Self::MOST_VALUES).contains(&self.values.len()) {
             return Err(format!("`values` must list from 1 to {} values", Self::MOST_VALUES));
         }
+        if let Some((path, _)) =
+            self.unless.iter().find(|(_, marks)| extract::each_of(marks).iter().any(unread::is_container))
+        {
+            return Err(format!(
+                "`unless` needs a value or a list of them for `{path}`; put a path that has dots in quotes"
+            ));
+        }
+        if self.ignore_tags.is_some() && reads_messages {
+            return Err("only one with a `measurement` takes `ignore_tags`".into());
+        }
         let history = self.history.iter().flat_map(|it| it.time.iter().chain([&it.list]));
-        let codec = self.codec.iter().flat_map(|it| [&it.port, &it.bytes, &it.decoded]);
+        let codec = self.codec.iter().flat_map(|it| [&it.port, &it.bytes, &it.decoded].into_iter().chain(&it.count));
         let singles = self.time.iter().flat_map(|it| it.iter()).chain(&self.only_with).chain(history).chain(codec);
+        let singles = singles.chain(self.unless.keys());
         if singles.clone().any(Path::is_wildcard) {
             return Err("only `each` and a value's `path` may end in `*`".into());
         }

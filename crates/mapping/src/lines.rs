@@ -33,19 +33,19 @@ impl Mappings {
         self.all().find(|mapping| is_for(mapping) && mapping.wants(Scope::of(&line.message)))
     }
 
-    /// Whether any gives this measurement by name.
-    pub fn list(&self, measurement: &str) -> bool {
-        self.all().any(|mapping| mapping.lists(measurement))
-    }
-
     /// The measurements that are given by name, and that would be read as `sensor` in a line with the same tags as this.
     pub fn measurements_of<'a>(&'a self, line: &'a Line, sensor: &'a str) -> impl Iterator<Item = &'a str> {
         let names_it = move |rule: &ValueRule| {
             let (name, is_whole) = rule.sensor.start(rule.path.key(), &Captures::default(), Scope::of(&line.message));
             is_whole && name == sensor && !rule.sensor.uses("measurement")
         };
+        let has_its_tags = |it: &Mapping| {
+            it.only_with.as_ref().is_none_or(|path| path.key_in("tags").is_none()) || it.wants(Scope::of(&line.message))
+        };
         let listed = self.all().filter_map(|mapping| Some((mapping, mapping.measurement.as_deref()?)));
-        let listed = listed.filter(move |(mapping, _)| mapping.values.iter().any(names_it)).flat_map(|(_, all)| all);
+        let listed = listed
+            .filter(move |(mapping, _)| has_its_tags(mapping) && mapping.values.iter().any(names_it))
+            .flat_map(|(_, all)| all);
         listed.map(String::as_str).filter(|&measurement| measurement != ANY_MEASUREMENT)
     }
 }
@@ -54,6 +54,18 @@ impl Mapping {
     /// Whether it gives this measurement by name. It then says what such a line is, which one for every measurement does not.
     pub fn lists(&self, measurement: &str) -> bool {
         self.measurement.as_deref().is_some_and(|all| all.iter().any(|it| it == measurement))
+    }
+
+    /// The keys of a line's `tags` or `fields` that decide whether it is read, and as which sensor.
+    pub fn consulted<'a>(&'a self, part: &'a str) -> impl Iterator<Item = &'a str> {
+        let paths = self.values.iter().flat_map(|rule| rule.sensor.paths());
+        paths.chain(&self.only_with).chain(self.unless.keys()).filter_map(move |path| path.key_in(part))
+    }
+
+    /// Whether lines that differ only in this tag are one series.
+    pub fn ignores_tag(&self, tag: &str) -> bool {
+        self.ignore_tags.as_deref().is_some_and(|all| all.iter().any(|it| it == tag))
+            && self.consulted("tags").all(|it| it != tag)
     }
 
     /// The readings have no times, since the line's own is for all of them.

@@ -8,7 +8,7 @@ use serde_json::Value;
 /// Leads from an item of `each` to the message around it.
 const OUTWARD: &str = "../";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub(crate) struct Path {
     text: String,
@@ -80,6 +80,11 @@ impl Path {
     /// The key of its value, unless it is a wildcard.
     pub fn key(&self) -> Option<&str> {
         self.pointer.rsplit('/').next().filter(|_| !self.is_wildcard)
+    }
+
+    /// Its key within the object `parent`, if it leads into that.
+    pub fn key_in(&self, parent: &str) -> Option<&str> {
+        self.keys.get(1).filter(|_| self.keys[0] == parent).map(String::as_str)
     }
 
     /// What a stored entry lacks, such as its device's name, it shares with the rest of the message.

@@ -8,7 +8,7 @@ impl ValueRule {
     /// The value as decimal text, so that it can be rounded on its digits like any other.
     pub(crate) fn decimal(&self, value: &Value) -> Result<String, BadReading> {
         let mut number = match value {
-            Value::Number(number) => number.as_f64(),
+            Value::Number(number) => number.as_f64().map(|number| self.in_place_of(number)),
             Value::Bool(is_on) => self.number_for(if *is_on { "true" } else { "false" }),
             Value::String(text) => self.number_for(text.trim()),
             _ => None,
@@ -25,7 +25,15 @@ impl ValueRule {
     fn number_for(&self, text: &str) -> Option<f64> {
         let own = self.words.iter().map(|(word, &number)| (word.as_str(), number));
         let mut words = own.chain([("true", 1.0), ("false", 0.0), ("on", 1.0), ("off", 0.0)]);
-        words.find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, number)| number).or_else(|| text.parse().ok())
+        words
+            .find(|(word, _)| word.eq_ignore_ascii_case(text))
+            .map(|(_, number)| number)
+            .or_else(|| text.parse().ok().map(|number| self.in_place_of(number)))
+    }
+
+    /// A word may itself be a number.
+    fn in_place_of(&self, sent: f64) -> f64 {
+        self.words.iter().find(|(word, _)| word.parse() == Ok(sent)).map_or(sent, |(_, &number)| number)
     }
 }
 

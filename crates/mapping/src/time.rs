@@ -53,7 +53,7 @@ fn at_offset(local: DateTime, offset: Offset) -> Result<i64, BadReading> {
     offset.to_timestamp(local).map(|time| time.as_millisecond()).map_err(|_| BadReading::Time)
 }
 
-/// Unix milliseconds. `zone` is for a time that has no offset of its own.
+/// Unix milliseconds. `zone` is for a time that has no offset or zone of its own.
 pub(crate) fn read(value: &Value, zone: Option<&Zone>, now: i64) -> Result<i64, BadReading> {
     let text = match value {
         Value::Number(number) => return unix_time(&number.to_string()).ok_or(BadReading::Time),
@@ -65,9 +65,11 @@ pub(crate) fn read(value: &Value, zone: Option<&Zone>, now: i64) -> Result<i64, 
     }
     let pieces = Pieces::parse(text).map_err(|_| BadReading::Time)?;
     let local = pieces.date().to_datetime(pieces.time().ok_or(BadReading::Time)?);
-    match pieces.to_numeric_offset() {
-        Some(offset) => at_offset(local, offset),
-        None => zone.ok_or(BadReading::NoZone)?.locate(local, now),
+    match (pieces.to_numeric_offset(), pieces.to_time_zone()) {
+        (Some(offset), _) => at_offset(local, offset),
+        (None, Ok(Some(own))) => Zone(String::new(), own).locate(local, now),
+        (None, Ok(None)) => zone.ok_or(BadReading::NoZone)?.locate(local, now),
+        (None, Err(_)) => Err(BadReading::Time),
     }
 }
 

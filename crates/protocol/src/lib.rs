@@ -14,6 +14,7 @@ pub mod archival;
 pub mod backlog;
 pub mod boot_ends;
 pub mod calendar;
+pub mod claims;
 pub mod clock;
 pub mod covered;
 pub mod credit;

@@ -8,6 +8,7 @@ use tiertrack_query::{DepotId, MAX_VALUE, SensorNo, Version};
 pub use tiertrack_series::Point;
 use tiertrack_series::{Decoder, Encoder};
 
+use crate::claims::{self, Claims};
 use crate::notes::DepotNote;
 use crate::{Cursor, END_OF_TIME};
 
@@ -30,6 +31,12 @@ pub enum Body {
     Reply(Vec<(Outcome, u16)>),
     /// For the root itself, so `peer` means nothing. The reply has one outcome.
     Note(Box<DepotNote>),
+    /// For the root too. It answers with the claims that stand for these sensors.
+    Claim(Claims),
+    /// Asks the root for the claims of the depot's next sensors, in order of name.
+    WantClaims { after: String },
+    /// Its answer to either, as far as that fits.
+    Claims(Claims),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +84,7 @@ impl Relayed {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.body, Body::Reply(_))
+        matches!(self.body, Body::Reply(_) | Body::Claims(_))
     }
 
     /// In bytes, roughly.
@@ -85,6 +92,8 @@ impl Relayed {
         match &self.body {
             Body::Check(_, parcel) | Body::Pass(parcel) => parcel.size(),
             Body::Reply(runs) => runs.len(),
+            Body::Claim(all) | Body::Claims(all) => all.iter().map(claims::size).sum(),
+            Body::WantClaims { after } => after.len(),
             // The very longest goes alone.
             Body::Note(note) => note.size().min(Parcel::MOST_BYTES),
         }

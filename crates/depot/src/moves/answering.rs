@@ -54,7 +54,11 @@ impl<L: Log> Depot<L> {
         }
         let outcome = self.check_can_settle().and_then(|()| match &message.body {
             Body::Reply(runs) => self.hear_reply(now, (message.peer, message.id), runs),
-            Body::Note(_) => Ok(()),
+            Body::Note(_) | Body::Claim(_) | Body::WantClaims { .. } => Ok(()),
+            Body::Claims(claims) => {
+                self.heard_claims = Some((message.id, claims.clone()));
+                Ok(())
+            }
             Body::Pass(parcel) => self.take_parcel(now, &message, parcel),
             Body::Check(_, parcel) => {
                 let (question, came_at, boot) = (message.clone(), now.mono, self.boot);

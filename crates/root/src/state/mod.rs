@@ -27,6 +27,7 @@ pub(super) mod backlog;
 pub(crate) mod budget;
 pub(super) mod catalog_copy;
 pub(super) mod catch_up;
+mod claims;
 pub(super) mod clock;
 pub(super) mod cohort;
 pub(super) mod configs;
@@ -170,6 +171,8 @@ pub struct State {
     history: Shared<HistoryRecord>,
     #[serde(default)]
     gathering: Gathering,
+    #[serde(default)]
+    claims: Shared<claims::ClaimRecord>,
     /// As many as have come, until the last.
     #[serde(default)]
     founding_parts: Vec<std::sync::Arc<[u8]>>,
@@ -279,6 +282,7 @@ impl State {
             timeline: self.timeline.clone(),
             catch_up: self.catch_up.clone(),
             timed_ends: self.timed_ends.clone(),
+            claims: self.claims.clone(),
             history: self.history.clone(),
             gathering: self.gathering.clone(),
             founding_parts: self.founding_parts.clone(),

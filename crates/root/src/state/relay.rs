@@ -20,6 +20,13 @@ impl State {
                 self.tell(hub, RootToHub::Relayed(from, message.reply(outcome.as_slice()), None));
                 continue;
             }
+            if let Body::Claim(_) | Body::WantClaims { .. } | Body::Claims(_) = message.body {
+                if self.hub_of(from) == Some(hub) {
+                    let body = Body::Claims(self.exchange_claims(from, message.body));
+                    self.tell(hub, RootToHub::Relayed(from, Relayed { body, ..message }, None));
+                }
+                continue;
+            }
             let may_ask = self.may_ask(hub, from, &message);
             match message.body {
                 Body::Check(..) if may_ask => self.impose_release(message.peer),

@@ -110,7 +110,7 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let (scrub, gateways) = (Scrub::default(), Gateways::open(data));
+        let (scrub, gateways) = (Scrub::default(), Gateways::open(data, &depot, clock::now()));
         let mut task = DepotTask {
             depot,
             calls,
@@ -137,6 +137,7 @@ impl DepotTask {
         loop {
             self.depot.config().into_iter().for_each(|config| links.shun(&vouchers.still_revoked(&config.revoked)));
             links.take_shunned().into_iter().for_each(|(hub, serial)| vouchers.ask_about(hub, serial));
+            self.gateways.tend(&mut self.depot, clock::now());
             let warm = self.shown.warm.load(Relaxed);
             tokio::select! {
                 arrival = links.next() => links.apply(self.depot.step(clock::now(), arrival.event())),
@@ -301,7 +302,7 @@ impl Handle {
     pub async fn dated(&self, mut batch: Batch) -> Result<Batch, IntakeError> {
         self.call(move |DepotTask { depot, gateways, .. }| {
             depot.check_ready()?;
-            gateways.date(depot, depot.date(clock::now()), &mut batch)?;
+            gateways.date(depot, clock::now(), &mut batch)?;
             Ok(batch)
         })
         .await

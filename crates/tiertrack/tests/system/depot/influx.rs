@@ -7,17 +7,21 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 
 use super::{gzip, logged, post};
-use crate::common::{Network, now, until};
+use crate::common::{Network, SENSORS, now, until, write_fleet};
 
 #[test]
 fn each_kind_of_client_can_write() {
-    let network = Network::start();
+    let with_probe = |folder: &std::path::Path| {
+        write_fleet(folder);
+        std::fs::write(folder.join("sensors.csv"), format!("{SENSORS}probe,d1,temperature\n")).unwrap();
+    };
+    let network = Network::start_with(with_probe, &["--no-sensors"]);
     let (token, s) = (&network.token, now() / 1000 - 10);
     assert!(network.api("d1").get("/ping").is_ok());
 
     // Telegraf's influxdb_v2 output, twice as after a lost reply.
     let lines =
-        gzip(format!("temp,host=a,sensor=t1 value=4.5 {s}000000000\nmodbus door1=true {s}000000000\n").as_bytes());
+        gzip(format!("temp,host=a,sensor=probe value=4.5 {s}000000000\nmodbus door1=true {s}000000000\n").as_bytes());
     let headers = [("authorization", &*format!("Token {token}")), ("content-encoding", "gzip")];
     for _ in 0..2 {
         assert_eq!(post(&network, "/api/v2/write?bucket=b&org=o", &headers, &lines).0, 204);
@@ -41,7 +45,7 @@ fn each_kind_of_client_can_write() {
     let next = s + 1;
     assert_eq!(
         rows,
-        [format!("t1,{s}000,4.5"), format!("door1,{s}000,1"), format!("t1,{next}000,5"), format!("t1,{next}001,6")]
+        [format!("probe,{s}000,4.5"), format!("door1,{s}000,1"), format!("t1,{next}000,5"), format!("t1,{next}001,6")]
     );
 }
 

@@ -24,14 +24,14 @@ fn write(network: &Network, second: i64, lines: &[&str]) -> (u16, String) {
     post(network, &format!("/write?precision=s&p={}", network.token), &[], body.as_bytes())
 }
 
-fn values(network: &Network) -> Vec<String> {
+pub fn values(network: &Network) -> Vec<String> {
     let brief = |row: String| format!("{}={}", row.split(',').next().unwrap(), row.rsplit(',').next().unwrap());
     let mut values = Vec::from_iter(logged(network).into_iter().map(brief));
     values.sort();
     values
 }
 
-fn apply_mappings(network: &Network, text: &str) {
+pub fn apply_mappings(network: &Network, text: &str) {
     let before = network.await_source("d1", "has reported", |source| source["fleet"].is_u64())["fleet"].as_u64();
     fs::write(network.path("fleet/mappings.toml"), text).unwrap();
     succeeded(network.cli("r1", &["fleet", "apply", "fleet", "--yes"]));

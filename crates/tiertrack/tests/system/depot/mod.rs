@@ -1,6 +1,7 @@
 //! A depot's ways in and out, on a running network.
 
 mod disk;
+mod gateways_memory;
 mod influx;
 mod keys;
 mod measurements;

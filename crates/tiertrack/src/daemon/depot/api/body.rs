@@ -47,8 +47,8 @@ pub async fn read_batch(
         let bytes = if zipped { unzip(&bytes)? } else { bytes };
         let mut parsed = parse(&bytes).map_err(|bad| (bad, excerpt(&bytes)));
         // Readings with their own times count once anyway.
-        if let Some(batch) = parsed.as_mut().ok().filter(|batch| key.is_some() && batch.movable().next().is_some()) {
-            batch.key = key.map(|key| RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
+        if let (Ok(batch), Some(key)) = (parsed.as_mut(), key) {
+            batch.set_key(RequestKey { key, body: u64::from_le_bytes(hash(&bytes)) });
         }
         account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
         Ok::<_, ApiError>((parsed, account))

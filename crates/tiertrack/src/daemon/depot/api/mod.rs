@@ -106,6 +106,7 @@ impl From<IntakeError> for ApiError {
         match &error {
             IntakeError::NotAdmitted
             | IntakeError::Fetching
+            | IntakeError::AwaitsSeries
             | IntakeError::ClockNotSet
             | IntakeError::ClockInDoubt
             | IntakeError::TooManyPending => ApiError::unavailable(error),

@@ -6,14 +6,17 @@
 //!
 //! Open, shut and open under one time are three readings, so the first of them looks like a change if it is sent again. A broker
 //! marks its repeats, and those come here with their times already fixed.
+//!
+//! A log that has come from another disk comes without these notes. In it, readings that follow a message's time with no millisecond between
+//! are taken for changes under that time.
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
-use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::Time;
 
 use super::side_file::SideFile;
@@ -27,6 +30,15 @@ struct Change {
     stated: Time,
     dated: Time,
     value: i64,
+}
+
+/// What the depot has of a sensor.
+pub trait Known {
+    /// The time and value of its newest reading in the log, or of the last that is pending under the time `stated`.
+    fn newest(&mut self, sensor: &str, stated: Time) -> io::Result<Option<(Time, i64)>>;
+
+    /// Whether it has a reading at this time that another disk logged.
+    fn is_inherited(&self, sensor: &str, time: Time) -> io::Result<bool>;
 }
 
 pub struct Changes {
@@ -44,18 +56,23 @@ impl Changes {
         }
     }
 
-    /// Fixes the times of the batch's changed values. `newest_of` gives the time and value of a sensor's newest in the log.
-    pub fn date(
-        &mut self,
-        batch: &mut Batch,
-        now: Time,
-        newest_of: impl Fn(&str) -> Option<(Time, i64)>,
-    ) -> io::Result<()> {
+    /// Fixes the times of the batch's changed values. Intake will reject any that is past the `horizon`.
+    pub fn date(&mut self, batch: &mut Batch, horizon: Time, log: &mut impl Known) -> io::Result<()> {
         let (mut newests, mut updated, mut moves) = (HashMap::new(), HashMap::<&str, Vec<Change>>::new(), Vec::new());
         let repeatable = batch.movable().filter(|(index, _)| batch.dating(*index) == Dating::Repeatable);
-        for (index, reading) in repeatable.filter(|(_, it)| it.time < now + READING_AHEAD) {
+        for (index, reading) in repeatable.filter(|(_, it)| it.time <= horizon) {
             let Incoming { sensor, time: stated, value } = reading;
-            let newest = newests.entry(sensor).or_insert_with(|| newest_of(sensor));
+            let newest: &mut Option<_> = newests.entry(sensor).or_default();
+            *newest = log.newest(sensor, stated)?.max(*newest);
+            if let Some((dated, value)) = newest.filter(|it| stated < it.0)
+                && updated
+                    .get(sensor)
+                    .or(self.latest.get(sensor))
+                    .is_none_or(|all| all.iter().all(|it| it.dated != dated))
+                && is_all_inherited(log, sensor, stated..=dated)?
+            {
+                updated.insert(sensor, vec![Change { stated, dated, value }]);
+            }
             let known = updated.get(sensor).or(self.latest.get(sensor)).map_or(&[][..], Vec::as_slice);
             let dated = newest.filter(|_| !batch.is_fixed(index)).map_or(stated, |it| time_for(reading, it, known));
             let change = Change { stated, dated, value };
@@ -81,6 +98,10 @@ impl Changes {
     }
 }
 
+fn is_all_inherited(log: &impl Known, sensor: &str, times: RangeInclusive<Time>) -> io::Result<bool> {
+    times.map(|time| log.is_inherited(sensor, time)).find(|it| !matches!(it, Ok(true))).unwrap_or(Ok(true))
+}
+
 fn time_for(Incoming { time: stated, value, .. }: Incoming, newest: (Time, i64), known: &[Change]) -> Time {
     let last_stated = known.iter().find(|it| (it.dated, it.value) == newest).map_or(newest.0, |it| it.stated);
     if stated < last_stated {
@@ -102,6 +123,16 @@ mod tests {
     use super::*;
     use crate::daemon::depot::parse;
 
+    impl Known for BTreeMap<Time, i64> {
+        fn newest(&mut self, _: &str, _: Time) -> io::Result<Option<(Time, i64)>> {
+            Ok(self.last_key_value().map(|(&time, &value)| (time, value)))
+        }
+
+        fn is_inherited(&self, _: &str, _: Time) -> io::Result<bool> {
+            Ok(false)
+        }
+    }
+
     /// Logs each group of times and values as one batch, with a restart before it. A group that `fails` is dated and not logged.
     fn logged(groups: &[&[(Time, i64)]], fails: Option<usize>) -> Vec<(Time, i64)> {
         let file = parse_file("z = { preset = 'zigbee2mqtt', webhook = true }", &|_| true).unwrap();
@@ -114,8 +145,7 @@ mod tests {
             let source = (mapping.unwrap(), &Default::default());
             let mut batch =
                 parse::mapped(source, &body, start, &Default::default(), &|name, _| name == "d/open").unwrap();
-            let newest = log.last_key_value().map(|(&time, &value)| (time, value));
-            Changes::open(dir.path()).date(&mut batch, start, |_| newest).unwrap();
+            Changes::open(dir.path()).date(&mut batch, start + 60_000, &mut log).unwrap();
             for Incoming { time, value, .. } in batch.iter().flatten().filter(|_| fails != Some(number)) {
                 assert_eq!(*log.entry(time).or_insert(value), value, "a conflict in group {number}");
             }

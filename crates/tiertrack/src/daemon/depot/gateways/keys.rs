@@ -32,6 +32,9 @@ struct Record {
     /// The times of each sensor's movable readings, where they do not follow from the arrival alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     times: BTreeMap<String, Vec<Time>>,
+    /// How many readings it had, if none had a time. A mapping may have learned to find their times before the repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    undated: Option<usize>,
 }
 
 struct Generation {
@@ -81,8 +84,11 @@ impl Keys {
 
     /// Gives a batch the times that it had before, and says whether it has come before.
     pub fn recall(&self, batch: &mut Batch) -> io::Result<bool> {
-        let Some(RequestKey { key, body }) = batch.key else { return Ok(false) };
+        let Some(RequestKey { key, body }) = batch.key.or(batch.idle_key) else { return Ok(false) };
         let Some(record) = self.find(key)?.filter(|record| record.body == body) else { return Ok(false) };
+        if record.undated == Some(batch.iter().flatten().count()) {
+            batch.forget_times();
+        }
         batch.date(record.arrival, |_| None);
         let mut times = HashMap::<_, _>::from_iter(record.times.iter().map(|(name, times)| (&**name, times.iter())));
         let mut time_of = |sensor, own| times.get_mut(sensor).and_then(Iterator::next).copied().unwrap_or(own);
@@ -95,6 +101,8 @@ impl Keys {
     /// Saves the times that a batch has been given. It is `as_sent` before that, and the log ends at `mark`.
     pub fn save(&mut self, mut as_sent: Batch, dated: &Batch, arrival: Time, mark: Mark) -> io::Result<()> {
         let Some(RequestKey { key, body }) = dated.key else { return Ok(()) };
+        let is_all_undated = as_sent.iter().enumerate().all(|(index, item)| item.is_err() || as_sent.is_undated(index));
+        let undated = is_all_undated.then(|| as_sent.iter().flatten().count());
         as_sent.date(arrival, |_| None);
         let moved = dated.movable().filter(|(index, it)| it.time != as_sent.time_of(*index));
         let mut times = BTreeMap::from_iter(moved.map(|(_, it)| (it.sensor.to_owned(), Vec::new())));
@@ -105,7 +113,7 @@ impl Keys {
             self.older.offsets = std::mem::take(&mut self.newer.offsets);
         }
         let (offset, follows) = (self.newer.file.length(), mark.count);
-        self.newer.file.append(&[Record { key, body, follows, arrival, times }])?;
+        self.newer.file.append(&[Record { key, body, follows, arrival, times, undated }])?;
         self.newer.offsets.insert(key as u64, offset);
         self.in_doubt = Some(InDoubt { key, offset, follows });
         Ok(())

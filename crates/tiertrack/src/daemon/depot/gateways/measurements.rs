@@ -1,89 +1,34 @@
-//! Keeps two measurements under one tag from counting as one sensor.
+//! Keeps two series of line protocol from counting as one sensor.
 //!
-//! To InfluxDB, `temperature,sensor=fridge` and `humidity,sensor=fridge` are two series. Nothing in them says which the fleet's
-//! `fridge` is. So the first that comes has the sensor, and any other is rejected, until a mapping says which is meant. What
-//! each sensor has come under goes on disk before the reading is logged.
+//! To InfluxDB, lines that differ in their measurement, their field or any tag are two series. Nothing in `temperature,sensor=fridge` and
+//! `humidity,sensor=fridge` says which the fleet's `fridge` is. So the first that comes has the sensor, and any other is rejected, until a mapping
+//! says which is meant.
+//!
+//! A series is remembered as one of its lines. Whether it still names the sensor, and whether a mapping chooses it, is found by reading that
+//! line again. So only a change of the fleet that bears on that line can free its sensor.
 
-use std::collections::{HashMap, HashSet};
-use std::io;
-use std::path::Path;
+use std::collections::HashMap;
 
 use tiertrack_depot::Incoming;
+use tiertrack_protocol::claims::Claim;
 
-use super::side_file::SideFile;
-use crate::daemon::depot::parse::{Batch, Origin, Series};
+use super::holders::Held;
+use crate::daemon::depot::parse::{Batch, Naming, Origin, origin_of};
 use crate::daemon::depot::vocabulary::Vocabulary;
 
 /// For each sensor. A device measures only a few things.
-const MOST_SERIES: usize = 16;
-
-pub struct Measurements {
-    file: SideFile,
-    /// By sensor: those that a mapping has read, newest first, and then the others in the order that they came.
-    series: HashMap<String, Vec<Series>>,
-}
-
-/// What [`Measurements::sort`] has made of a batch.
-pub struct Sorting {
-    pub refused: Refused,
-    /// The sensors that had come under no series before.
-    newly_given: HashSet<String>,
-}
+const MOST_RIVALS: usize = 16;
 
 /// The items that are to be rejected, by index, with the reasons.
 pub type Refused = HashMap<usize, String>;
 
 enum Verdict {
     Read,
+    /// It is read, and has the sensor from now on.
+    Takes,
     /// It is known to be something else than its sensor's reading.
     Unused,
     Refused(String),
-}
-
-impl Measurements {
-    pub fn open(data: &Path) -> Measurements {
-        let mut series = HashMap::new();
-        let file = SideFile::open(data.join("measurements"), |_, (name, it)| _ = series.insert(name, it));
-        Measurements { file, series }
-    }
-
-    /// Takes out of the batch what is unused. A reading gives its series the sensor only if it `is_valid` for that sensor.
-    pub fn sort(
-        &mut self,
-        batch: &mut Batch,
-        vocabulary: &Vocabulary,
-        is_valid: impl Fn(Incoming) -> bool,
-    ) -> io::Result<Sorting> {
-        let (refused, updated) = sort(batch, &self.series, vocabulary, is_valid);
-        let is_new = |name: &&String| self.series.get(*name).is_none_or(Vec::is_empty);
-        let newly_given = updated.iter().map(|(name, _)| name).filter(is_new).cloned().collect();
-        self.save(updated)?;
-        Ok(Sorting { refused, newly_given })
-    }
-
-    /// Frees each sensor that was given to a series whose readings were then all rejected.
-    pub fn take_back(&mut self, Sorting { mut newly_given, .. }: Sorting, batch: &Batch, rejected: &[(usize, String)]) {
-        if newly_given.is_empty() {
-            return;
-        }
-        for (index, reading, _) in batch.tagged() {
-            if rejected.binary_search_by_key(&index, |it| it.0).is_err() {
-                newly_given.remove(reading.sensor);
-            }
-        }
-        if let Err(error) = self.save(newly_given.into_iter().map(|name| (name, Vec::new())).collect()) {
-            tracing::warn!("cannot save the measurements of sensors: {error}");
-        }
-    }
-
-    fn save(&mut self, updated: Vec<(String, Vec<Series>)>) -> io::Result<()> {
-        if !updated.is_empty() {
-            self.file.append(&updated)?;
-            self.series.extend(updated);
-            self.file.compact(self.series.iter());
-        }
-        Ok(())
-    }
 }
 
 /// What a depot that has had no lines yet would refuse of a batch, by index. It takes out what is unused.
@@ -91,69 +36,92 @@ pub fn sort_as_if_new(batch: &mut Batch, vocabulary: &Vocabulary, is_valid: impl
     sort(batch, &HashMap::new(), vocabulary, is_valid).0
 }
 
-/// Also returns the series of each sensor that there is news of.
-fn sort(
+/// Takes out of the batch what is unused, and returns what is refused and each sensor that there is news of. A reading gives its series the
+/// sensor only if it `is_valid` for that sensor.
+pub(super) fn sort(
     batch: &mut Batch,
-    series_of: &HashMap<String, Vec<Series>>,
+    known: &HashMap<String, Held>,
     vocabulary: &Vocabulary,
     is_valid: impl Fn(Incoming) -> bool,
-) -> (Refused, Vec<(String, Vec<Series>)>) {
-    let (mut refused, mut updated) = (HashMap::new(), HashMap::<&str, Vec<Series>>::new());
+) -> (Refused, Vec<(String, Held)>) {
+    let (mut refused, mut updated, free) = (Vec::new(), HashMap::<&str, Held>::new(), Held::default());
     let (mut unused, mut names) = (Vec::new(), Batch::default());
-    // What a mapping says comes first, wherever it stands in the batch.
-    let mapped = batch.tagged().filter(|it| it.2.series.is_mapped);
-    for (index, reading, origin) in mapped.chain(batch.tagged().filter(|it| !it.2.series.is_mapped)) {
-        let (sensor, series) = (reading.sensor, &origin.series);
-        let known = updated.get(sensor).or(series_of.get(sensor)).map_or(&[][..], Vec::as_slice);
-        let verdict = judge(sensor, origin, known, vocabulary);
-        let is_news = match verdict {
-            Verdict::Read => !known.contains(series) && is_valid(reading),
-            Verdict::Unused => false,
-            Verdict::Refused(_) => (1..MOST_SERIES).contains(&known.len()) && !known.contains(series),
-        };
-        if is_news {
-            let mut all = known.to_vec();
-            all.truncate(MOST_SERIES - 1);
-            all.insert(if series.is_mapped { 0 } else { all.len() }, series.clone());
-            updated.insert(sensor, all);
+    // The surest come first, wherever they stand in the batch.
+    let named = |naming| batch.tagged().filter(move |it| it.2.naming == naming);
+    for (index, reading, origin) in [Naming::Chosen, Naming::Plain, Naming::Beside].into_iter().flat_map(named) {
+        let (sensor, line) = (reading.sensor, origin.line());
+        let held = updated.get(sensor).or(known.get(sensor)).unwrap_or(&free);
+        let is_unopposed = origin.meant.is_empty() || held.rivals.is_empty();
+        if is_unopposed && held.claim.as_ref().is_some_and(|claim| claim.line == line) {
+            continue;
         }
-        match verdict {
-            Verdict::Read => {}
-            Verdict::Refused(why) => _ = refused.insert(index - unused.len(), why),
+        match judge(sensor, origin, held, vocabulary) {
+            Verdict::Takes if is_valid(reading) => {
+                let turn = held.claim.as_ref().map_or(0, |claim| claim.turn.saturating_add(1));
+                updated.insert(sensor, Held { claim: Some(Claim { line, turn }), ..Held::default() });
+            }
+            Verdict::Takes | Verdict::Read => {}
+            Verdict::Refused(why) => {
+                if held.claim.is_some() && held.rivals.len() < MOST_RIVALS && !held.rivals.contains(&line) {
+                    updated.insert(sensor, Held { rivals: [&held.rivals[..], &[line]].concat(), ..held.clone() });
+                }
+                refused.push((index, why));
+            }
             Verdict::Unused => {
-                let part = series.named_field().unwrap_or(&series.measurement);
-                names.note_extra(&[sensor, "/", part].concat());
+                let part = origin.series.named_field().filter(|&field| field != sensor);
+                names.note_extra(&[sensor, "/", part.unwrap_or(&origin.series.key.measurement)].concat());
                 unused.push(index);
             }
         }
     }
-    let updated = Vec::from_iter(updated.into_iter().map(|(name, all)| (name.to_owned(), all)));
+    let updated = Vec::from_iter(updated.into_iter().map(|(name, held)| (name.to_owned(), held)));
     if !unused.is_empty() {
+        unused.sort_unstable();
         batch.remove(&unused);
         batch.extras.append(&mut names.extras);
     }
-    (refused, updated)
+    let place = |index| index - unused.partition_point(|&it| it < index);
+    (refused.into_iter().map(|(index, why)| (place(index), why)).collect(), updated)
 }
 
-fn judge(sensor: &str, Origin { series, meant }: &Origin, known: &[Series], vocabulary: &Vocabulary) -> Verdict {
-    if series.is_mapped || meant.is_empty() && known.first() == Some(series) || !vocabulary.is_sensor(sensor) {
-        return Verdict::Read;
-    }
-    if known.iter().any(|it| it.measurement != series.measurement && meant.contains(&it.measurement)) {
+fn judge(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Verdict {
+    let (series, read) = (&new.series, |line: &String| origin_of(line, sensor, vocabulary));
+    let holder = match (&held.claim, &held.untagged) {
+        (Some(claim), _) => read(&claim.line),
+        (None, Some(untagged)) if untagged.may_be(series) => return Verdict::Takes,
+        (None, untagged) => untagged.iter().flat_map(|it| it.lines(sensor, series)).find_map(|line| read(&line)),
+    };
+    let mut known = holder.iter().cloned().chain(held.rivals.iter().filter_map(read));
+    if !new.meant.is_empty() && known.any(|it| it.naming == Naming::Chosen) {
         return Verdict::Unused;
     }
-    // A mapping may also say which is meant by reading the other as something else.
-    let is_given_up = |it: &Series| !it.is_mapped && vocabulary.mappings.list(&it.measurement);
-    let is_own = |it: &Series| (&it.measurement, &it.field) == (&series.measurement, &series.field);
-    match (known.iter().find(|it| is_own(it) || !is_given_up(it)), meant.first()) {
-        (None, None) => Verdict::Read,
-        (Some(first), _) if is_own(first) => Verdict::Read,
-        (Some(first), _) if first.measurement == series.measurement && first.named_field().is_none() => Verdict::Unused,
-        (Some(first), _) => Verdict::Refused(format!(
-            "{sensor:.40} has come as {first}, so {series} is left out; say in mappings.toml which is meant"
-        )),
-        (None, Some(listed)) => Verdict::Refused(format!(
-            "a mapping reads {sensor:.40} from `{listed:.30}`, so {series} is left out; list it there if it is meant"
-        )),
+    let Some(holder) = holder else {
+        let left_out = series.beside(series);
+        return match new.meant.first() {
+            Some(listed) => Verdict::Refused(format!(
+                "a mapping reads {sensor:.40} from `{listed:.30}`, so {left_out} is left out; list it there if it is meant"
+            )),
+            None if new.naming == Naming::Beside => Verdict::Refused(format!(
+                "{left_out} came beside other fields, and may be {sensor:.40}; say in mappings.toml which fields are meant"
+            )),
+            None => Verdict::Takes,
+        };
+    };
+    let first = &holder.series;
+    let is_other_field = first.field != series.field;
+    match (holder.naming, new.naming) {
+        _ if first == series => Verdict::Read,
+        (Naming::Plain | Naming::Beside, Naming::Chosen) => Verdict::Takes,
+        (Naming::Chosen, Naming::Plain) if first.field == sensor && !is_other_field => Verdict::Unused,
+        (_, Naming::Beside) if is_other_field => Verdict::Unused,
+        (_, Naming::Plain) if first.key == series.key && first.named_field().is_none() => Verdict::Unused,
+        _ => {
+            let remedy = match first.key.measurement == series.key.measurement && !is_other_field {
+                true => "choose with `unless`, or join them with `ignore_tags`, in mappings.toml",
+                false => "say in mappings.toml which is meant",
+            };
+            let (first, second) = (first.beside(series), series.beside(first));
+            Verdict::Refused(format!("{sensor:.40} has come as {first}, so {second} is left out; {remedy}"))
+        }
     }
 }

@@ -1,14 +1,20 @@
 //! The last step before intake: what has to be decided of a batch that its own bytes do not say.
 //!
-//! That is which of two measurements a sensor is, and what time a reading gets if its sender gave none, or gave one twice. Each
+//! That is which of two series a sensor is, and what time a reading gets if its sender gave none, or gave one twice. Each
 //! choice has to come out the same when the request is sent again, after a restart too. So it is made on the depot's thread, where
 //! no other batch can come between, and is synced to a file beside the log before the readings are logged. A batch of plain
 //! readings with their own times needs no choice, and costs no write here.
 
 mod changes;
+mod frames;
+mod holders;
 mod keys;
 mod measurements;
+mod sharing;
 pub(super) mod side_file;
+#[cfg(test)]
+mod tests;
+mod untagged;
 
 use std::collections::HashMap;
 use std::io;
@@ -21,29 +27,41 @@ use tiertrack_protocol::rejections::Reason;
 use tiertrack_protocol::timing::READING_AHEAD;
 use tiertrack_query::{Log, Time};
 
-use self::changes::Changes;
+use self::changes::{Changes, Known};
+use self::frames::Frames;
+use self::holders::Holders;
 use self::keys::Keys;
+use self::measurements::Refused;
 pub use self::measurements::sort_as_if_new;
-use self::measurements::{Measurements, Refused};
+use self::sharing::Sharing;
 use super::parse::{Batch, RequestKey};
 use super::vocabulary::Vocabulary;
 
 pub struct Gateways {
     keys: Keys,
     changes: Changes,
-    measurements: Measurements,
+    frames: Frames,
+    holders: Holders,
+    sharing: Sharing,
     /// By sensor, the time that was last given to a reading without one. That may be late or pending, and so not its newest in the log.
     last_dates: HashMap<String, Time>,
 }
 
 impl Gateways {
-    pub fn open(data: &Path) -> Gateways {
+    pub fn open(data: &Path, depot: &Depot<DiskLog>, now: Now) -> Gateways {
         Gateways {
             keys: Keys::open(data),
             changes: Changes::open(data),
-            measurements: Measurements::open(data),
+            frames: Frames::open(data),
+            holders: Holders::open(data),
+            sharing: Sharing::open(data, depot, now.mono),
             last_dates: HashMap::new(),
         }
+    }
+
+    /// Call after each step of the depot.
+    pub fn tend(&mut self, depot: &mut Depot<DiskLog>, now: Now) {
+        self.sharing.tend(depot, now.mono, &mut self.holders);
     }
 
     /// Whether an `Idempotency-Key` has come with another body.
@@ -53,13 +71,14 @@ impl Gateways {
 
     /// The batch with the times that it was given, if it has come before under its key.
     pub fn recall(&self, batch: &Batch) -> Option<Batch> {
-        let mut copy = batch.key.map(|_| batch.clone())?;
+        let mut copy = batch.key.or(batch.idle_key).map(|_| batch.clone())?;
         self.keys.recall(&mut copy).ok()?.then_some(copy)
     }
 
     /// Gives times to the readings that need them.
-    pub fn date(&mut self, depot: &Depot<DiskLog>, arrival: Time, batch: &mut Batch) -> io::Result<()> {
-        self.changes.date(batch, arrival, |name| depot.newest_of(name))?;
+    pub fn date(&mut self, depot: &mut Depot<DiskLog>, now: Now, batch: &mut Batch) -> io::Result<()> {
+        let (arrival, horizon) = (depot.date(now), depot.takes_readings_to(now));
+        self.changes.date(batch, horizon, &mut InDepot { depot, inherited_to: self.sharing.inherited_to() })?;
         // One that a fast clock let in must not carry all that follow it into the future.
         let is_credible = |time: &Time| *time <= arrival + READING_AHEAD;
         batch.date(arrival, |name| {
@@ -79,19 +98,26 @@ impl Gateways {
         mut batch: Batch,
     ) -> Result<Receipt, IntakeError> {
         depot.check_ready()?;
+        self.tend(depot, now);
+        let has_past = |name| vocabulary.last_came(name).is_some() || self.sharing.inherited_to().is_some();
+        let is_in_doubt = |name| has_past(name) && !self.holders.knows(name);
+        if self.sharing.is_waiting(now.mono) && batch.tagged().any(|(_, it, _)| is_in_doubt(it.sensor)) {
+            return Err(IntakeError::AwaitsSeries);
+        }
         let (mark, arrival) = (depot.log().tip().mark, depot.date(now));
         self.keys.settle(batch.key, mark)?;
-        let sorting = self.measurements.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
+        let sorting = self.holders.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
+        self.frames.date(&mut batch, |reading| depot.admits(reading))?;
         if !self.keys.recall(&mut batch)? {
             let as_sent = batch.key.map(|_| batch.clone());
-            self.date(depot, arrival, &mut batch)?;
+            self.date(depot, now, &mut batch)?;
             as_sent.map_or(Ok(()), |as_sent| self.keys.save(as_sent, &batch, arrival, mark))?;
         }
         batch.extras.iter().for_each(|name| depot.note_unused_field(now, name));
 
         let receipt = ingest_all_but(depot, now, &batch, &sorting.refused)?;
         // A request that is refused must leave no trace.
-        self.measurements.take_back(sorting, &batch, &receipt.rejected);
+        self.holders.take_back(sorting, &batch, &receipt.rejected);
         match receipt.accepted + receipt.duplicate + receipt.pending {
             0 => self.keys.settle(None, mark)?,
             _ => self.keys.confirm(),
@@ -100,7 +126,23 @@ impl Gateways {
     }
 }
 
-/// Logs a batch as if intake had itself rejected the lines of other measurements.
+struct InDepot<'a> {
+    depot: &'a mut Depot<DiskLog>,
+    inherited_to: Option<Time>,
+}
+
+impl Known for InDepot<'_> {
+    fn newest(&mut self, sensor: &str, stated: Time) -> io::Result<Option<(Time, i64)>> {
+        Ok((stated..).zip(self.depot.pending_from(sensor, stated)?).last().max(self.depot.newest_of(sensor)))
+    }
+
+    fn is_inherited(&self, sensor: &str, time: Time) -> io::Result<bool> {
+        let Some(to) = self.inherited_to else { return Ok(false) };
+        Ok(self.depot.logged_at(sensor, time)?.is_some_and(|at| at <= to))
+    }
+}
+
+/// Logs a batch as if intake had itself rejected the lines of other series.
 fn ingest_all_but(
     depot: &mut Depot<DiskLog>,
     now: Now,

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use tiertrack_depot::Incoming;
-use tiertrack_mapping::quote_non_numbers;
+use tiertrack_mapping::{quote_non_numbers, unmarked};
 use tiertrack_query::Time;
 
 use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
@@ -24,7 +24,8 @@ pub fn json_with_optional_times(body: &[u8]) -> Result<Batch, BadBody> {
 }
 
 fn parse(body: &[u8], own_sensor: Option<&str>, is_time_optional: bool) -> Result<Batch, BadBody> {
-    let text = str::from_utf8(body)?;
+    let body = unmarked(body);
+    let text = str::from_utf8(&body)?;
     let items = || Items { batch: Batch::default(), own_sensor, is_time_optional };
     parse_strictly(text, items()).or_else(|error| match (&error, quote_non_numbers(text)) {
         (BadBody::Json(_), Some(quoted)) => parse_strictly(&quoted, items()),

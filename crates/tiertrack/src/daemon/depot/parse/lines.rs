@@ -9,12 +9,14 @@
 //! Fields that name no sensor, such as `battery`, are left out of a line that has a reading without them.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine, parse_lines};
 use tiertrack_depot::Incoming;
+use tiertrack_mapping::unmarked;
 use tiertrack_query::Time;
 
-use super::tagged::Origins;
+use super::series::{Origin, Origins, Series, SeriesKey};
 use super::{BadBody, Batch, Dating, Flaw, Precision, decimal, excerpt};
 use crate::daemon::depot::vocabulary::Vocabulary;
 
@@ -28,7 +30,8 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
     let (batch, origins) = Default::default();
     let mut writer = Writer { batch, vocabulary, origins, precision, now, time: Ok(now), dating: Dating::OnArrival };
     let mut take = |line: &[u8], parsed: Parsed| writer.take(line, parsed);
-    let mut rest = body;
+    let body = unmarked(body);
+    let mut rest = &*body;
     while !rest.is_empty() {
         let (text, garbled);
         (text, garbled, rest) = split_at_garbled_line(rest);
@@ -48,6 +51,12 @@ pub fn line_protocol(body: &[u8], precision: Precision, now: Time, vocabulary: &
     Ok(Batch { origins: writer.origins.into_list(), ..writer.batch })
 }
 
+/// What a line comes as, if it is read as this sensor.
+pub fn origin_of(line: &str, sensor: &str, vocabulary: &Vocabulary) -> Option<Origin> {
+    let batch = line_protocol(line.as_bytes(), Precision::Ms, 0, vocabulary).ok()?;
+    batch.tagged().find(|(_, reading, _)| reading.sensor == sensor).map(|(.., origin)| origin.clone())
+}
+
 /// `None` is a comment or a blank line.
 type Parsed<'a> = Option<Result<ParsedLine<'a>, Flaw>>;
 
@@ -55,7 +64,8 @@ fn parse(line: &str) -> Parsed<'_> {
     if line.len() > MAX_LINE {
         return Some(Err(Flaw::Line));
     }
-    let mut lines = parse_lines(line.trim_end_matches(['\r', ' ', '\t']));
+    // Files that were joined keep their byte order marks.
+    let mut lines = parse_lines(line.trim_start_matches('\u{feff}').trim_end_matches(['\r', ' ', '\t']));
     lines.next().map(|parsed| parsed.map_err(|_| Flaw::Line))
 }
 
@@ -128,18 +138,29 @@ impl Writer<'_> {
         let vocabulary = self.vocabulary;
         let is_meant = |key: &str| key == VALUE || vocabulary.is_or_was_sensor(key);
         let has_reading = line.field_set.iter().any(|(key, _)| is_meant(key));
+        let series = Arc::new(SeriesKey::of(line, |_| true));
         for (key, field) in &line.field_set {
+            let origin = || Origin::plain(Series { key: series.clone(), field: key.to_string() });
             match key.as_str() {
-                VALUE => self.push(&line.series.measurement, value(field), None)?,
+                VALUE => self.push(&line.series.measurement, value(field), origin)?,
                 key if has_reading && !is_meant(key) => self.batch.note_extra(key),
-                key => self.push(key, value(field), None)?,
+                key => self.push(key, value(field), origin)?,
             }
         }
         Ok(())
     }
 
     /// Adds a reading of the line that is being read.
-    pub fn push(&mut self, sensor: &str, value: Result<i64, Flaw>, origin: Option<u32>) -> Result<(), BadBody> {
+    pub fn push(
+        &mut self,
+        sensor: &str,
+        value: Result<i64, Flaw>,
+        origin: impl FnOnce() -> Origin,
+    ) -> Result<(), BadBody> {
+        let origin = match self.vocabulary.is_or_was_sensor(sensor).then(origin) {
+            Some(origin) if origin.is_too_long() => return self.batch.push(Err(Flaw::LongSeries)),
+            origin => origin.map(|origin| self.origins.number(origin)),
+        };
         self.batch.push_as(value.and_then(|value| Ok(Incoming { sensor, time: self.time?, value })), self.dating)?;
         self.batch.items.last_mut().into_iter().flatten().for_each(|item| item.origin = origin);
         Ok(())

@@ -21,7 +21,9 @@ pub fn mapped(
     extraction.extras.iter().for_each(|name| batch.note_extra(name));
     for reading in &extraction.readings {
         match reading {
-            Ok(reading) => batch.push_as(incoming(reading), dating(reading))?,
+            Ok(reading) => {
+                batch.push_as(incoming(reading), dating(reading)).map(|()| batch.frame_last(reading.frame))?
+            }
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }
     }

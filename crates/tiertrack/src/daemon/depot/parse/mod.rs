@@ -8,18 +8,20 @@ mod json;
 mod lines;
 mod mapped;
 mod precision;
+mod series;
 mod tagged;
 
 use std::collections::{BTreeSet, HashMap};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use decimal::Thousandths;
 pub use json::{json, json_with_optional_times};
-pub use lines::line_protocol;
+pub use lines::{line_protocol, origin_of};
 pub use mapped::mapped;
 pub use precision::Precision;
-pub use tagged::{Origin, Series};
+pub use series::{Naming, Origin, Series, SeriesKey, line_of};
 use tiertrack_depot::{Incoming, Malformed};
 use tiertrack_log::MAX_BATCH;
 use tiertrack_mapping::{BadReading, Unusable};
@@ -56,6 +58,8 @@ pub enum Flaw {
         "a line with a `sensor` tag needs a field named `value`, or only one field, or a sensor named `SENSOR/FIELD`"
     )]
     Fields,
+    #[error("its measurement, tags and field name are over {} bytes; send fewer tags", series::LONGEST_SERIES)]
+    LongSeries,
     #[error(transparent)]
     Mapped(#[from] BadReading),
 }
@@ -103,8 +107,10 @@ struct Item {
     dating: Dating,
     /// It has been given its time for good.
     is_fixed: bool,
-    /// Its line's place in [`Batch::origins`], if a tag named its sensor.
+    /// Its line's place in [`Batch::origins`], if it came as a line, for a sensor that the depot has had.
     origin: Option<u32>,
+    /// The LoRaWAN frame that it came in.
+    frame: Option<NonZeroU64>,
 }
 
 impl Item {
@@ -126,6 +132,8 @@ pub struct Batch {
     pub is_divisible: bool,
     pub is_from_broker: bool,
     pub key: Option<RequestKey>,
+    /// In place of that, if every reading has its own time. It is only looked up, in case they had none under an earlier mapping.
+    pub idle_key: Option<RequestKey>,
     origins: Vec<Arc<Origin>>,
     flaws: usize,
     /// Of the first flawed items, in order.
@@ -148,7 +156,21 @@ impl Batch {
     /// Adds the items of a message that was parsed by itself.
     pub fn append(&mut self, other: &Batch) -> Result<(), BadBody> {
         other.extras.iter().for_each(|name| self.note_extra(name));
-        other.iter().enumerate().try_for_each(|(index, item)| self.push_as(item, other.dating(index)))
+        for (index, item) in other.iter().enumerate() {
+            self.push_as(item, other.dating(index))?;
+            self.frame_last(other.items[index].as_ref().ok().and_then(|item| item.frame));
+        }
+        Ok(())
+    }
+
+    fn frame_last(&mut self, frame: Option<NonZeroU64>) {
+        self.items.last_mut().into_iter().flatten().for_each(|item| item.frame = frame);
+    }
+
+    /// The readings of LoRaWAN frames, with their indexes.
+    pub fn framed(&self) -> impl Iterator<Item = (usize, Incoming<'_>, u64)> {
+        let items = self.items.iter().enumerate().filter_map(|(index, item)| Some((index, item.as_ref().ok()?)));
+        items.filter_map(|(index, item)| item.frame.map(|frame| (index, self.incoming(item), frame.get())))
     }
 
     /// Says what the items since the last call were parsed from.
@@ -178,7 +200,7 @@ impl Batch {
             let start = self.names.len();
             // One long name can stand for thousands of readings. What is kept of it is still too long to be any sensor's.
             self.names.push_str(&sensor[..sensor.ceil_char_boundary(MAX_NAME + 1)]);
-            Item { sensor: start..self.names.len(), time, value, dating, is_fixed: false, origin: None }
+            Item { sensor: start..self.names.len(), time, value, dating, is_fixed: false, origin: None, frame: None }
         }));
         Ok(())
     }
@@ -210,12 +232,17 @@ impl Batch {
         movable.filter_map(|(index, item)| Some((index, self.incoming(item.as_ref().ok()?))))
     }
 
+    pub fn set_key(&mut self, key: RequestKey) {
+        let needs_it = self.movable().next().is_some();
+        (self.key, self.idle_key) = if needs_it { (Some(key), None) } else { (None, Some(key)) };
+    }
+
     /// Whether it would count once if it came twice.
     pub fn may_be_sent_again(&self) -> bool {
         self.key.is_some() || self.movable().next().is_none()
     }
 
-    /// The readings whose sensors were named by tags, with their indexes.
+    /// The readings that came as lines, with their indexes.
     pub fn tagged(&self) -> impl Iterator<Item = (usize, Incoming<'_>, &Origin)> {
         self.items.iter().enumerate().filter_map(|(index, item)| {
             let item = item.as_ref().ok()?;
@@ -249,6 +276,11 @@ impl Batch {
 
     pub fn is_fixed(&self, index: usize) -> bool {
         self.items[index].as_ref().is_ok_and(|item| item.is_fixed)
+    }
+
+    /// Makes it as if no reading had come with a time.
+    pub fn forget_times(&mut self) {
+        self.items.iter_mut().flatten().for_each(|item| item.dating = Dating::OnArrival);
     }
 
     /// Gives a reading a time that [`Batch::date`] leaves alone.

@@ -1,89 +1,16 @@
 //! Lines whose sensor is named by a tag: by the tag `sensor`, or as a mapping says.
-//!
-//! A tag names a device, which may measure several things. So each such reading keeps its [`Origin`], by which the depot later
-//! keeps two of those from counting as one sensor.
 
-use std::collections::HashMap;
-use std::fmt;
 use std::sync::Arc;
 
 use influxdb_line_protocol::{FieldValue, ParsedLine};
-use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tiertrack_mapping::{Extracted, Line, Mapping, Site};
 use tiertrack_query::MAX_NAME;
 
 use super::lines::{VALUE, Writer, value};
+use super::series::{Naming, Origin, Series, SeriesKey, context};
 use super::{BadBody, Flaw, decimal};
-
-/// One of the things that a device measures.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Series {
-    pub measurement: String,
-    /// `value` where a mapping chose the field.
-    pub field: String,
-    /// A mapping that lists this measurement named the sensor.
-    pub is_mapped: bool,
-}
-
-impl Series {
-    /// Its field, unless that is `value`, which says nothing of what is measured.
-    pub fn named_field(&self) -> Option<&String> {
-        (self.field != VALUE).then_some(&self.field)
-    }
-}
-
-impl fmt::Display for Series {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self.named_field() {
-            Some(field) => write!(f, "`{:.30}.{field:.20}`", self.measurement),
-            None => write!(f, "`{:.30}`", self.measurement),
-        }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Origin {
-    pub series: Series,
-    /// The measurements that mappings would read as the same sensor, in a line with the same tags.
-    pub meant: Vec<String>,
-}
-
-impl Origin {
-    pub(super) fn bytes(&self) -> usize {
-        let texts = self.meant.iter().chain([&self.series.measurement, &self.series.field]);
-        size_of::<Origin>() + texts.map(|text| size_of::<String>() + text.len()).sum::<usize>()
-    }
-}
-
-/// Numbers the origins of a batch, which as a rule are few.
-#[derive(Default)]
-pub(super) struct Origins {
-    numbers: HashMap<Arc<Origin>, u32>,
-    list: Vec<Arc<Origin>>,
-    /// Filled in anew for each reading, so that one that is known costs no allocation.
-    draft: Origin,
-}
-
-impl Origins {
-    fn number(&mut self, measurement: &str, field: &str, is_mapped: bool, meant: Vec<String>) -> u32 {
-        let Origin { series, meant: drafted } = &mut self.draft;
-        for (text, own) in [(measurement, &mut series.measurement), (field, &mut series.field)] {
-            text[..text.floor_char_boundary(MAX_NAME)].clone_into(own);
-        }
-        (series.is_mapped, *drafted) = (is_mapped, meant);
-        self.numbers.get(&self.draft).copied().unwrap_or_else(|| {
-            let (origin, number) = (Arc::new(self.draft.clone()), self.list.len() as u32);
-            self.list.push(origin.clone());
-            self.numbers.insert(origin, number);
-            number
-        })
-    }
-
-    pub fn into_list(self) -> Vec<Arc<Origin>> {
-        self.list
-    }
-}
+use crate::daemon::depot::vocabulary::Vocabulary;
 
 impl Writer<'_> {
     /// Returns whether the line was one of these.
@@ -91,14 +18,14 @@ impl Writer<'_> {
         let mappings = &self.vocabulary.mappings;
         let message = mappings.has_any_for_lines().then(|| as_message(line));
         match (message.as_ref().and_then(|it| Some((it, mappings.for_line(it)?))), line.tag_value("sensor")) {
-            (Some((message, mapping)), _) => self.read_mapped(&line.series.measurement, message, mapping)?,
+            (Some((message, mapping)), _) => self.read_mapped(line, message, mapping)?,
             (None, Some(tag)) => self.read_tagged(line, tag, message.as_ref())?,
             (None, None) => return Ok(false),
         }
         Ok(true)
     }
 
-    fn read_mapped(&mut self, measurement: &str, line: &Line, mapping: &Mapping) -> Result<(), BadBody> {
+    fn read_mapped(&mut self, parsed: &ParsedLine, line: &Line, mapping: &Mapping) -> Result<(), BadBody> {
         let vocabulary = self.vocabulary;
         let site = Site {
             is_sensor: &|name, _| vocabulary.is_or_was_sensor(name),
@@ -108,13 +35,20 @@ impl Writer<'_> {
         // Only a line of thousands of fields is refused, and it must cost no other line.
         let Ok(found) = mapping.read_line(line, site) else { return self.batch.push(Err(Flaw::Line)) };
         found.extras.iter().for_each(|name| self.batch.note_extra(name));
-        let is_mapped = mapping.lists(measurement);
+        let naming = if mapping.lists(&parsed.series.measurement) { Naming::Chosen } else { Naming::Plain };
+        let key = Arc::new(SeriesKey::of(parsed, |tag| !mapping.ignores_tag(tag)));
+        let consulted = Vec::from_iter(mapping.consulted("fields"));
+        let context = context(parsed, |field| consulted.contains(&field));
         for reading in found.readings {
             match reading {
-                Ok(Extracted { sensor, value, .. }) => {
-                    let meant = if is_mapped { Vec::new() } else { self.meant(Some(line), &sensor) };
-                    let origin = self.origins.number(measurement, VALUE, is_mapped, meant);
-                    self.push(&sensor, decimal::value(&value), Some(origin))?;
+                Ok(Extracted { sensor, value, field, .. }) => {
+                    let origin = || Origin {
+                        series: Series { key: key.clone(), field },
+                        naming,
+                        meant: meant(vocabulary, Some(line).filter(|_| naming != Naming::Chosen), &sensor),
+                        context: context.clone(),
+                    };
+                    self.push(&sensor, decimal::value(&value), origin)?;
                 }
                 Err(bad) => self.batch.push(Err(bad.into()))?,
             }
@@ -126,33 +60,55 @@ impl Writer<'_> {
         let (vocabulary, measurement) = (self.vocabulary, line.series.measurement.as_str());
         // One long tag can stand before thousands of fields. What is kept of it is still too long to be any sensor's.
         let tag = &tag[..tag.ceil_char_boundary(MAX_NAME + 1)];
-        let (under_tag, items_before) = (|part: &str| [tag, "/", part].concat(), self.batch.items.len());
+        let under_tag = |part: &str| [tag, "/", part].concat();
+        // A name that was retired gives way to the tag's own, since the one may have been renamed as the other.
+        let stands = |name: &str| {
+            vocabulary.is_sensor(name)
+                || vocabulary.moved_at.contains_key(name)
+                || vocabulary.retired.contains_key(name) && !vocabulary.is_sensor(tag)
+        };
+        let of_measurement = under_tag(&measurement[..measurement.ceil_char_boundary(MAX_NAME)]);
+        let main = if stands(&of_measurement) { &of_measurement } else { tag };
+        let is_alone = line.field_set.len() == 1;
+        let has_value = line.field_set.iter().any(|(key, _)| *key == VALUE);
+        if !is_alone
+            && !has_value
+            && !line.field_set.iter().any(|(key, _)| vocabulary.is_or_was_sensor(&under_tag(key)))
+        {
+            line.field_set.iter().for_each(|(key, _)| self.batch.note_extra(&under_tag(key)));
+            return self.batch.push(Err(Flaw::Fields));
+        }
+        let series = Arc::new(SeriesKey::of(line, |_| true));
         for (key, field) in &line.field_set {
-            let key = key.as_str();
-            let sensor = match (key != VALUE).then(|| under_tag(key)) {
-                Some(own) if vocabulary.is_sensor(&own) => own,
-                Some(own) if line.field_set.len() > 1 => {
+            let (own, value) = (under_tag(key), value(field));
+            let (sensor, naming) = match key.as_str() {
+                VALUE => (main, Naming::Plain),
+                _ if is_alone => (if stands(&own) { &own } else { main }, Naming::Plain),
+                _ if vocabulary.is_or_was_sensor(&own) => (&*own, Naming::Plain),
+                _ if !has_value
+                    && value.is_ok()
+                    && (vocabulary.is_sensor(main) || vocabulary.moved_at.contains_key(main)) =>
+                {
+                    (main, Naming::Beside)
+                }
+                _ => {
                     self.batch.note_extra(&own);
                     continue;
                 }
-                _ => match under_tag(&measurement[..measurement.ceil_char_boundary(MAX_NAME)]) {
-                    own if vocabulary.is_sensor(&own) => own,
-                    own if vocabulary.retired.contains_key(&own) && !vocabulary.is_sensor(tag) => own,
-                    mut own => {
-                        own.truncate(tag.len());
-                        own
-                    }
-                },
             };
-            let origin = self.origins.number(measurement, key, false, self.meant(message, &sensor));
-            self.push(&sensor, value(field), Some(origin))?;
+            let origin = || Origin {
+                naming,
+                meant: meant(vocabulary, message, sensor),
+                ..Origin::plain(Series { key: series.clone(), field: key.to_string() })
+            };
+            self.push(sensor, value, origin)?;
         }
-        if self.batch.items.len() == items_before { self.batch.push(Err(Flaw::Fields)) } else { Ok(()) }
+        Ok(())
     }
+}
 
-    fn meant(&self, line: Option<&Line>, sensor: &str) -> Vec<String> {
-        line.into_iter().flat_map(|it| self.vocabulary.mappings.measurements_of(it, sensor)).map(String::from).collect()
-    }
+fn meant(vocabulary: &Vocabulary, line: Option<&Line>, sensor: &str) -> Vec<String> {
+    line.into_iter().flat_map(|it| vocabulary.mappings.measurements_of(it, sensor)).map(String::from).collect()
 }
 
 fn as_message<'a>(line: &'a ParsedLine) -> Line<'a> {

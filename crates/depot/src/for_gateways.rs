@@ -1,0 +1,50 @@
+//! What the daemon needs for the choices that it makes before intake: a way to the roots' [claims](tiertrack_protocol::claims), and
+//! what is known of a sensor's times.
+
+use std::io;
+
+use tiertrack_protocol::Now;
+use tiertrack_protocol::claims::Claims;
+use tiertrack_protocol::relay::{Body, Relayed};
+use tiertrack_protocol::time::Mono;
+use tiertrack_protocol::timing::READING_AHEAD;
+use tiertrack_query::{Found, Log, Time};
+
+use crate::Depot;
+
+impl<L: Log> Depot<L> {
+    pub fn can_send_about_claims(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_reported)
+    }
+
+    /// Sends the roots a message about claims, and returns its id. Nobody repeats it.
+    pub fn send_about_claims(&mut self, mono: Mono, body: Body) -> u64 {
+        let id = self.next_relay_id();
+        self.send_relayed(mono, Relayed { peer: 0, id, body });
+        id
+    }
+
+    /// The last reply to such a message, with its id.
+    pub fn take_claims(&mut self) -> Option<(u64, Claims)> {
+        self.heard_claims.take()
+    }
+
+    /// A later reading is rejected. That is further ahead while the depot's own clock may be slow.
+    pub fn takes_readings_to(&self, now: Now) -> Time {
+        self.clock.doubtful(now).end + READING_AHEAD
+    }
+
+    /// The values that are pending under a name, in each millisecond from `time` until one has none.
+    pub fn pending_from(&mut self, name: &str, time: Time) -> io::Result<Vec<i64>> {
+        self.follow_pending()?;
+        Ok((time..).map_while(|time| self.pending_value(name, time)).collect())
+    }
+
+    /// When the reading with this name and time was logged, if this disk has it.
+    pub fn logged_at(&self, name: &str, time: Time) -> io::Result<Option<Time>> {
+        Ok(match self.log.find(self.numbering.all_of_name(name), time)? {
+            Found::There(reading) => Some(reading.logged_at),
+            Found::Lacks(_) | Found::Absent => None,
+        })
+    }
+}

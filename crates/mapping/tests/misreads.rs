@@ -1,0 +1,49 @@
+//! Messages that look like readings of one value or time, and are of another or of none.
+
+use tiertrack_mapping::{BadReading, Captures, Mappings, Site, parse_file};
+
+/// Each reading's time and value.
+fn read(table: &str, message: &str) -> Vec<Result<(Option<i64>, f64), BadReading>> {
+    let definitions = parse_file(&format!("[m]\nwebhook = true\n{table}"), &|_| true).unwrap();
+    let mappings = Mappings::load([&*definitions[0].text]).0;
+    let site = Site { is_sensor: &|_, _| true, has_sensor_starting: &|_| true, now: 0 };
+    let found = mappings.webhook("m").unwrap().extract(&Captures::default(), message.as_bytes(), site).unwrap();
+    found.readings.into_iter().map(|reading| reading.map(|it| (it.time, it.value.parse().unwrap()))).collect()
+}
+
+const NOON: i64 = 1_782_907_200_000;
+
+#[test]
+fn a_simulated_uplink_is_no_reading() {
+    for (mark, count) in [(r#""simulated": true,"#, 0), (r#""simulated": false,"#, 1), ("", 1)] {
+        let uplink = format!(
+            r#"{{{mark} "end_device_ids": {{"device_id": "d"}}, "received_at": "2026-07-01T12:00:00Z",
+            "uplink_message": {{"f_port": 1, "frm_payload": "AAE=", "decoded_payload": {{"t": 4}}}}}}"#
+        );
+        assert_eq!(read("preset = 'the-things-stack'", &uplink), vec![Ok((Some(NOON), 4.0)); count]);
+    }
+}
+
+#[test]
+fn a_word_may_be_a_number() {
+    let table = "values = [{ path = '', sensor = 's', words = { '1' = 0, '0' = 1 } }]";
+    for (payload, value) in [("1", 0.0), ("0", 1.0), ("1.0", 0.0), (r#""1""#, 0.0), ("2", 2.0), ("\u{feff}1", 0.0)] {
+        assert_eq!(read(table, payload), [Ok((None, value))], "{payload}");
+    }
+}
+
+#[test]
+fn a_time_that_names_its_zone_is_read_in_that() {
+    let table = "time = 'at'\nzone = 'Asia/Tokyo'\nvalues = [{ path = 'v', sensor = 's' }]";
+    let at = |time| read(table, &format!(r#"{{"v": 1, "at": "2026-07-01T{time}"}}"#));
+    for time in ["12:00:00[UTC]", "12:00:00Z[UTC]", "14:00:00[Europe/Berlin]", "21:00:00"] {
+        assert_eq!(at(time), [Ok((Some(NOON), 1.0))], "{time}");
+    }
+    assert_eq!(at("12:00:00[No/Where]"), [Err(BadReading::Time)]);
+}
+
+#[test]
+fn a_path_in_unless_that_toml_takes_for_a_table_is_refused() {
+    let problems = parse_file("m = { preset = 'home-assistant', unless = { tags.domain = 'number' } }", &|_| true);
+    assert!(problems.unwrap_err()[0].message.contains("in quotes"));
+}

@@ -1,0 +1,121 @@
+//! Which series has each sensor. That goes on disk before its reading is logged, and then [to the roots](super::sharing).
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tiertrack_depot::Incoming;
+use tiertrack_protocol::claims::{Claim, Claims};
+
+use super::measurements::{Refused, sort};
+use super::side_file::SideFile;
+use super::untagged::{self, Untagged};
+use crate::daemon::depot::parse::Batch;
+use crate::daemon::depot::vocabulary::Vocabulary;
+
+/// What a sensor has come as.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Held {
+    pub claim: Option<Claim>,
+    /// The restore id of the roots that have that.
+    pub told: Option<u64>,
+    /// A line of each series that has been refused.
+    pub rivals: Vec<String>,
+    /// What release 0.4.0 knew, until there is a claim.
+    pub untagged: Option<Untagged>,
+}
+
+pub struct Holders {
+    file: SideFile,
+    by_sensor: HashMap<String, Held>,
+    /// A restore id, and the sensors whose claims those roots may lack.
+    untold: (Option<u64>, BTreeSet<String>),
+}
+
+/// What [`Holders::sort`] has made of a batch.
+pub struct Sorting {
+    pub refused: Refused,
+    /// The sensors that it has given to another series, as they were before.
+    given: HashMap<String, Held>,
+}
+
+impl Holders {
+    pub fn open(data: &Path) -> Holders {
+        let held = |(name, untagged)| (name, Held { untagged, ..Held::default() });
+        let mut by_sensor = HashMap::from_iter(untagged::read(data).into_iter().map(held));
+        let file = SideFile::open(data.join("series"), |_, (name, it)| _ = by_sensor.insert(name, it));
+        Holders { file, by_sensor, untold: Default::default() }
+    }
+
+    pub fn knows(&self, sensor: &str) -> bool {
+        self.by_sensor.get(sensor).is_some_and(|held| held.claim.is_some() || held.untagged.is_some())
+    }
+
+    /// Takes out of the batch what is unused. A reading gives its series the sensor only if it `is_valid` for that sensor.
+    pub fn sort(
+        &mut self,
+        batch: &mut Batch,
+        vocabulary: &Vocabulary,
+        is_valid: impl Fn(Incoming) -> bool,
+    ) -> io::Result<Sorting> {
+        let (refused, updated) = sort(batch, &self.by_sensor, vocabulary, is_valid);
+        let if_given = |(name, held): &(String, Held)| {
+            let before = self.by_sensor.get(name).cloned().unwrap_or_default();
+            (before.claim != held.claim).then(|| (name.clone(), before))
+        };
+        let given = updated.iter().filter_map(if_given).collect();
+        self.save(updated)?;
+        Ok(Sorting { refused, given })
+    }
+
+    /// Takes back each sensor that was given to a series whose readings were then all rejected.
+    pub fn take_back(&mut self, Sorting { mut given, .. }: Sorting, batch: &Batch, rejected: &[(usize, String)]) {
+        if given.is_empty() {
+            return;
+        }
+        for (index, reading, _) in batch.tagged() {
+            if rejected.binary_search_by_key(&index, |it| it.0).is_err() {
+                given.remove(reading.sensor);
+            }
+        }
+        if let Err(error) = self.save(given.into_iter().collect()) {
+            tracing::warn!("cannot save the series of sensors: {error}");
+        }
+    }
+
+    /// The claims that the roots with this restore id may lack.
+    pub fn untold(&mut self, roots: u64) -> impl Iterator<Item = (String, Claim)> {
+        if self.untold.0 != Some(roots) {
+            let untold = self.by_sensor.iter().filter(|(_, held)| held.claim.is_some() && held.told != Some(roots));
+            self.untold = (Some(roots), untold.map(|(name, _)| name.clone()).collect());
+        }
+        self.untold.1.iter().filter_map(|name| Some((name.clone(), self.by_sensor[name].claim.clone()?)))
+    }
+
+    /// Takes the roots' claims in place of its own, unless its own have followed them.
+    pub fn hear(&mut self, roots: u64, claims: Claims) -> io::Result<()> {
+        let heard = |(name, claim): (String, Claim)| {
+            let held = self.by_sensor.get(&name).cloned().unwrap_or_default();
+            let stands = held.claim.as_ref().is_none_or(|own| own.turn <= claim.turn);
+            stands.then_some((name, Held { claim: Some(claim), told: Some(roots), untagged: None, ..held }))
+        };
+        self.save(claims.into_iter().filter_map(heard).collect())
+    }
+
+    fn save(&mut self, updated: Vec<(String, Held)>) -> io::Result<()> {
+        if updated.is_empty() {
+            return Ok(());
+        }
+        self.file.append(&updated)?;
+        for (name, held) in updated {
+            match held.claim.is_some() && held.told != self.untold.0 {
+                true => self.untold.1.insert(name.clone()),
+                false => self.untold.1.remove(&name),
+            };
+            self.by_sensor.insert(name, held);
+        }
+        self.file.compact(self.by_sensor.iter());
+        Ok(())
+    }
+}
