@@ -34,4 +34,4 @@ Where the first two differ for longer than a sensor may wait, a report on the fl
 ## The test
 
 `every_reader_agrees_with_sqlite_and_names_the_same_gaps_with_duckdb` makes four days of three sensors, with 16 moves and relabels, late uploads, merges, a loss and a depot that goes off.
-It runs each real command, and compares its rows and its remarks with SQL over what was put in. `SEEDS` sets how many are drawn. Release 0.4.0 fails the first.
+It runs each real command, and compares its rows and its remarks with SQL over what was put in. `SEEDS` and `FIRST_SEED` set which are drawn. Release 0.4.0 fails the first.

@@ -2,8 +2,10 @@
 //! What was lost of a late upload is newer than all that its sensor had logged before.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures_util::TryStreamExt;
 use tiertrack_series::Ranges;
 
 use crate::names::{RETIRED, folder, segment};
@@ -64,6 +66,16 @@ impl Selection {
         let last = stays.values().map(|stay| stay.1).max();
         let depots = self.coverage_of(sensor).map(|it| it.0);
         depots.filter(|depot| stays.get(depot).map(|stay| stay.1) == last).map(String::from).collect()
+    }
+
+    /// The times within which a sensor's readings have a gap that a lost late upload may explain.
+    pub async fn lost_upload(&self, sensor: &str) -> Result<Option<(i64, i64)>> {
+        let (doubts, mut times, mut readings) = (self.doubts(sensor), Vec::new(), pin!(self.readings(sensor)));
+        let Some((after, to)) = doubts.lost_if_late.span() else { return Ok(None) };
+        while let Some(points) = readings.try_next().await? {
+            times.extend(points.iter().map(|it| it.time).filter(|time| (after + 1..=to).contains(time)));
+        }
+        Ok(doubts.may_lack_late_upload(&times).then_some((after, to)))
     }
 
     /// The same as a scan finds for this sensor alone, by depot.

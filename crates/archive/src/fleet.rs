@@ -58,7 +58,7 @@ pub(crate) struct Description {
     pub uploads_every: Option<Millis>,
     pub from: Time,
     pub is_retired: bool,
-    number: SensorNo,
+    pub number: SensorNo,
     version: Version,
     /// When its history began. Roots that are founded anew give out versions and numbers again.
     pub founded: Time,
@@ -150,7 +150,8 @@ impl FleetChange {
         };
         let (mut change, uploads) = decoded.map_err(|_| damaged(path, "it cannot be decoded"))?;
         change.depots.iter_mut().flat_map(|it| &mut it.1).zip(uploads).for_each(|(it, wait)| it.uploads_every = wait);
-        Ok(change)
+        let has_labels = change.depots.iter().flat_map(|it| &it.1).all(|it| it.labels < change.label_sets.len());
+        if has_labels { Ok(change) } else { Err(damaged(path, "a sensor has no labels")) }
     }
 }
 
@@ -195,23 +196,51 @@ impl Archive {
         Ok(listed.filter(|path| path.filename().is_some_and(is_ours)).collect())
     }
 
+    /// In the order that they were made. An upgrade that is undone and done again begins a second history with the same time, at a
+    /// later version. No depot logged under the first, which is left out.
+    async fn fleet_changes(&self) -> Result<Vec<FleetChange>> {
+        let paths = self.fleet_objects().await?;
+        let mut fetched = stream::iter(paths).map(async |it| (self.get_bytes(&it).await, it)).buffered(REQUESTS);
+        // For each change, the time and version that its history began with, and the latest time in that so far.
+        let (mut lines, mut changes) = (HashMap::<Path, (Time, Version, Time)>::new(), Vec::new());
+        while let Some((bytes, at)) = fetched.next().await {
+            changes.push((FleetChange::decode(&at, &bytes?)?, at));
+        }
+        // Names are in order of version, but a fleet that changes nothing takes no new one.
+        let mut placed = Vec::new();
+        while let Some((_, first)) = changes.first() {
+            let (missing, count) = (damaged(first, "the change of fleet before it is missing"), placed.len());
+            placed.extend(changes.extract_if(.., |(change, at)| {
+                let before = change
+                    .follows
+                    .as_ref()
+                    .map_or(Some((change.time, change.version, 0)), |name| lines.get(&path(name)).copied());
+                lines.extend(
+                    before.map(|(founded, version, latest)| (at.clone(), (founded, version, change.time.max(latest)))),
+                );
+                before.is_some()
+            }));
+            if placed.len() == count {
+                return Err(missing);
+            }
+        }
+        let beginnings = BTreeMap::from_iter(BTreeSet::from_iter(lines.values().map(|it| (it.0, it.1))));
+        placed.retain(|(_, at)| beginnings[&lines[at].0] == lines[at].1);
+        placed.sort_by_key(|(change, at)| (lines[at], change.version));
+        Ok(placed.into_iter().map(|it| it.0).collect())
+    }
+
     /// It is empty if only older releases have written here. It fails if a change is damaged, or one before the last is missing.
     pub async fn fleet_history(&self, is_wanted: impl Fn(&str) -> bool) -> Result<FleetHistory> {
-        let (paths, mut history, mut founded) = (self.fleet_objects().await?, BTreeMap::<_, Vec<_>>::new(), 0);
-        let mut fetched =
-            stream::iter(paths.clone()).map(async |it| (self.get_bytes(&it).await, it)).buffered(REQUESTS);
-        while let Some((bytes, at)) = fetched.next().await {
-            let FleetChange { version, time, follows, label_sets, depots } = FleetChange::decode(&at, &bytes?)?;
-            if follows.as_ref().is_some_and(|name| !paths.contains(&path(name))) {
-                return Err(damaged(&at, "the change of fleet before it is missing"));
-            }
+        let (mut history, mut founded) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for FleetChange { version, time, follows, label_sets, depots } in self.fleet_changes().await? {
             let earliest = if follows.is_none() && founded != 0 { time } else { 0 };
             founded = if follows.is_none() { time } else { founded };
             let label_sets = Vec::from_iter(label_sets.into_iter().map(Arc::new));
             for (depot, sensors) in depots {
                 let depot = Arc::<str>::from(depot);
                 for Described { number, name, labels, period, uploads_every, from, is_retired } in sensors {
-                    let labels = label_sets.get(labels).ok_or_else(|| damaged(&at, "a sensor has no labels"))?.clone();
+                    let labels = label_sets[labels].clone();
                     if is_wanted(&name) {
                         let (depot, from) = (depot.clone(), from.max(earliest));
                         let described = Description {

@@ -23,6 +23,7 @@
 //! object is found. It keeps every record of those stretches, in log order and under their marks, so that a log can be read
 //! back as it was. `docs/formats/archive.md` draws the bytes.
 
+mod aftermath;
 mod builder;
 mod compact;
 mod doubts;
@@ -52,6 +53,7 @@ mod write;
 
 pub use tiertrack_series::{Arrival, Fleets, Moves, Piece, Point, Ranges, Upload};
 
+pub use self::aftermath::Aftermath;
 pub use self::compact::Compactor;
 pub use self::doubts::{Doubts, Shortfall};
 pub use self::fleet::{FleetChange, FleetHistory, Labels};

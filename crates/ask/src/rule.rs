@@ -116,6 +116,7 @@ fn add_findings(all: &mut Findings, of_scan: Findings, period: &Range<Time>, fou
             known_to,
         };
     }
+    of_scan.sensors.into_iter().for_each(|(depot, own)| all.sensors.entry(depot).or_default().extend(own));
     all.readings = all.readings.max(of_scan.readings);
     all.is_migrated |= of_scan.is_migrated;
     all.undescribed.extend(of_scan.undescribed);
@@ -145,7 +146,11 @@ fn cut_at((rule, scanner): Trial, subject: &Subject) -> Option<Time> {
 impl Follower {
     fn add(&mut self, trial: Trial, Stretch { subject, previous, points }: Stretch, period: &Range<Time>) {
         match self.last.take() {
-            None => (self.finder, self.has_joined_late) = (finder(trial.0, &subject), previous.is_some()),
+            None => {
+                (self.finder, self.has_joined_late) = (finder(trial.0, &subject), previous.is_some());
+                // Whatever labels this reading has, it may end a run under others.
+                self.needs_more |= self.has_joined_late && points[0].time > period.start;
+            }
             Some((earlier, _)) if Arc::ptr_eq(&earlier, &subject) => {}
             Some((earlier, last)) => {
                 let (next, cut) = (finder(trial.0, &subject), cut_at(trial, &earlier));

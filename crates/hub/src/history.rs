@@ -14,6 +14,8 @@ pub(crate) struct KeptHistory {
     history: History,
     /// The roots lack some of it, and have yet to say that they want no more.
     pub is_ahead: bool,
+    /// It has another beginning than the roots', and they have yet to replace it.
+    pub is_foreign: bool,
     /// They have asked for the blocks after so many.
     wanted: Option<usize>,
 }
@@ -32,6 +34,7 @@ impl Hub {
     /// Call at a link's first sync.
     pub(super) fn compare_history(&mut self, roots: Head) {
         (self.kept.is_ahead, self.kept.wanted) = (roots != self.uplink.history && self.uplink.history.blocks > 0, None);
+        self.kept.is_foreign = self.kept.is_ahead && roots.first != self.uplink.history.first;
     }
 
     pub(super) fn hear_history(&mut self, kept: usize, blocks: Vec<Block>) {
@@ -45,7 +48,7 @@ impl Hub {
             }
             history.push(block);
         }
-        self.uplink.history = history.head();
+        (self.uplink.history, self.kept.is_foreign) = (history.head(), false);
     }
 
     pub(super) fn hear_history_wanted(&mut self, from: Option<usize>) {
@@ -63,4 +66,24 @@ impl Hub {
         let blocks = self.kept.history.blocks().iter().skip(from).take(BLOCKS_AT_ONCE).take_while(fits);
         self.uplink.send(&HubToRoot::History(blocks.cloned().collect()), &mut self.out);
     }
+}
+
+#[test]
+fn a_history_with_another_beginning_than_the_roots_is_not_stored_in_the_archive() {
+    use tiertrack_protocol::time::{Mono, Wall};
+
+    let roots = vec![tiertrack_protocol::Route { name: "r1".into(), address: String::new() }];
+    let config = crate::Config { roots, watched: Vec::new(), run: 1, has_archive: true };
+    let mut hub = Hub::new(config, tiertrack_protocol::Now { mono: Mono::ZERO, wall: Wall::from_millis(0) });
+    let is_stored = |hub: &mut Hub| {
+        hub.store_moves(1, Box::default());
+        hub.archive_requests().iter().any(|it| matches!(it, crate::ArchiveRequest::Moves(..)))
+    };
+    let [own, roots] = [1, 2].map(|first| Head { first, blocks: 1, ..Head::default() });
+    hub.uplink.history = own;
+    hub.compare_history(roots);
+    hub.hear_history_wanted(None);
+    assert!(!is_stored(&mut hub));
+    hub.hear_history(0, Vec::new());
+    assert!(is_stored(&mut hub));
 }

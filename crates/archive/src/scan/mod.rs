@@ -55,6 +55,8 @@ pub struct Stretch {
 pub struct Findings {
     pub readings: u64,
     pub depots: BTreeMap<Arc<str>, Shortfall>,
+    /// By depot, the sensors that were needed there.
+    pub sensors: BTreeMap<Arc<str>, BTreeSet<Arc<str>>>,
     /// An older release archived some of the readings, so they have the labels of the migration.
     pub is_migrated: bool,
     /// Sensors that the fleet's history lacks. Their labels are empty.

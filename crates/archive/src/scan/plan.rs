@@ -80,6 +80,7 @@ impl<'a> Planner<'a> {
         need: &'a dyn Fn(&Subject) -> Need,
     ) -> Result<(Planner<'a>, Vec<Depot>)> {
         let (archive, mut needs, mut known) = (&scanner.archive, HashMap::new(), HashMap::new());
+        let mut findings = Findings::default();
         for (name, life) in &scanner.lives {
             needs.insert(name.as_str(), (life, life.subjects.iter().map(|it| need(it)).max().unwrap_or(Need::Nothing)));
             let arrivals = scanner.arrivals.get(&segment(name));
@@ -88,13 +89,16 @@ impl<'a> Planner<'a> {
                     (need(subject), known.entry(&subject.depot).or_insert((Need::Nothing, BTreeSet::new())));
                 let left = arrivals.and_then(|all| left_after(all, &segment(&subject.depot), subject.since));
                 of_depot.0 = of_depot.0.max(own);
-                of_depot.1.extend((own > Need::Nothing).then_some((subject.since, left)));
+                if own > Need::Nothing {
+                    of_depot.1.insert((subject.since, left));
+                    findings.sensors.entry(subject.depot.clone()).or_default().insert(life.name.clone());
+                }
             }
         }
         let mut depots = BTreeMap::from_iter(known.into_iter().map(|(name, (need, stays))| {
             (segment(name), Depot { name: name.clone(), need, stays, ..Depot::unknown(&segment(name)) })
         }));
-        let (ends, (moved, findings)) = (&scanner.ends, Default::default());
+        let (ends, moved, findings) = (&scanner.ends, RefCell::default(), findings.into());
         let planner = Planner { archive, ends, period, need, needs, moved, findings };
         let is_needed = |depot: &str| depots.get(&segment(depot)).is_none_or(|it| it.need > Need::Nothing);
         let mut newest = archive.objects(INCOMING).await?;

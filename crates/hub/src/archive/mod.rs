@@ -139,10 +139,12 @@ impl Hub {
         }
     }
 
-    /// The root asks again if it hears nothing.
+    /// The root asks again if it hears nothing. Another history than the roots' must not pass for theirs.
     pub(super) fn store_moves(&mut self, fleet: Version, moves: Box<Moves>) {
         let history = self.history().clone();
-        if let Some(archive) = self.archive.as_mut().filter(|archive| archive.storing_moves.is_none()) {
+        if let Some(archive) =
+            self.archive.as_mut().filter(|archive| archive.storing_moves.is_none() && !self.kept.is_foreign)
+        {
             archive.storing_moves = Some((self.restore_id, fleet));
             archive.requests.push(ArchiveRequest::Moves(moves, history, fleet));
         }

@@ -191,9 +191,12 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
     let (depot, others) = depots_of(sensor, args)?;
     let to = period.to.map(|to| format!("&to={}", to - 1)).unwrap_or_default();
     let selection = format!("sensor={}&from={}{to}", escape(sensor), period.from.unwrap_or(0));
-    let (path, mut is_trimmed) = (format!("/api/v1/readings?{selection}"), false);
-    let has_gaps =
-        |depot: &Client| !depot.get(&format!("/api/v1/gaps?{selection}")).is_ok_and(|it| it["gaps"][0].is_null());
+    let (path, mut is_trimmed, mut pending) = (format!("/api/v1/readings?{selection}"), false, 0);
+    let mut note_gaps = |depot: &Client| {
+        let lacking = depot.get(&format!("/api/v1/gaps?{selection}")).ok();
+        is_trimmed |= lacking.as_ref().is_none_or(|it| !it["gaps"][0].is_null());
+        pending += lacking.and_then(|it| it["pending"].as_u64()).unwrap_or(0);
+    };
     let progress = spinner("Reading the depot's log:");
     progress.set_style(ProgressStyle::with_template("{spinner} {msg} {decimal_bytes}")?);
     let (mut elsewhere, mut unasked) = (Vec::new(), Vec::new());
@@ -206,7 +209,7 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
             let line = line.with_context(|| format!("the record from {name} is incomplete"))?;
             elsewhere.push((own_time(&line), line));
         }
-        is_trimmed |= client.as_ref().is_some_and(has_gaps);
+        client.iter().for_each(&mut note_gaps);
     }
 
     let record =
@@ -243,7 +246,11 @@ fn readings(sensor: &str, period: &Period, args: &ClientArgs) -> anyhow::Result<
     if args.network()?.is_some() {
         tell_of_gaps_in_logs(&args.connect()?, period.from.unwrap_or(0))?;
     }
-    if is_trimmed || has_gaps(&depot) {
+    note_gaps(&depot);
+    if pending > 0 {
+        eprintln!("{pending} readings of {sensor} are pending, and are left out. `tiertrack pending list` shows them.");
+    }
+    if is_trimmed {
         eprintln!(
             "Some readings of {sensor} may have been trimmed from the logs. `tiertrack record` has those that were archived."
         );

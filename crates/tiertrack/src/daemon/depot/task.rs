@@ -370,9 +370,13 @@ impl Handle {
         self.call(move |task| task.depot.note_rejection(clock::now(), reason, why, &what)).await;
     }
 
-    /// See [`Depot::gaps_with`].
-    pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> Vec<(Time, Time)> {
-        self.call(move |task| task.depot.gaps_with(sensor.as_deref(), from.unwrap_or(0), to.unwrap_or(Time::MAX))).await
+    /// See [`Depot::gaps_with`] and [`Depot::count_pending`].
+    pub async fn gaps(&self, Selection { from, to, sensor }: Selection) -> (Vec<(Time, Time)>, io::Result<usize>) {
+        let (from, to) = (from.unwrap_or(0), to.unwrap_or(Time::MAX));
+        self.call(move |task| {
+            (task.depot.gaps_with(sensor.as_deref(), from, to), task.depot.count_pending(sensor.as_deref(), (from, to)))
+        })
+        .await
     }
 
     pub fn listings(&self) -> watch::Receiver<Option<Listing>> {

@@ -212,7 +212,8 @@ impl World {
 #[test]
 fn every_reader_agrees_with_sqlite_and_names_the_same_gaps_with_duckdb() {
     let (mut runs, mut gaps) = (0, 0);
-    for seed in 0..std::env::var("SEEDS").map_or(10, |seeds| seeds.parse().unwrap()) {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    for seed in (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 10) as usize) {
         println!("seed {seed}");
         let world = world(&mut Pcg64::seed_from_u64(seed));
         for sensor in SENSORS {

@@ -54,9 +54,22 @@ impl Past {
     /// Stores the first change of the fleet's history, or stores it again.
     pub fn found(&mut self, sensors: &str) {
         self.fleet = self.fleet_of(sensors);
-        (self.catalog, self.stored) = (Catalog::found(&self.fleet, &BTreeMap::new()).unwrap(), Vec::new());
+        self.catalog = Catalog::found(&self.fleet, &BTreeMap::new()).unwrap();
+        self.begin_history();
+    }
+
+    /// Roots of an older release had the first fleet and then the second, and are migrated.
+    pub fn migrate(&mut self, first: &str, second: &str) {
+        (self.catalog, self.fleet) =
+            (Catalog::found(&self.fleet_of(first), &BTreeMap::new()).unwrap(), self.fleet_of(second));
+        self.catalog.apply_verbatim(&self.fleet, START).unwrap();
+        self.begin_history();
+    }
+
+    fn begin_history(&mut self) {
+        self.stored.clear();
         self.store_change(&Catalog::default(), START);
-        self.logs.values_mut().for_each(|log| log.unarchived.fleets.0 = vec![(0, 0)]);
+        self.logs.values_mut().for_each(|log| log.unarchived.fleets.0 = vec![(0, self.catalog.fleet_version)]);
     }
 
     fn fleet_of(&self, sensors: &str) -> Fleet {

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tiertrack_query::{Doubt, Reading, Record, Resolved};
+
 use super::past::{MINUTE, Past, assert_has, exported, hour, steady};
 
 /// The lines of the runs, with the times cut down to the day and hour.
@@ -36,6 +38,16 @@ fn a_relabel_ends_a_run_whether_or_not_a_reading_follows() {
     past.archive_to(hour(8));
     assert_eq!(runs(&past, when, "1h", 0..8), ["s,d0,01T00,01T03,9,9", "s,d0,01T06,,10,10"]);
     assert_eq!(runs(&past, "value > 8", "1h", 0..8), ["s,d0,01T00,,9,10"]);
+}
+
+#[test]
+fn a_run_from_long_before_is_found_though_the_reading_that_ends_it_has_other_labels() {
+    let mut past = Past::new("sensor,depot,line s,d0,vaccines");
+    past.upload("s", hour(2), steady(0..2, 9));
+    past.apply(hour(12), "sensor,depot,line s,d0,dairy");
+    past.upload("s", hour(13), [(hour(11), 4)]);
+    past.archive_to(hour(13));
+    assert_eq!(runs(&past, "line = 'vaccines' AND value > 8", "1h", 10..12), ["s,d0,01T00,01T11,9,9"]);
 }
 
 #[test]
@@ -104,6 +116,72 @@ fn every_command_names_a_depot_that_has_not_heard_of_a_move_and_no_longer_one_th
             let (_, remarks) = past.run(command, &(hour(hours.start)..hour(hours.end)));
             assert_eq!(remarks, format!("{lacking} is not archived yet, or is missing.\n"), "{command:?}");
         }
+    }
+}
+
+/// What `record`, `ask`, `rules test` and `export parquet` all say of the sensor `s`.
+fn common_remarks(past: &Past, hours: Range<i64>) -> String {
+    let (lake, period) = (tempfile::tempdir().unwrap(), hour(hours.start)..hour(hours.end));
+    let (_, remarks) = past.run(&["record", "s"], &period);
+    for command in [
+        &["ask", "SELECT count(*) FROM readings"][..],
+        &["rules", "test", "--when", "value > 8", "--for", "5s"],
+        &["export", "parquet", lake.path().to_str().unwrap()],
+    ] {
+        let (_, own) = past.run(command, &period);
+        assert!(own.lines().filter(|it| !it.starts_with("Wrote")).eq(remarks.lines()), "{own}, not {remarks}");
+    }
+    remarks
+}
+
+#[test]
+fn every_command_names_pending_readings_until_they_are_settled() {
+    let mut past = Past::new("sensor,depot,period s,d0,15m");
+    past.upload("s", hour(4), steady(0..2, 4).chain(steady(3..4, 4)));
+    past.archive_to(hour(5));
+    past.apply(hour(6), "sensor,depot,period s,d1,15m");
+    // The second hour has counted at the first depot.
+    for (time, value) in steady(2..3, 30_000).chain(steady(3..4, 4000)) {
+        past.note("d1", hour(7), Record::Pending { reading: Reading { sensor: 0, time, value }, doubt: Doubt::Move });
+    }
+    past.archive_to(hour(8));
+    let expected = "4 readings of s from 2026-12-01T02:00:00.000Z to 2026-12-01T02:45:00.000Z are pending at d1, and are left out.\n";
+    assert_eq!(common_remarks(&past, 0..4), expected);
+    assert_has(
+        &past.report(&["--sensor", "s"], &(hour(0)..hour(4)))[0],
+        &["in no figure: 4", "Readings of that time are pending"],
+    );
+    past.note(
+        "d1",
+        hour(300),
+        Record::Resolved(Resolved { sensor: 0, kept_at: hour(7), first: hour(2), last: hour(4), count: 8 }),
+    );
+    past.archive_to(hour(301));
+    assert_eq!(common_remarks(&past, 0..4), "");
+}
+
+#[test]
+fn every_command_names_a_gap_that_a_lost_upload_may_have_left() {
+    let mut past = Past::new("sensor,depot s,d0");
+    past.upload("s", hour(2), steady(0..2, 4));
+    past.archive_to(hour(20));
+    past.lose("d0", hour(21), hour(22));
+    past.archive_to(hour(23));
+    assert_has(&common_remarks(&past, 0..4), &["Readings of s from", "may have been uploaded late"]);
+    assert_eq!(common_remarks(&past, 0..2), "");
+}
+
+#[test]
+fn the_labels_of_an_upgrade_that_was_undone_describe_nothing() {
+    let fleet = |kind: &str| format!("sensor,depot,kind s,d0,{kind}");
+    for first_try in ["food", "dairy", "fish", "meat"] {
+        let mut past = Past::new(&fleet("empty"));
+        past.apply(hour(1), &fleet(first_try));
+        past.migrate(&fleet("empty"), &fleet("vaccine"));
+        past.upload("s", hour(4), steady(3..4, 4));
+        past.archive_to(hour(4));
+        let (csv, _) = past.run(&["ask", "SELECT kind, count(*) FROM readings GROUP BY kind"], &(hour(0)..hour(4)));
+        assert_eq!(csv, "kind,count(*)\nvaccine,4\n");
     }
 }
 

@@ -1,12 +1,13 @@
 //! `tiertrack ask`, `rules test` and `export parquet`: the commands that read a whole fleet's past.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Error, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use tiertrack_archive::{Archive, Findings, Scanner};
+use tiertrack_archive::{Archive, Findings, Scanner, Wanted};
 use tiertrack_ask::{Excursion, Exported, Question};
 use tiertrack_query::{Every, Field, RuleText, Time, Zone};
 
@@ -79,8 +80,7 @@ pub fn ask(AskArgs { sql, past, every, zone }: AskArgs) -> anyhow::Result<()> {
         csv.write_record(window.map(|start| utc::in_zone(start, zone)).into_iter().chain(fields))?;
     }
     csv.flush()?;
-    remark_on(&answer.findings);
-    Ok(())
+    past.remark_on(&answer.findings, &question.period)
 }
 
 pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<()> {
@@ -102,8 +102,7 @@ pub fn try_rule(RuleArgs { when, held_for, past }: RuleArgs) -> anyhow::Result<(
         ])?;
     }
     csv.flush()?;
-    remark_on(&findings);
-    Ok(())
+    past.remark_on(&findings, &period)
 }
 
 pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Result<()> {
@@ -116,8 +115,7 @@ pub fn export_parquet(ParquetArgs { folder, past }: ParquetArgs) -> anyhow::Resu
         eprintln!("The period overlaps a part of an earlier export, so all readings {times} were exported.");
     }
     eprintln!("Wrote {} readings to {}. Days: {days}.", HumanCount(findings.readings), folder.display());
-    remark_on(&findings);
-    Ok(())
+    past.remark_on(&findings, &period)
 }
 
 impl Past {
@@ -144,11 +142,27 @@ impl Past {
             Ok(work(&scanner, &|done| bar.set_position((1000.0 * done) as u64)).await?)
         })
     }
+
+    /// Says what the result may lack.
+    fn remark_on(&self, findings: &Findings, period: &Range<Time>) -> anyhow::Result<()> {
+        shortfalls::tell_of(&findings.depots);
+        remark_on_readings(findings);
+        block_on(async {
+            let archive = Archive::open(&self.archive.archive)?;
+            let aftermath = archive.aftermath(findings.depots.keys().map(|it| &**it), period).await?;
+            shortfalls::tell_of_pending(&aftermath, |name| findings.sensors.values().any(|own| own.contains(name)));
+            let doubted = aftermath.with_losses.iter().filter_map(|depot| findings.sensors.get(&**depot)).flatten();
+            let doubted = BTreeSet::from_iter(doubted.map(|name| name.to_string()));
+            if doubted.is_empty() {
+                return Ok(());
+            }
+            let selection = archive.select(Wanted::Sensors(doubted.clone()), period.clone()).await?;
+            shortfalls::tell_of_lost_uploads(&selection.with_later_losses().await, &doubted).await
+        })
+    }
 }
 
-/// Says what the result may lack.
-fn remark_on(Findings { readings, depots, is_migrated, undescribed }: &Findings) {
-    shortfalls::tell_of(depots);
+fn remark_on_readings(Findings { readings, is_migrated, undescribed, .. }: &Findings) {
     if *readings == 0 {
         eprintln!("The archive has no readings of that period from any sensor that could count.");
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use tiertrack_archive::{Archive, Point, Ranges, Wanted};
 
-use super::{ArchiveArgs, Period, block_on, homes, shortfalls, stretch};
+use super::{ArchiveArgs, Period, block_on, homes, shortfalls};
 use crate::cli::operator::ClientArgs;
 use crate::daemon::depot::parse::Thousandths;
 use crate::sheet;
@@ -35,13 +35,10 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         let wanted = Wanted::Sensors([sensor.clone()].into());
         let selection = Archive::open(&archive.archive)?.select_with_homes(wanted, period.clone(), homes).await?;
         let selection = selection.with_later_losses().await;
-        let (doubts, mut doubted) = (selection.doubts(&sensor), Vec::new());
-        let (after, to) = doubts.lost_if_late.span().unwrap_or_default();
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
         let mut is_empty = true;
         let mut print = |out: &mut BufWriter<_>, Point { time, value }| {
             is_empty = false;
-            doubted.extend((after + 1..=to).contains(&time).then_some(time));
             write!(out, "{},{}", Rfc3339(time), Thousandths(value))
         };
         if logged {
@@ -75,9 +72,8 @@ pub fn run(Args { sensor, archive, period, logged, client }: Args) -> anyhow::Re
         if selection.coverage_of(&sensor).next().is_none() {
             eprintln!("It has none at any other time either, so it cannot tell whether some were lost.");
         }
-        if doubts.may_lack_late_upload(&doubted) {
-            eprintln!("Readings {} may have been uploaded late, in a stretch that is lost.", stretch((after, to)));
-        }
+        shortfalls::tell_of_lost_uploads(&selection, [&sensor]).await?;
+        shortfalls::tell_of_pending(&selection.aftermath().await?, |name| name == sensor);
         let mut depots = selection.shortfalls(&sensor).await?;
         if !has_end {
             // The record ends where the archive does, but one of its depots may owe a part of that.

@@ -3,13 +3,41 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tiertrack_archive::Shortfall;
+use tiertrack_archive::{Aftermath, Selection, Shortfall};
 
 use super::stretch;
 use crate::cli::operator::text::some_of;
 
 pub fn tell_of(depots: &BTreeMap<Arc<str>, Shortfall>) {
     remarks(depots).iter().for_each(|remark| eprintln!("{remark}"));
+}
+
+pub fn tell_of_pending(aftermath: &Aftermath, is_meant: impl Fn(&str) -> bool) {
+    for (sensor, depots) in aftermath.pending.iter().filter(|it| is_meant(it.0)) {
+        for (depot, times) in depots {
+            let Some((first, &last)) = times.first().zip(times.last()) else { continue };
+            let (count, times) = (times.len(), stretch((first - 1, last)));
+            eprintln!("{count} readings of {sensor} {times} are pending at {depot}, and are left out.");
+        }
+    }
+}
+
+pub async fn tell_of_lost_uploads(
+    selection: &Selection,
+    sensors: impl IntoIterator<Item = &String>,
+) -> anyhow::Result<()> {
+    let mut lost = BTreeMap::<_, Vec<&str>>::new();
+    for sensor in sensors {
+        selection.lost_upload(sensor).await?.into_iter().for_each(|times| lost.entry(times).or_default().push(sensor));
+    }
+    for (times, names) in lost {
+        eprintln!(
+            "Readings of {} {} may have been uploaded late, in a stretch that is lost.",
+            names.join(", "),
+            stretch(times)
+        );
+    }
+    Ok(())
 }
 
 fn remarks(depots: &BTreeMap<Arc<str>, Shortfall>) -> Vec<String> {

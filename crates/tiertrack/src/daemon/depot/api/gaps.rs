@@ -14,6 +14,8 @@ use crate::http::ApiError;
 pub struct Gaps {
     /// The first and last log time of each.
     gaps: Vec<(i64, i64)>,
+    /// How many of these readings are pending, and so are in no export yet.
+    pending: usize,
 }
 
 /// List the gaps in the log
@@ -25,5 +27,7 @@ pub async fn get(
     _: MayRead,
     Query(selection): Query<Selection>,
 ) -> Result<Json<Gaps>, ApiError> {
-    Ok(Json(Gaps { gaps: api.task.gaps(selection).await }))
+    let (gaps, pending) = api.task.gaps(selection).await;
+    let pending = pending.map_err(|error| ApiError::unavailable(format!("cannot read the log: {error}")))?;
+    Ok(Json(Gaps { gaps, pending }))
 }

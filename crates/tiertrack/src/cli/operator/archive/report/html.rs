@@ -77,7 +77,7 @@ fn summary(sections: &[Section]) -> Markup {
 }
 
 fn section(section: &Section, whole: &Range<Time>) -> Markup {
-    let Section { sensor, depots, figures, why_less, causes, rejected, excursions } = section;
+    let Section { sensor, depots, figures, why_less, causes, rejected, pending, excursions } = section;
     let labels = sensor.labels.iter().filter(|(column, value)| *column != "depot" && !value.is_empty());
     let depots = if depots.is_empty() { sensor.labels.get("depot").cloned() } else { Some(depots.join(", ")) };
     let about: Vec<_> = depots
@@ -97,6 +97,9 @@ fn section(section: &Section, whole: &Range<Time>) -> Markup {
                 }
                 @if !figures.elsewhere.is_empty() {
                     p.note { "For " (span(figures.time_elsewhere())) " in between, " (why_less) ". That time is not in this section." }
+                }
+                @if *pending > 0 {
+                    p.flag { "Pending readings, which do not count yet and are in no figure: " (grouped(*pending as u64)) }
                 }
                 @if figures.readings == 0 {
                     p.flag { "No readings in this period. Nothing can be said of this sensor." }
@@ -138,6 +141,7 @@ fn in_words(cause: Cause) -> &'static str {
             "Its readings of that time were logged under other labels. A report on the sensor has them."
         }
         Cause::Lost => "The depot's log was lost for some or all of it.",
+        Cause::Pending => "Readings of that time are pending.",
         Cause::Rejected => "The depot rejected readings of that time. They are listed below.",
         Cause::PerhapsRejected => "Some of the rejected readings that are listed below may be of that time.",
         Cause::NotArchived => "Some or all of it is not archived yet, or is missing.",

@@ -70,7 +70,14 @@ pub fn run(Args { subject, archive, period, gap, output, client }: Args) -> anyh
         let start = period.from.or(selection.first_time());
         let period = start.context("the archive has no such readings; give --from to report that as a gap")?..asked.end;
         let (mut sections, mut is_migrated) = (Vec::new(), false);
-        let sources = Sources { selection: &selection, root: root.as_ref(), subject: &subject, period: &period };
+        let aftermath = selection.aftermath().await?;
+        let sources = Sources {
+            selection: &selection,
+            aftermath: &aftermath,
+            root: root.as_ref(),
+            subject: &subject,
+            period: &period,
+        };
         for life in lives {
             let (shares, has_migrated) = life.shares(&selection, &subject, &period, gap).await?;
             is_migrated |= has_migrated;

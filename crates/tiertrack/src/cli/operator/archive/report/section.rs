@@ -1,11 +1,12 @@
 //! One sensor's part of a report, under one set of labels.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use tiertrack_archive::{Doubts, Ranges, Rejection, Selection};
+use tiertrack_archive::{Aftermath, Doubts, Ranges, Rejection, Selection};
 use tiertrack_query::Time;
 
 use super::eras::{Life, Share};
@@ -24,6 +25,8 @@ pub struct Section {
     /// For each of the gaps. With none, nothing was logged.
     pub causes: Vec<Vec<Cause>>,
     pub rejected: Vec<Spell>,
+    /// How many of its readings do not count yet.
+    pub pending: usize,
     /// `None` if no root was asked.
     pub excursions: Option<Vec<Excursion>>,
 }
@@ -33,6 +36,7 @@ pub struct Section {
 pub enum Cause {
     OtherLabels,
     Lost,
+    Pending,
     Rejected,
     PerhapsRejected,
     NotArchived,
@@ -41,6 +45,7 @@ pub enum Cause {
 
 pub struct Sources<'a> {
     pub selection: &'a Selection,
+    pub aftermath: &'a Aftermath,
     pub root: Option<&'a Client>,
     pub subject: &'a Subject,
     /// The whole report's.
@@ -81,6 +86,10 @@ impl Sources<'_> {
 
         let mut notes = Vec::from_iter(self.selection.rejections(name).await?);
         notes.retain(|it| !figures.is_elsewhere(it.dates().0..it.dates().1 + 1));
+        let pending =
+            self.aftermath.pending.get(name).into_iter().flat_map(|depots| depots.values().flatten().copied());
+        let pending =
+            BTreeSet::from_iter(pending.filter(|it| figures.period.contains(it) && !figures.is_elsewhere(*it..it + 1)));
         let away = if self.subject.depot.is_some() { "it was not at this depot" } else { "it was not in the fleet" };
         let reasons =
             [share.has_other_labels.then_some("its readings have other labels"), share.was_away.then_some(away)];
@@ -93,7 +102,8 @@ impl Sources<'_> {
                 .chain(self.subject.depot.clone().filter(|_| share.depots.is_empty()))
                 .collect(),
             why_less: Vec::from_iter(reasons.into_iter().flatten()).join(", or "),
-            causes: figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes)).collect(),
+            causes: figures.gaps.iter().map(|gap| causes(gap, &share, &doubts, &notes, &pending)).collect(),
+            pending: pending.len(),
             rejected: spells(notes, &figures.period, figures.longest_wait),
             figures,
             excursions,
@@ -112,13 +122,20 @@ impl Sources<'_> {
 }
 
 /// Each that bears on any of it, since one would hide the others.
-fn causes(gap: &Range<Time>, share: &Share, doubts: &Doubts, notes: &[Rejection]) -> Vec<Cause> {
+fn causes(
+    gap: &Range<Time>,
+    share: &Share,
+    doubts: &Doubts,
+    notes: &[Rejection],
+    pending: &BTreeSet<Time>,
+) -> Vec<Cause> {
     let touches = |times: &Ranges| !Ranges::of(gap.start, gap.end).within(times).is_empty();
     let (between, is_lost) = (gap.start + 1..gap.end, touches(&doubts.lost));
     let is_rejected = notes.iter().any(|it| has_some_in(it, &between));
     let all = [
         (Cause::OtherLabels, share.withheld.binary_search_by_key(&gap.start, |it| it.start).is_ok()),
         (Cause::Lost, is_lost),
+        (Cause::Pending, pending.range(gap.start..=gap.end).next().is_some()),
         (Cause::Rejected, is_rejected),
         (Cause::PerhapsRejected, !is_rejected && notes.iter().any(|it| may_have_some_in(it, &between))),
         (Cause::NotArchived, touches(&doubts.missing)),
