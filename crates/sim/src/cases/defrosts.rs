@@ -153,6 +153,20 @@ fn a_unit_that_stays_warm_pages_though_the_start_of_its_defrost_has_left_the_log
     }
 }
 
+/// The second began after the probe had warmed, so it explains nothing.
+#[test]
+fn a_second_spell_does_not_prolong_an_explanation_once_both_starts_have_left_the_log() {
+    let mut plan = Plan { retention: 0, ..fridge_plan() };
+    plan.unless.as_mut().unwrap().at_most = 3_600_000;
+    plan.roster = Plan::quiet(&[2], 3, Default::default()).roster;
+    let story = Story { warm: 10..200, defrost: 5..150, heard_until: 200 };
+    let firsts = story.play_as(hushed(plan), &[], |began_at, second| {
+        let other = Story { defrost: 20..200, heard_until: 200, ..DEFROST }.readings(began_at, second)[1];
+        [story.readings(began_at, second), vec![Reading { sensor: 2, ..other }]].concat()
+    });
+    assert_alarms_at(firsts, 160);
+}
+
 #[test]
 fn a_defrost_does_not_explain_a_unit_that_was_warm_before_it() {
     assert_alarms_at(Story { warm: 3..20, ..DEFROST }.play(&[]), 8);

@@ -10,6 +10,7 @@
 //! heard of again still ends.
 //!
 //! A spell whose start has left the log explains nothing new. But it may have explained something before, so its end is still told, as a limit.
+//! That is so even while another such spell goes on, since that one may have begun too late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -54,7 +55,7 @@ pub fn explain(
         for range in joined(ranges.filter(|range| range.0 <= range.1), 0) {
             let (new, old) = (group.covers(range, to)?, group.covers(range, after)?);
             let changes = new.sure.changes_from(&old.sure, range);
-            let limits = new.possible.changes_from(&old.possible, range).into_iter().filter(|it| !changes.contains(it));
+            let limits = new.limits_since(&old, range).into_iter().filter(|it| !changes.contains(it));
             let limits = limits.map(|(from, to, until)| Stage::ExplainedAtMost { from, to, until });
             for stage in limits.chain(changes.iter().map(|&(from, to, until)| Stage::Explained { from, to, until })) {
                 sensors.iter().for_each(|&sensor| tell(sensor, stage));
@@ -200,12 +201,12 @@ impl<'a> Group<'a> {
 
     /// They are right for the starts in this range, over what was logged by that time.
     fn covers(&self, (from, to): (Time, Time), logged_by: Time) -> io::Result<Covers> {
-        let (&Unless { grace, at_most, .. }, mut sure, mut possible) = (self.unless, Vec::new(), Vec::new());
+        let (&Unless { grace, at_most, .. }, mut sure, mut doubtful) = (self.unless, Vec::new(), Vec::new());
         for stay in self.stays() {
             let (readings, is_from_first) =
                 around(&Series::new(self.log, stay, logged_by), (from - self.unless.reach(), to + at_most))?;
             // A spell that was going on at the first of these may be any age.
-            let mut spell = (!is_from_first).then_some(LONG_AGO);
+            let (mut spell, mut longest) = ((!is_from_first).then_some(LONG_AGO), None);
             for (place, &reading) in readings.iter().enumerate() {
                 let previous = place.checked_sub(1).map(|place| readings[place].logged);
                 let is_in_doubt = place == 0 && !is_from_first && self.reads_previous(reading.sensor);
@@ -220,12 +221,13 @@ impl<'a> Group<'a> {
                 };
                 if let Some((end, start)) = end.and_then(|end| Some((end, spell.take()?))) {
                     sure.push((start, end.min(start + at_most) + grace));
-                    let until = end.min(start.max(readings[0].time) + at_most) + grace;
-                    possible.extend((start > LONG_AGO || from <= until).then_some((start, until)));
+                    let until = end.min(readings[0].time + at_most) + grace;
+                    longest = longest.or((start == LONG_AGO && from <= until).then_some(until));
                 }
             }
+            doubtful.push(longest);
         }
-        Ok(Covers { sure: Cover::of(sure), possible: Cover::of(possible) })
+        Ok(Covers { sure: Cover::of(sure), doubtful })
     }
 }
 
@@ -247,10 +249,21 @@ fn around(series: &Series, (from, to): (Time, Time)) -> io::Result<(Vec<Numbered
     Ok((readings, is_from_first))
 }
 
-/// They differ only if a spell began in log that is gone.
 struct Covers {
     sure: Cover,
-    possible: Cover,
+    /// For each cause, the most that it may explain by a spell that began in log that is gone.
+    doubtful: Vec<Option<Time>>,
+}
+
+impl Covers {
+    /// What has changed, on the guess that it was each doubtful spell in turn that explained a start.
+    fn limits_since(&self, old: &Covers, range: (Time, Time)) -> BTreeSet<(Time, Time, Time)> {
+        let with = |sure: &Cover, until: Option<Time>| {
+            Cover::of(sure.0.iter().copied().chain(until.map(|until| (LONG_AGO, until))).collect())
+        };
+        let changed = self.doubtful.iter().zip(&old.doubtful).filter(|(now, was)| now != was);
+        changed.flat_map(|(&now, &was)| with(&self.sure, now).changes_from(&with(&old.sure, was), range)).collect()
+    }
 }
 
 /// The starts of spells, each with the end of its grace. Both rise.
