@@ -103,6 +103,12 @@ fn a_reading_that_no_row_can_show_raises_an_alarm() {
 
 #[test]
 fn the_usual_end_of_a_rows_only_window_is_too_late_only_if_it_proves_a_breach_that_was_missed() {
-    let alarms = ["avg(value)", "max(value)"].map(|it| has_alarm(&after_reading(it, ("10s", Some("10s")), 2000)));
+    let alarms = ["avg(value < 0)", "max(value)"].map(|it| has_alarm(&after_reading(it, ("10s", Some("10s")), 2000)));
     assert_eq!(alarms, [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "it raised nothing")]
+fn known_issue_a_reading_just_behind_a_sliding_mean_of_one_window_raises_nothing() {
+    assert!(has_alarm(&after_reading("avg(value)", ("10s", Some("10s")), 2000)), "it raised nothing");
 }

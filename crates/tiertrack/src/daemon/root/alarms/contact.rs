@@ -338,6 +338,13 @@ mod tests {
         assert_eq!(after(&[(0, 0), (1, 1), (2, 2)]), Blocked, "either receiver may be ours");
     }
 
+    /// An alarm's alert stops being owed once it is in doubt.
+    #[test]
+    #[should_panic(expected = "its own receiver may be the one that is down")]
+    fn known_issue_an_alarm_is_taken_to_have_paged_while_only_some_notifications_fail() {
+        assert!(after(&[(0, 0), (1, 1), (2, 2), (3, 3)]) < InDoubt, "its own receiver may be the one that is down");
+    }
+
     #[test]
     fn an_alert_is_in_doubt_after_hours_in_which_only_some_notifications_fail_or_if_a_proxy_hides_them() {
         assert_eq!(after(&[(0, 0), (1, 1), (2, 2), (3, 3)]), InDoubt);

@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
-use super::{Alertmanager, EXCURSION, is};
+use super::{Alertmanager, EXCURSION, ROUTE, is};
 use crate::common::{Network, RUNTIME, Sensors, now, succeeded, until};
 
 impl Alertmanager {
@@ -47,6 +47,31 @@ fn what_is_still_warm_after_its_maintenance_pages_again() {
     until("it is held", || !alertmanager.has(EXCURSION.0, EXCURSION.1));
     network.api("r1").delete(&window).unwrap();
     until("it pages again", || alertmanager.has_paged_again());
+}
+
+#[test]
+fn restored_roots_resolve_an_excursions_alert_that_has_other_labels_than_they_give_it() {
+    let alertmanager = Alertmanager::start(&format!("{ROUTE}}}"));
+    let mut network = alertmanager.network();
+    let sensors = Sensors::start(&network);
+    // One that has never reported would be missed only after a minute.
+    network.await_source("d1", "is current", |source| source["stale"] == false);
+    succeeded(network.cli("r1", &["backup", "roots.backup"]));
+    sensors.set("t1", 12.0);
+    until("it has paged", || alertmanager.has_paged(EXCURSION.0, ("severity", "critical")));
+    let rule = json!({"when": "kind = 'temperature' AND value > 8", "for": "5s", "severity": "warning"});
+
+    // The excursion is listed again only after the roots have first looked at Alertmanager's list.
+    network.kill("d1");
+    network.wipe("r1");
+    let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
+    succeeded(network.cli("r1", &["restore", "roots.backup", "--name", "r1", "--data", data, "--tls", tls]));
+    network.restart("r1");
+    until("the rule is changed", || network.api("r1").put("/api/v1/rules/warm", &rule).is_ok());
+    until("the depot is missed", || alertmanager.has("TiertrackDepotStale", ("depot", "d1")));
+    network.restart("d1");
+    until("it has its new alert", || alertmanager.has(EXCURSION.0, ("severity", "warning")));
+    until("the old one is resolved", || !alertmanager.has(EXCURSION.0, ("severity", "critical")));
 }
 
 #[test]
