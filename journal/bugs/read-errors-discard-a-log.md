@@ -7,7 +7,7 @@ In a second test two failed reads of a branch dropped 50 of 70, with nothing lis
 error. Recovery then deleted the mirror and the copy, since they "could not make it good". The test disk failed only writes, so no test had ever run that code.
 
 **Fix.** A failed read is `Unreadable`, which is not `Damage`, and every reader passes it on. Only `NotFound` is absence. A start waits for the file. The depot also took
-a failed read for "no saved totals", "nothing heard in that gap" and "has readings", and now fails that step and tries again.
+a failed read for "no saved totals", "nothing heard in that gap", "nothing pending at this break" and "has readings", and now fails that step and tries again.
 
 | For a sector that stays bad | Verdict |
 |---|---|
@@ -22,4 +22,4 @@ a failed read for "no saved totals", "nothing heard in that gap" and "has readin
 it has just written would have kept it in a loop. Each segment is now replaced once in a run. Setting a missing segment aside also wrote an empty file over the one that an operator had just renamed.
 
 **Tests.** `reads_that_fail_for_a_moment_change_nothing_even_beside_real_damage` fails 1, 2, 5 and 30 reads from every read of a start, a scan, a rebase and an offer, on eight folders. The rest of `read_errors.rs` has lasting errors.
-`reads_that_fail_at_a_depot_change_nothing_that_it_reports` does the like in the simulator, and `a_file_that_cannot_be_read_for_a_while_is_not_taken_for_empty` for side files.
+`reads_that_fail_at_a_depot_change_nothing_that_it_reports` and `a_second_break_keeps_what_was_pending_whichever_read_fails` do the like in the simulator, and `a_file_that_cannot_be_read_for_a_while_is_not_taken_for_empty` for side files.

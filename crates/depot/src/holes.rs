@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::HOLE_AFTER;
 use tiertrack_protocol::{Cursor, Now};
-use tiertrack_query::{Base, Batch, Facts, Gap, Log, Mark, Millis, Record, Time};
+use tiertrack_query::{Base, Batch, Facts, Gap, Log, Mark, Millis, Record, Time, Tip, is_gone};
 
 use super::fetch::{FetchId, Want};
 use super::offering::without_resolved;
@@ -188,7 +188,8 @@ impl<L: Log> Depot<L> {
         let base = (cursor.mark().count > 0).then(|| Base::of_hole(cursor.mark(), time, newest));
         let shared = base.as_ref().map_or(Ok(-1), |base| self.shared_with(&base.tip))?.min(time);
         // What the log lacks of that mark needs a log time to be in, even if a stolen key has made it up.
-        let lacks_some = shared == time && !self.log.tip_at(time).is_ok_and(|tip| tip.mark == cursor.mark());
+        let lacks_some =
+            shared == time && tip_unless_gone(&self.log, time)?.is_none_or(|tip| tip.mark != cursor.mark());
         let shared = shared - i64::from(lacks_some && !self.log.gaps().iter().any(|gap| gap.holds(time)));
         let mut records = [vec![Record::Break { newest }], self.losses_after(now, time)?].concat();
         records.extend((cursor.released > 0).then_some(Record::Release(cursor.released)));
@@ -196,7 +197,8 @@ impl<L: Log> Depot<L> {
         records.push(Record::Inherited(Facts { earlier_fleets, ..self.facts_at_break(cursor) }.into()));
         // A break forgets what was pending. That in the part which is left behind is offered anyway.
         let mut batches = Vec::new();
-        for (from, to) in self.log.tip_at(shared).map(|tip| tip.facts.pending.to_read()).unwrap_or_default() {
+        for (from, to) in tip_unless_gone(&self.log, shared)?.map(|tip| tip.facts.pending.to_read()).unwrap_or_default()
+        {
             self.log.batches(from - 1, to, &mut |_, batch| {
                 batches.extend((!batch.others.is_empty()).then(|| batch.part(batch.readings.len(), batch.len())));
                 ControlFlow::Continue(())
@@ -204,6 +206,14 @@ impl<L: Log> Depot<L> {
         }
         records.extend(still_pending(batches).into_iter().flat_map(|batch| batch.others));
         Ok(Switch { shared, base, fetched: Vec::new(), sealed: time, records })
+    }
+}
+
+/// `None` only in a gap. A disk that fails to read says nothing of what the log holds.
+pub(super) fn tip_unless_gone(log: &dyn Log, time: Time) -> io::Result<Option<Tip>> {
+    match log.tip_at(time) {
+        Err(error) if is_gone(&error) => Ok(None),
+        tip => tip.map(Some),
     }
 }
 

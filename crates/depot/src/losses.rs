@@ -12,6 +12,7 @@ use tiertrack_protocol::timing::CLOCKS_AGREE;
 use tiertrack_protocol::{Cursor, LostRange, Now};
 use tiertrack_query::{Batch, Cut, Facts, Gap, Log, Record, Time, Tip, is_gone};
 
+use super::holes::tip_unless_gone;
 use super::rebase::Switch;
 use super::{Depot, IntakeError};
 
@@ -93,10 +94,7 @@ impl<L: Log> Depot<L> {
 
     /// What the log heard in a gap that is to be left out, where the line that stays has heard all before it. The checkpoint after it knows.
     pub(super) fn heard_within(&self, gap: Gap, kept: &Facts) -> io::Result<Vec<Record>> {
-        let Tip { facts, .. } = match self.log.tip_at(gap.to) {
-            Err(error) if is_gone(&error) => return Ok(Vec::new()),
-            tip => tip?,
-        };
+        let Some(Tip { facts, .. }) = tip_unless_gone(&self.log, gap.to)? else { return Ok(Vec::new()) };
         let is_news = facts.heard.len() > kept.heard.len() && facts.heard.starts_with(&kept.heard);
         let release = (facts.released > kept.released).then_some(Record::Release(facts.released));
         Ok(is_news.then(|| Record::Inherited(Facts::clone(&facts).into())).into_iter().chain(release).collect())

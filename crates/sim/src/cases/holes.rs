@@ -100,6 +100,31 @@ fn an_empty_depot_takes_no_reading_until_it_knows_what_has_counted() {
     assert_eq!(world.sites[1].log().gaps(), []);
 }
 
+#[test]
+fn a_second_break_keeps_what_was_pending_whichever_read_fails() {
+    // Returns how many reads it took to get past the break.
+    let run = |failing: std::ops::Range<usize>| {
+        let mut world = with_readings_in_doubt();
+        after(&mut world, Action::HubDisk { hub: 1, fault: DiskFault::Full }, 0);
+        (0..6).for_each(|_| read(&mut world, 0, 1, 1500));
+        play(&mut world, &[(CUT, 0), (Action::Damage { depot: 1, percent: 60, batches: 1 }, 15_000)]);
+        let (before, began_at) = (world.sites[1].disk().reads.get(), world.now);
+        world.sites[1].disk().failing_reads = before + failing.start..before + failing.end;
+        after(&mut world, MEND, 0);
+        while source(&mut world).stale {
+            assert!(world.now < began_at + 80_000, "reads {failing:?}");
+            // Promise 6 runs from the end of the last fault.
+            world.progress.interrupt(world.now, |depot| depot == 1);
+            world.run_for(500).unwrap();
+        }
+        let reads = world.sites[1].disk().reads.get() - before;
+        world.run_for(20_000).unwrap();
+        assert_eq!((world.oracle.truths[1].breaks.len(), source(&mut world).pending), (2, 2), "reads {failing:?}");
+        reads
+    };
+    (0..run(0..0)).for_each(|first| _ = run(first..first + 1));
+}
+
 /// The first gap was never covered, and the second is needed for the values at the cursor. The depot is cut off.
 fn with_two_holes(hubs: usize, has_archive: bool) -> World {
     let mut world = hushed(Plan { questions: plan().questions, true_clocks: false, has_archive, ..calm(hubs, 2) });

@@ -43,7 +43,7 @@ pub struct Folder(pub PathBuf);
 
 impl SideFiles for Folder {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match std::fs::read(self.0.join(name)) {
+        match crate::unreadable::read(&self.0.join(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => bytes.map(Some),
         }

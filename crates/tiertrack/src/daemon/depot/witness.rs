@@ -3,7 +3,6 @@
 //! It is written once a batch is on disk, so it never claims too much, and need not be synced. A depot can do without it.
 
 use std::fs::{File, OpenOptions};
-use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -22,9 +21,8 @@ impl Witness {
         let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
         let path = tls.join(format!("witness.{:08x}", crc32fast::hash(data.as_os_str().as_bytes())));
         let outcome =
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path).and_then(|mut file| {
-                let mut bytes = Vec::new();
-                file.read_to_end(&mut bytes)?;
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path).and_then(|file| {
+                let bytes = crate::unreadable::read(&path)?;
                 parse(&bytes).map_or(Ok(()), |time| depot.hear_witness(clock::now(), time))?;
                 Ok(file)
             });

@@ -1,7 +1,6 @@
 //! The filters and the sensors that the depot has had, since the broker may still have messages that were meant for them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -54,7 +53,7 @@ pub struct Former {
 impl Former {
     pub fn open(own_filters: Vec<String>, data: &Path) -> Former {
         let path = data.join("mqtt-fleet");
-        let record: Option<Record> = fs::read(&path).ok().and_then(|file| {
+        let record: Option<Record> = crate::unreadable::read(&path).ok().and_then(|file| {
             let (json, checksum) = file.split_last_chunk()?;
             serde_json::from_slice(json).ok().filter(|_| crc32fast::hash(json).to_le_bytes() == *checksum)
         });

@@ -51,11 +51,9 @@ struct Contents {
 }
 
 impl Contents {
-    /// A file that the disk cannot read is one bad line.
     fn read(path: &Path) -> io::Result<Contents> {
-        let bytes = match fs::read(path) {
+        let bytes = match crate::unreadable::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => vec![0; fs::metadata(path)?.len() as usize],
             file => file?,
         };
         let (mut contents, mut start) = (Contents::default(), 0);

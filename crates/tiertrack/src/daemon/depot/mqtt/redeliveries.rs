@@ -83,7 +83,8 @@ impl Redeliveries {
             let (records, rest) = postcard::take_from_bytes::<BTreeMap<u16, Record>>(bytes).ok()?;
             Some((records, if rest.is_empty() { Rest::default() } else { postcard::from_bytes(rest).ok()? }))
         };
-        let (mut records, (more, originals, reuses_ids)) = fs::read(&path).ok().and_then(read).unwrap_or_default();
+        let (mut records, (more, originals, reuses_ids)) =
+            crate::unreadable::read(&path).ok().and_then(read).unwrap_or_default();
         records.values_mut().zip(more).for_each(|(record, more)| (record.names, record.verdict) = more);
         Redeliveries { has_file: path.exists(), path, records, originals, reuses_ids, ..Redeliveries::default() }
     }

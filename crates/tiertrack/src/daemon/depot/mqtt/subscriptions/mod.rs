@@ -6,9 +6,9 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use rumqttc::{Packet, Publish, QoS, SubAck, SubscribeReasonCode, Unsubscribe};
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ impl Subscriptions {
     pub fn new(own: Vec<String>, data: &Path) -> Subscriptions {
         let path = data.join("mqtt-filters");
         let read = |file: Vec<u8>| serde_json::from_slice(&file).ok();
-        let mut saved: Session = fs::read(&path).ok().and_then(read).unwrap_or_default();
+        let mut saved: Session = crate::unreadable::read(&path).ok().and_then(read).unwrap_or_default();
         saved.all.retain(|filter| rumqttc::valid_filter(filter) && !filter.contains(char::is_control));
         saved.has_ids |= !saved.tags.by_id.is_empty();
         Subscriptions { own, path, session: saved.clone(), saved, refusals: Refusals::default(), link: Link::default() }

@@ -181,7 +181,7 @@ fn copies_that_were_queued_under_the_ids_of_release_0_4_0_are_read_once() {
     let dir = tempfile::tempdir().unwrap();
     let file = r#"{"all":["+/door","dock/#"],"unread":[],"copied":null,
         "tags":{"by_id":{"4096":{"Below":[]},"8192":{"Below":["+/door"]}},"ranked":["+/door","dock/#"]}}"#;
-    fs::write(dir.path().join("mqtt-filters"), file).unwrap();
+    std::fs::write(dir.path().join("mqtt-filters"), file).unwrap();
     let (depot, mut originals) = (depot(dir.path()), Originals::default());
     assert!(depot.has_had_a_session() && depot.version_5(&vocabulary(&[])) == Version5::InUse);
     let are_copies = [[4096], [8192], [8192], [12288 | ANY_OVERLAP]].map(|mut ids| {
