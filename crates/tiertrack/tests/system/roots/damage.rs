@@ -81,6 +81,8 @@ fn a_root_whose_state_differs_under_valid_checksums_rebuilds_by_itself() {
     log_value(&network, &ROOTS);
     // Roots that start from a backup all have a snapshot.
     succeeded(network.cli("r1", &["backup", "saved"]));
+    // A hub would have the depots adopted anew. That can drop the value before the states are first compared.
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
     ROOTS.into_iter().for_each(|root| network.wipe(root));
     let (data, tls) = (network.node("r1").data.to_str().unwrap(), network.node("r1").tls.to_str().unwrap());
     succeeded(network.cli("r1", &["restore", "saved", "--name", "r1", "--data", data, "--tls", tls]));
