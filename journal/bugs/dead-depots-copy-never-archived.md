@@ -17,4 +17,6 @@ It says how far it has got, so `archived_to` now moves for an absent depot.
 
 **On the way.** At first the roots asked at any time. In seed 101006714 that was just after they had all failed, with 88% of the traffic limit in use, and a depot then came back too late. With no spare budget they now ask only every 5 minutes.
 
-**Tests.** `a_dead_depots_copy_is_archived_whatever_becomes_of_its_hub`, and `a_depot_carries_on_wherever_in_that_it_comes_back`.
+**Also,** from an outside test of retirements: a depot that was retired while its hub had `--no-archive` was never drained, since its last cursor said that there was no archive. The roots now also go by whether the network has one.
+
+**Tests.** `a_depot_that_last_reported_with_no_archive_owes_one_that_the_network_has`, `a_dead_depots_copy_is_archived_whatever_becomes_of_its_hub`, and `a_depot_carries_on_wherever_in_that_it_comes_back`.

@@ -47,7 +47,8 @@ impl State {
 
     fn owes_archive(&self, depot: DepotId) -> bool {
         let cursor = &self.depots[depot as usize].reported.cursor;
-        cursor.archival.is_on && cursor.archival.to < cursor.time
+        // It may have made its last report while its hub had no archive.
+        (cursor.archival.is_on || self.registry.archive.is_some()) && cursor.archival.to < cursor.time
     }
 
     /// Whether no hub has a copy of its cursor.
@@ -138,6 +139,16 @@ mod tests {
         assert_eq!(chosen(3, &[7, 1, 1]), [None, None, Some(1), Some(1)]);
         assert_eq!(chosen(3, &[1]), [None, Some(1)]);
         assert_eq!(chosen(2, &[1, 7]), [Some(1); 3]);
+    }
+
+    #[test]
+    fn a_depot_that_last_reported_with_no_archive_owes_one_that_the_network_has() {
+        let mut state = State::default();
+        state.depots.grow_to(1);
+        state.depots[0].reported.cursor.time = 5;
+        assert!(!state.owes_archive(0));
+        state.registry.archive = Some(7);
+        assert!(state.owes_archive(0));
     }
 
     /// The others were started without one. That looks just like hubs that have been set up wrongly.
