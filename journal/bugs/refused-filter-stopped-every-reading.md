@@ -13,6 +13,8 @@
 - Such a hang-up no longer counts towards `shared_session`.
 - Packets that were read together with a reset were thrown away, messages at QoS 0 and refusals among them.
 
+At first a refusal excused every hang-up for 10 s, which would have hidden a copy of the depot wherever a filter is refused. It now excuses one.
+
 To try each filter first on a second connection would spare the session. But a broker's rules may go by the client's name, so that would prove nothing.
 
 **Cost.** At a broker that hangs up, the depot is away for a second every ten minutes, until the fleet or the broker is mended.

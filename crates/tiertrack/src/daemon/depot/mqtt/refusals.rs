@@ -20,6 +20,8 @@ pub struct Refusals {
     refused_at: BTreeMap<String, Instant>,
     /// What the last connections ended in place of an answer about, and how many did.
     suspect: (String, usize),
+    /// One has been refused on this connection.
+    has_new: bool,
 }
 
 impl Refusals {
@@ -29,6 +31,7 @@ impl Refusals {
 
     pub fn note(&mut self, now: Instant, filter: &str) {
         self.refused_at.insert(filter.to_owned(), now);
+        self.has_new = true;
     }
 
     /// Returns whether any is to be asked for again.
@@ -46,10 +49,25 @@ impl Refusals {
         (self.suspect.1 >= ENOUGH).then_some(filter)
     }
 
-    /// Call after that. Returns whether a refusal has ended the connection. If none has, the next asks for every filter.
+    /// Call after that. Returns whether a refusal has ended the connection. If none is recent, the next asks for every filter.
     pub fn explain_the_end(&mut self, now: Instant) -> bool {
-        let is_explained = self.refused_at.values().any(|&at| now < at + HANG_UP_WITHIN);
-        self.refused_at.retain(|_, _| is_explained || self.suspect.1 > 0);
-        is_explained
+        let is_recent = self.refused_at.values().any(|&at| now < at + HANG_UP_WITHIN);
+        self.refused_at.retain(|_, _| is_recent || self.suspect.1 > 0);
+        std::mem::take(&mut self.has_new) && is_recent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A copy of the depot that takes turns at the session would otherwise go unnoticed wherever a filter is refused.
+    #[test]
+    fn a_refusal_explains_the_end_of_its_own_connection_only() {
+        let (mut refusals, now) = (Refusals::default(), Instant::now());
+        refusals.note(now, "dock/#");
+        let are_explained = [1, 3, 5].map(|seconds| refusals.explain_the_end(now + Duration::from_secs(seconds)));
+        assert_eq!((are_explained, refusals.has("dock/#")), ([true, false, false], true));
+        assert!(!refusals.explain_the_end(now + HANG_UP_WITHIN) && !refusals.has("dock/#"));
     }
 }
