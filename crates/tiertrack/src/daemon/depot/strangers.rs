@@ -123,16 +123,18 @@ impl Files {
     }
 
     /// Those that belong here, and that intake has not had, in the order in which they came.
-    fn waiting(&self, vocabulary: &Vocabulary) -> Vec<Stranger> {
+    fn waiting(&self, vocabulary: &Vocabulary) -> io::Result<Vec<Stranger>> {
         let mut waiting = Vec::<Stranger>::new();
-        for name in NAMES {
+        for (name, _) in NAMES.into_iter().zip([&self.older, &self.newer]).filter(|(_, file)| file.length() > 0) {
+            // To open it waits out a disk's errors, and every new message would wait too.
+            io::copy(&mut std::fs::File::open(self.data.join(name))?, &mut io::sink())?;
             SideFile::open(self.data.join(name), |_, record| match record {
                 Record::Kept(at, all) => waiting.extend(all.into_iter().filter(|it| it.belongs_here(at, vocabulary))),
                 Record::Admitted(by) => waiting.retain(|it| by.get(&it.sensor).is_none_or(|&came| came <= it.came)),
                 Record::Dropped(_) => {}
             });
         }
-        waiting
+        Ok(waiting)
     }
 }
 
@@ -197,6 +199,7 @@ impl Strangers {
         }
         let (waiting, mut files, vocabulary) =
             task.background.run(move || (files.waiting(&vocabulary), files, vocabulary)).await;
+        let waiting = waiting?;
         let undated = waiting.iter().rev().filter(|it| it.is_undated()).map(|it| (it.sensor.clone(), Some(it.time)));
         task.note_undated(BTreeMap::from_iter(undated).into_iter().collect()).await;
         for some in waiting.chunks(AT_ONCE) {
@@ -267,7 +270,9 @@ mod tests {
             files.keep(arrival * MINUTE, vec![van(time * MINUTE, None)]).unwrap();
         }
         let minutes = |came: &[Time], left| {
-            Vec::from_iter(Files::open(dir.path()).waiting(&after_moves(came, left)).iter().map(|it| it.time / MINUTE))
+            Vec::from_iter(
+                Files::open(dir.path()).waiting(&after_moves(came, left)).unwrap().iter().map(|it| it.time / MINUTE),
+            )
         };
         assert_eq!(minutes(&[2 * MINUTE], None), [3, 0, 5, 7]);
         assert_eq!(minutes(&[2 * MINUTE], Some(4 * MINUTE)), [3, 0]);
@@ -280,13 +285,22 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_cannot_be_read_is_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut files, path) = (Files::open(dir.path()), dir.path().join(NAMES[1]));
+        files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+        assert!(files.waiting(&after_moves(&[0], None)).is_err());
+    }
+
+    #[test]
     fn each_outlasts_one_change_of_files_and_not_two() {
         let dir = tempfile::tempdir().unwrap();
         let mut files = Files::open(dir.path());
         files.keep(MINUTE, vec![van(MINUTE, None)]).unwrap();
         for count in [1, 0, 0] {
             files.forget_older().unwrap();
-            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).len(), count);
+            assert_eq!(Files::open(dir.path()).waiting(&after_moves(&[0], None)).unwrap().len(), count);
         }
     }
 }
