@@ -59,6 +59,7 @@ impl Changes {
     /// Fixes the times of the batch's changed values. Intake will reject any that is past the `horizon`.
     pub fn date(&mut self, batch: &mut Batch, horizon: Time, log: &mut impl Known) -> io::Result<()> {
         let (mut newests, mut updated, mut moves) = (HashMap::new(), HashMap::<&str, Vec<Change>>::new(), Vec::new());
+        let mut first_dates = HashMap::new();
         let repeatable = batch.movable().filter(|(index, _)| batch.dating(*index) == Dating::Repeatable);
         for (index, reading) in repeatable.filter(|(_, it)| it.time <= horizon) {
             let Incoming { sensor, time: stated, value } = reading;
@@ -78,11 +79,13 @@ impl Changes {
             let change = Change { stated, dated, value };
             if newest.is_none_or(|(time, _)| time < dated) {
                 *newest = Some((dated, value));
+                let first = *first_dates.entry(sensor).or_insert(dated);
                 if dated != stated && !known.contains(&change) {
                     // One that was dated as late was never logged.
                     let earlier = Vec::from_iter(known.iter().copied().filter(|it| it.dated < dated));
-                    updated
-                        .insert(sensor, [&earlier[earlier.len().saturating_sub(MOST_KEPT - 1)..], &[change]].concat());
+                    // This batch may never be, so its changes must not push out those of the log's newest.
+                    let logged = earlier.partition_point(|it| it.dated < first);
+                    updated.insert(sensor, [&earlier[logged.saturating_sub(MOST_KEPT - 1)..], &[change]].concat());
                 }
             }
             moves.extend((dated != stated).then_some((index, dated)));
@@ -160,6 +163,13 @@ mod tests {
         for size in 1..=sent.len() {
             assert_eq!(logged(&Vec::from_iter(sent.chunks(size)), None), expected, "{size}");
         }
+    }
+
+    #[test]
+    fn a_long_batch_that_was_dated_and_never_logged_counts_in_full_when_it_comes_again() {
+        let sent = Vec::from_iter((0..90).map(|no| (no / 3 * 10, no % 2)));
+        let expected = Vec::from_iter((0..90).map(|no| (no / 3 * 10 + no % 3, no % 2)));
+        assert_eq!(logged(&[&sent[..2], &sent[2..], &sent[2..]], Some(1)), expected);
     }
 
     #[test]
