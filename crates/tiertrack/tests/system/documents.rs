@@ -154,7 +154,8 @@ fn holds_tests(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(mut entries) => entries.any(|entry| holds_tests(&entry.unwrap().path())),
         Err(_) => {
-            path.parent().unwrap().ends_with("sim/scripts") || fs::read_to_string(path).unwrap().contains("test]")
+            path.parent().unwrap().ends_with("sim/scripts")
+                || String::from_utf8_lossy(&fs::read(path).unwrap()).contains("test]")
         }
     }
 }
