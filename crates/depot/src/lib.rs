@@ -28,6 +28,7 @@ mod opening;
 mod pace;
 mod parents;
 mod pending;
+mod read_ahead;
 mod rebase;
 mod rejected;
 mod rejection_log;

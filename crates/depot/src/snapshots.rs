@@ -103,6 +103,14 @@ impl Snapshots {
         self.kept.iter().rfind(|kept| kept.1.time <= time)
     }
 
+    /// The one to give a hub. It is confirmed, unless only a later one has the present queries and rules: a rebuild needs those
+    /// from the moment at which the root takes that report.
+    pub fn for_a_hub(&self, confirmed: Time) -> Option<&(Evaluator, Cursor)> {
+        let (last, confirmed) = (self.kept.back()?, self.at_or_before(confirmed)?);
+        let terms = |it: Cursor| (it.looked_back(), it.filling.filled.born);
+        Some(if terms(last.1) == terms(confirmed.1) { confirmed } else { last })
+    }
+
     /// Drops those that are not of the log as it now is, and takes up any totals that came with it.
     pub fn follow_new_line(&mut self, log: &dyn Log) {
         let earlier = std::mem::replace(self, Snapshots::load(log)).kept;

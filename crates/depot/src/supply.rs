@@ -20,6 +20,7 @@ use tiertrack_series::Ranges;
 
 use super::Depot;
 use super::pace::Pace;
+use super::read_ahead::{ReadAhead, last_record_before};
 use super::snapshots::totals_to_bytes;
 
 /// A current depot's report carries about a second of its link. With a beat, and a piece ahead of it, that is half of the time for which the
@@ -46,6 +47,8 @@ pub(super) struct Supplier {
     pace: Pace,
     /// When the last answer left, and the log time that it reached, if it was a whole piece.
     piece: Option<(Mono, Time)>,
+    /// The rest of what was read for that.
+    ahead: Option<ReadAhead>,
     /// The cursor after which a backlog last held up a report. If that report never arrives, the next goes alone.
     delayed_at: Option<Time>,
     /// The log's gaps when it last gave any records.
@@ -59,6 +62,7 @@ pub(super) struct Supplier {
 impl Supplier {
     pub fn welcomed(&mut self, conn: Conn) {
         self.asked.retain(|asker, _| asker.0 != conn);
+        self.ahead = None;
         self.measure(conn);
     }
 
@@ -93,6 +97,7 @@ impl Supplier {
         (from, to): (Cursor, Cursor),
         is_first: bool,
     ) -> io::Result<Option<Extract>> {
+        self.pace.allow_for(log.tip().last.len());
         let mut pieces = PIECES_IN_A_REPORT;
         let was_stale = is_first && Duration::between(from.time, to.time) > STALE_AFTER;
         if was_stale && self.delayed_at.replace(from.time) != Some(from.time) {
@@ -103,6 +108,36 @@ impl Supplier {
         let is_small = from.mark.is_some() && records <= (bytes / MOST_READING_BYTES) as u64;
         let wanted = Wanted { after: from.time, to: to.time, skip: 0 };
         Ok(Some(extract(log, wanted, (!is_small).then_some(bytes))?).filter(|extract| extract.to == to.time))
+    }
+
+    /// The archive must know just where the log has gaps, so an answer for that ends at the start or the end of one.
+    fn answer(&mut self, log: &dyn Log, purpose: Purpose, wanted: Wanted) -> io::Result<Supplied> {
+        let Wanted { after, to, .. } = wanted;
+        let gap = log.gaps().into_iter().find(|gap| purpose == Purpose::Archive && gap.to > after);
+        Ok(match gap {
+            Some(gap) if gap.after <= after => {
+                Supplied { records: Extract { after, to: to.min(gap.to), stretches: Vec::new() }, is_gone: true }
+            }
+            _ => {
+                let wanted = Wanted { to: gap.map_or(to, |gap| to.min(gap.after)), ..wanted };
+                Supplied { records: self.piece_of(log, wanted)?, is_gone: false }
+            }
+        })
+    }
+
+    fn piece_of(&mut self, log: &dyn Log, wanted: Wanted) -> io::Result<Extract> {
+        let bytes = Some(self.pace.bytes);
+        if !ReadAhead::is_of_use(log) {
+            return extract(log, wanted, bytes);
+        }
+        let kept = self.ahead.take().filter(|ahead| ahead.serves(log, wanted));
+        let ahead = kept.map_or_else(|| ReadAhead::read(log, wanted), Ok)?;
+        let to = wanted.to.min(ahead.to);
+        let mut cutter = Cutter::new(Wanted { to, ..wanted }, bytes);
+        let mut batches = ahead.after(wanted.after).iter().take_while(|(_, batch)| batch.logged_at <= to);
+        let _ = batches.try_for_each(|(before, batch)| cutter.take(before.mark, batch, || before.time));
+        self.ahead = (cutter.extract.to < ahead.to).then_some(ahead);
+        Ok(cutter.extract)
     }
 }
 
@@ -125,7 +160,7 @@ impl<L: Log> Depot<L> {
             return supplier.next_at;
         }
         supplier.measure(conn);
-        match answer(&self.log, purpose, wanted, supplier.pace.bytes) {
+        match supplier.answer(&self.log, purpose, wanted) {
             Ok(supplied) => {
                 supplier.asked.remove(&(conn, purpose));
                 supplier.passed_over = gaps_of(&self.log);
@@ -164,19 +199,21 @@ impl<L: Log> Depot<L> {
             return self.supplier.next_at;
         }
         let totals =
-            self.supplier.totals.take().map(|it| it.0).or_else(|| self.confirmed_totals().map(TotalsPart::whole));
+            self.supplier.totals.take().map(|it| it.0).or_else(|| self.totals_for_a_hub().map(TotalsPart::whole));
         let Some(totals) = totals else { return Mono::NEVER };
         let part = totals.part(offset, self.supplier.pace.bytes);
         (self.supplier.wants_totals, self.supplier.next_at) = (None, mono + CHUNK_EVERY);
         if totals.bytes.len() <= Totals::MOST_BYTES {
             self.supplier.totals = (!part.is_last()).then_some((totals, mono));
             self.parents.send(mono, conn, DepotToHub::Totals(part), &mut self.out);
+        } else {
+            tracing::warn!(bytes = totals.bytes.len(), "the totals are too large for a hub to keep");
         }
         Mono::NEVER
     }
 
-    fn confirmed_totals(&self) -> Option<Totals> {
-        let (evaluator, cursor) = self.snapshots.at_or_before(self.confirmed)?;
+    fn totals_for_a_hub(&self) -> Option<Totals> {
+        let (evaluator, cursor) = self.snapshots.for_a_hub(self.confirmed)?;
         let totals = Some(totals_to_bytes(*cursor, &evaluator.save()));
         let base = Base { totals, ..self.log.base_at(cursor.time).ok().filter(|base| base.tip.mark == cursor.mark())? };
         (base.tip.mark.count > 0 && !base.tip.is_of_hole()).then(|| Totals {
@@ -191,28 +228,32 @@ fn gaps_of(log: &dyn Log) -> Ranges {
     log.gaps().iter().map(|gap| (gap.after, gap.to)).collect()
 }
 
-/// The archive must know just where the log has gaps, so an answer for that ends at the start or the end of one.
-fn answer(log: &dyn Log, purpose: Purpose, wanted: Wanted, most_bytes: usize) -> io::Result<Supplied> {
-    let Wanted { after, to, .. } = wanted;
-    let gap = log.gaps().into_iter().find(|gap| purpose == Purpose::Archive && gap.to > after);
-    Ok(match gap {
-        Some(gap) if gap.after <= after => {
-            Supplied { records: Extract { after, to: to.min(gap.to), stretches: Vec::new() }, is_gone: true }
-        }
-        _ => {
-            let wanted = Wanted { to: gap.map_or(to, |gap| to.min(gap.after)), ..wanted };
-            Supplied { records: extract(log, wanted, Some(most_bytes))?, is_gone: false }
-        }
-    })
-}
-
 /// As much of what is wanted as packs into about `most_bytes`, and one message holds. It always has some, if there is any.
 pub fn extract(log: &dyn Log, wanted: Wanted, most_bytes: Option<usize>) -> io::Result<Extract> {
-    let Wanted { after, to, skip } = wanted;
-    let mut extract = Extract { after, to, stretches: Vec::new() };
-    let mut room = Room { bytes: most_bytes.map(|most| (Packer::default(), most)), records: Extract::MOST };
-    let mut end = None::<(Mark, Time)>;
-    log.batches(after, to, &mut |mark, batch| {
+    let mut cutter = Cutter::new(wanted, most_bytes);
+    log.batches(wanted.after, wanted.to, &mut |mark, batch| {
+        cutter.take(mark, batch, || last_record_before(log, batch.logged_at))
+    })?;
+    Ok(cutter.extract)
+}
+
+/// Makes an extract out of the batches that are wanted, in log order.
+struct Cutter {
+    extract: Extract,
+    skip: u64,
+    room: Room,
+    end: Option<(Mark, Time)>,
+}
+
+impl Cutter {
+    fn new(Wanted { after, to, skip }: Wanted, most_bytes: Option<usize>) -> Cutter {
+        let room = Room { bytes: most_bytes.map(|most| (Packer::default(), most)), records: Extract::MOST };
+        Cutter { extract: Extract { after, to, stretches: Vec::new() }, skip, room, end: None }
+    }
+
+    /// The batch follows this mark, whose record has the log time that `marked_at` gives.
+    fn take(&mut self, mark: Mark, batch: &Batch, marked_at: impl FnOnce() -> Time) -> ControlFlow<()> {
+        let Cutter { extract, skip, room, end } = self;
         let skipped = skip.saturating_sub(mark.count).min(batch.len() as u64) as usize;
         let part = batch.part(skipped, room.take(batch, skipped));
         let is_whole = skipped + part.len() == batch.len();
@@ -224,22 +265,16 @@ pub fn extract(log: &dyn Log, wanted: Wanted, most_bytes: Option<usize>) -> io::
             _ if part.is_empty() => {}
             Some(last) if parent.1.is_some() && last.boot() == part.boot => last.batches.push(part),
             _ => {
-                let after = parent.1.unwrap_or_else(|| last_record_before(log, batch.logged_at));
+                let after = parent.1.unwrap_or_else(marked_at);
                 extract.stretches.push(Stretch { parent: parent.0, after, batches: vec![part] });
             }
         }
-        end = Some((mark.after(batch), batch.logged_at));
+        *end = Some((mark.after(batch), batch.logged_at));
         if !is_whole {
             extract.to = batch.logged_at - 1;
         }
         if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    })?;
-    Ok(extract)
-}
-
-/// Where gaps overlap, only a bound on it is known.
-fn last_record_before(log: &dyn Log, time: Time) -> Time {
-    log.tip_at(time - 1).map_or(time - 1, |tip| tip.last_logged_at().unwrap_or(-1))
+    }
 }
 
 /// What is left of an extract's limits. Its size is measured with a cold model, so a link's own does a little better.
@@ -324,6 +359,44 @@ mod tests {
         let stretches = Vec::from_iter(pieces.iter().flat_map(|piece| &piece.stretches));
         assert!(pieces.len() > 15 && records(stretches.iter().copied()) == records(whole.stretches.iter()));
         assert!(stretches.windows(2).all(|pair| pair[1].after == pair[0].batches.last().unwrap().logged_at));
+    }
+
+    /// Each of 5,000 sensors reads once a second.
+    fn large_log(seconds: Time, seed: u64) -> MemoryLog {
+        let (mut log, mut random) = (MemoryLog::new(), fastrand::Rng::with_seed(seed));
+        for time in (1..=seconds).map(|second| 1000 * second) {
+            let readings = (0..5000).map(|sensor| Reading { sensor, time, value: random.i64(0..100) }).collect();
+            log.append_batch(Batch { logged_at: time, boot: 1, readings, others: Vec::new() }).unwrap();
+        }
+        log
+    }
+
+    /// Wherever it should not need the log, it is given another.
+    #[test]
+    fn a_large_log_is_read_once_for_many_pieces() {
+        let (log, other, mut supplier) = (large_log(20, 1), large_log(20, 2), Supplier::default());
+        let all = Wanted { after: -1, to: 20_000, skip: 0 };
+        let (mut wanted, mut stretches, mut reads) = (all, Vec::new(), vec![16_999, -1]);
+        while wanted.after < wanted.to {
+            let log = if reads.pop_if(|after| *after == wanted.after).is_some() { &log } else { &other };
+            let piece = supplier.answer(log, Purpose::Copy, wanted).unwrap().records;
+            assert_eq!(check_extract(&piece), Ok(()));
+            (wanted.after, wanted.skip) = (piece.to, piece.stretches[0].end().count);
+            stretches.extend(piece.stretches);
+        }
+        let whole = extract(&log, all, None).unwrap();
+        assert!(stretches.len() > 50 && records(stretches.iter()) == records(whole.stretches.iter()));
+        assert!(stretches.windows(2).all(|pair| pair[1].after == pair[0].batches.last().unwrap().logged_at));
+    }
+
+    #[test]
+    fn a_large_depots_report_carries_its_records_once_its_link_has_proved_quick() {
+        let (log, mut supplier) = (large_log(16, 1), Supplier::default());
+        let at = |time| Cursor { time, mark: Some(log.tip_at(time).unwrap().mark), ..Cursor::START };
+        let report = (at(1000), at(13_000));
+        assert_eq!(supplier.for_report(&log, report, false).unwrap(), None);
+        (0..10).for_each(|_| supplier.pace.took(Duration::from_millis(150)));
+        assert_eq!(supplier.for_report(&log, report, false).unwrap().map(|it| it.len()), Some(60_000));
     }
 
     #[test]
