@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tiertrack_query::Mark;
 
-use crate::block::Block;
+use crate::block::{Block, FULL_BLOCK};
 
-/// A week of the largest depot takes 6,000 blocks. With the next limit, this keeps a thief from filling memory with small ones.
-const MOST_IN_SHELF: usize = 32_768;
+/// With the limit for an origin, this keeps a thief from filling memory with small blocks.
+const MOST_SMALL_IN_SHELF: usize = 32_768;
+/// A shelf of more blocks than this loses its oldest, and is refused at twice as many. If they are full, that is 4 billion records.
+const KEPT_IN_SHELF: usize = 131_072;
 /// From one watched hub, or from all of this hub's own links. 3,000 depots take 150,000, and these take 80 MB.
 const MOST_FROM_ORIGIN: usize = 1 << 20;
 /// Of both kinds, for twice as many depots as the links that a hub takes.
@@ -58,10 +60,20 @@ impl Index {
     pub fn has_room_for(&self, shelf: &Shelf) -> bool {
         let (shelves, blocks) = self.counts.get(&shelf.origin).copied().unwrap_or_default();
         let has_room = match self.shelves.get(shelf) {
-            Some(own) => own.len() < MOST_IN_SHELF,
+            Some(own) if own.len() < MOST_SMALL_IN_SHELF => true,
+            Some(own) => {
+                let small = own.iter().filter(|block| block.count() < FULL_BLOCK / 2);
+                own.len() < 2 * KEPT_IN_SHELF && small.count() < MOST_SMALL_IN_SHELF
+            }
             None => shelf.origin.is_none() || shelves < MOST_WATCHED_SHELVES,
         };
         has_room && blocks < MOST_FROM_ORIGIN
+    }
+
+    /// The shelves that have too many blocks, each with the bytes that it is to give up.
+    pub fn overlong(&self) -> impl Iterator<Item = (Shelf, u64)> {
+        let shelves = self.shelves.iter().filter(|(_, own)| own.len() > KEPT_IN_SHELF);
+        shelves.map(|(shelf, own)| (shelf.clone(), own.iter().map(Block::cost).sum::<u64>() / 16))
     }
 
     pub fn insert(&mut self, shelf: Shelf, blocks: impl IntoIterator<Item = Block>) {
@@ -118,5 +130,34 @@ impl Index {
             .of(depot, Kind::Records, origins)
             .flat_map(|own| own[..own.partition_point(|it| it.key() < (mark.boot, mark.count))].last());
         lasts.filter(|block| block.end.boot == mark.boot).max_by_key(|block| block.end.count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::block::Place;
+
+    /// How many blocks of so many records one shelf takes, and how many it had when it was first told to give some up.
+    fn fill(records: u64) -> (usize, Option<usize>) {
+        let (mut index, shelf) = (Index::default(), Shelf { depot: "d1".into(), kind: Kind::Records, origin: None });
+        let block = |no: usize| {
+            let [parent, end] = [no, no + 1].map(|no| Mark { count: no as u64 * records, boot: 1 });
+            Block { parent, end, after: 0, last: 0, own_times: (0, 0), place: Place::default() }
+        };
+        let mut overlong_at = None;
+        while index.has_room_for(&shelf) {
+            index.insert(shelf.clone(), (index.blocks()..).take(4096).map(block));
+            overlong_at = overlong_at.or(index.overlong().next().map(|_| index.blocks()));
+        }
+        (index.blocks(), overlong_at)
+    }
+
+    #[test]
+    fn a_large_depot_has_room_for_its_week_and_loses_its_oldest_records_before_new_ones_are_refused() {
+        let week_of_5000_sensors = 5000 * 7 * 86_400 / FULL_BLOCK as usize;
+        let (taken, overlong_at) = fill(FULL_BLOCK);
+        assert!(overlong_at.is_some_and(|at| week_of_5000_sensors < at && at < taken), "{overlong_at:?} of {taken}");
+        assert_eq!(fill(40), (MOST_SMALL_IN_SHELF, None));
     }
 }

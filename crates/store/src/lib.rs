@@ -14,6 +14,7 @@
 
 mod block;
 mod disk;
+mod expiry;
 mod fetch;
 mod frame;
 mod index;

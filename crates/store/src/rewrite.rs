@@ -12,6 +12,7 @@ use tiertrack_records::Packer;
 use crate::Store;
 use crate::block::{Block, FULL_BLOCK, Place, between};
 use crate::disk::{FileNo, is_damage};
+use crate::expiry::Spared;
 use crate::index::{Kind, Shelf};
 use crate::table::Draft;
 
@@ -21,6 +22,8 @@ pub struct Rewrite {
     /// How many bytes of each of these shelves to leave out, oldest first.
     pub excesses: BTreeMap<Shelf, u64>,
     pub evicted: u64,
+    /// All that is to be kept, if the sources are too old.
+    pub spared: Option<Spared>,
     shelf: Option<Shelf>,
     /// That shelf's blocks that are still to do, the next one last.
     blocks: Vec<Block>,
@@ -31,7 +34,17 @@ pub struct Rewrite {
 
 impl Rewrite {
     pub fn new(sources: Vec<FileNo>, draft: Draft, excesses: BTreeMap<Shelf, u64>) -> Rewrite {
-        Rewrite { sources, draft, excesses, evicted: 0, shelf: None, blocks: Vec::new(), reached: None, waiting: None }
+        Rewrite {
+            sources,
+            draft,
+            excesses,
+            evicted: 0,
+            spared: None,
+            shelf: None,
+            blocks: Vec::new(),
+            reached: None,
+            waiting: None,
+        }
     }
 
     /// Returns whether there is more to do.
@@ -86,6 +99,7 @@ impl Rewrite {
         let after = self.shelf.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
         let Some((shelf, blocks)) = store.index.shelves().range((after, Bound::Unbounded)).next() else { return false };
         self.blocks = blocks.iter().filter(|block| self.sources.contains(&block.place.file)).copied().collect();
+        self.blocks.retain(|block| self.spared.as_ref().is_none_or(|spared| spared.has(shelf, block)));
         let most = self.evicted + self.excesses.get(shelf).copied().unwrap_or(0);
         self.blocks.sort_by_key(|block| std::cmp::Reverse(block.last));
         while let Some(block) = self.blocks.pop_if(|_| self.evicted < most) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crate::Store;
 use crate::disk::{DRAFT, JOURNAL, TABLE, damage, file_name, is_damage};
+use crate::expiry::REMNANT;
 use crate::index::Shelf;
 use crate::journal::Journal;
 use crate::rewrite::{Rewrite, unless_damaged};
@@ -36,6 +37,8 @@ pub struct Upkeep {
     /// Files to remove.
     pub garbage: Vec<String>,
     pub failure: Option<String>,
+    /// When a rewrite first failed, since there was last nothing to do.
+    failing_since: Option<Duration>,
     retry_at: Duration,
     /// As of the last change to the tables, if they are near their limit.
     excesses: BTreeMap<Shelf, u64>,
@@ -64,10 +67,9 @@ impl Store {
             self.upkeep.garbage.pop();
         }
         // These two may need no room, so they come before any work that could fail for want of it.
-        let is_old = |table: &&Table| self.age - table.ages.1 >= self.limits.keep;
+        let is_old = |table: &&Table| self.age - table.ages.1 >= self.limits.keep && table.level != REMNANT;
         if let Some(old) = self.tables.iter().find(is_old).filter(|_| self.upkeep.merging.is_none()).copied() {
-            let draft = self.draft(0, old.ages);
-            self.finish(&mut Rewrite::new(vec![old.no], draft, BTreeMap::new()))?;
+            self.expire(old)?;
             return Ok(true);
         }
         if let Some(sealing) = self.upkeep.sealing.take().or_else(|| self.plan_sealing()) {
@@ -82,10 +84,28 @@ impl Store {
             return Ok(true);
         }
         if self.upkeep.sealing.is_none() {
-            self.upkeep.failure = None;
+            (self.upkeep.failure, self.upkeep.failing_since) = (None, None);
             self.scrub()?;
         }
         Ok(self.upkeep.sealing.is_some())
+    }
+
+    /// Begins to merge the old tables into the remnant. This one is dropped whole if there is no room for that, or if it has been
+    /// failing for a day: the store must not fill up, and refuse what is new.
+    fn expire(&mut self, oldest: Table) -> io::Result<()> {
+        let (keep, free) = (self.limits.keep, self.disk.free_bytes()?);
+        let old = self.tables_older_than(keep);
+        let (spared, bytes) = self.spared_of(&old);
+        let room = self.sixteenths(1).max(self.sixteenths(12).saturating_sub(self.table_bytes())).min(free);
+        let is_stuck = self.upkeep.failing_since.is_some_and(|since| self.age - since >= keep / 7);
+        if bytes == 0 || bytes > room || is_stuck {
+            let draft = self.draft(0, oldest.ages);
+            return self.finish(&mut Rewrite::new(vec![oldest.no], draft, BTreeMap::new()));
+        }
+        let mut merging = Rewrite::new(old, self.draft(REMNANT, oldest.ages), BTreeMap::new());
+        merging.spared = Some(spared);
+        self.upkeep.merging = Some(merging);
+        Ok(())
     }
 
     /// Returns it, unless it is done.
@@ -94,6 +114,7 @@ impl Store {
             .step(self)
             .and_then(|has_more| if has_more { Ok(true) } else { self.finish(&mut rewrite).map(|()| false) });
         if outcome.is_err() {
+            self.upkeep.failing_since.get_or_insert(self.age);
             self.upkeep.garbage.extend([DRAFT, TABLE].map(|kind| file_name(rewrite.draft.no(), kind)));
             // A full disk needs that room now.
             self.disk.remove(&file_name(rewrite.draft.no(), DRAFT)).ok();
@@ -125,6 +146,7 @@ impl Store {
         self.health.room = self.health.room.max(disk).max(LEAST_ROOM).min(self.limits.bytes);
         let is_tight = self.table_bytes() >= self.sixteenths(12);
         self.upkeep.excesses = if is_tight { excesses(&self.index, self.sixteenths(11)) } else { BTreeMap::new() };
+        self.index.overlong().for_each(|(shelf, bytes)| _ = self.upkeep.excesses.entry(shelf).or_insert(bytes));
     }
 
     fn sixteenths(&self, count: u64) -> u64 {

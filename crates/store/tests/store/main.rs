@@ -1,3 +1,4 @@
+mod expiry;
 mod faults;
 mod fetching;
 mod garbled;
