@@ -22,7 +22,7 @@ use tiertrack_protocol::{Conn, Event, Route};
 /// Links from watchers. A hub has two, and they may be redialling.
 const MOST_WATCHERS: usize = 16;
 /// It holds the largest extract, at 100 bytes a record, or the largest totals.
-const LONGEST_FRAME: usize = 16 << 20;
+const LONGEST_FRAME: usize = tiertrack_records::fetch::Totals::MOST_BYTES + 1024;
 /// How often a hub that is not listening is dialled. Its reports wait only for watchers that have a link, so they must come before its depots do.
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 

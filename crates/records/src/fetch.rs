@@ -71,8 +71,8 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// Those of 20,000 sensors take about a megabyte.
-    pub const MOST_BYTES: usize = 8 << 20;
+    /// A kilobyte for each sensor of the largest depot. They hold its name, its labels, and its part in each query and rule.
+    pub const MOST_BYTES: usize = 64 << 20;
 
     pub fn id(&self) -> TotalsId {
         let (size, sum) = (self.bytes.len() as u32, crc32fast::hash(&self.bytes));

@@ -44,7 +44,7 @@ pub enum DiskFault {
 pub struct HubDisk {
     rng: Rng,
     disk: MemoryDisk,
-    limits: Limits,
+    pub limits: Limits,
     /// With how many writes it had taken.
     image: (MemoryDisk, usize),
     store: Option<Store>,

@@ -71,6 +71,10 @@ pub(crate) struct Copying {
     /// How far each depot has reported here.
     tips: BTreeMap<String, Tip>,
     totals: BTreeMap<String, Collecting>,
+    /// The depots whose last totals the store has failed to keep.
+    unkept_totals: BTreeSet<String>,
+    /// The store could not be asked for something that a depot may have sought.
+    has_failed_a_search: bool,
     watchers: BTreeMap<Conn, Watcher>,
     watched: BTreeMap<Conn, Watched>,
 }
@@ -91,7 +95,8 @@ enum Purpose {
     Check(Conn),
     /// For a piece of the archive, under this number.
     Archive(RequestId),
-    KeepTotals,
+    /// To keep this depot's totals.
+    KeepTotals(String),
     /// To keep a piece of the refill with this number.
     KeepRefilled(WalkId),
     /// For a search of this hub's own, or of the hub at this link.
@@ -171,8 +176,16 @@ impl Hub {
         if is_written || trace.is_some() {
             self.offer_unsupplied();
         }
+        if is_written {
+            self.doubt_unkept_totals();
+        }
+        if is_written && std::mem::take(&mut self.copy.has_failed_a_search) {
+            self.tell_of_more_copies(None);
+        }
+        self.copy.has_failed_a_search |= matches!(purpose, Purpose::Fetch(..)) && answer.is_none();
         match purpose {
-            Purpose::Tips | Purpose::KeepTotals => {}
+            Purpose::Tips => {}
+            Purpose::KeepTotals(depot) => self.copy.unkept_totals.extend((!is_written).then_some(depot)),
             Purpose::KeepRefilled(id) => self.walk_on(id, is_written),
             Purpose::Fetch(None, id) => self.hear_holder(id, Holder::Store, answer.unwrap_or(Answer::UNSURE)),
             Purpose::Fetch(Some(conn), id) => self.answer_peer(conn, id, answer.unwrap_or(Answer::UNSURE)),
@@ -239,6 +252,7 @@ impl Hub {
                 Heard::Ack(conn, ack) => self.hear_ack(conn, ack),
             }
         }
+        self.resume_checks();
         while let Some((_, id)) = self.copy.deadlines.first().copied().filter(|deadline| deadline.0 <= self.clock) {
             self.copy.deadlines.pop_first();
             self.review_write(id);

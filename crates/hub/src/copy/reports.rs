@@ -62,7 +62,14 @@ impl Hub {
                 check_extract(&records)?;
                 self.hear_depot(conn, DepotToHub::Records(Extract::default()))?;
                 if let Some(part) = self.session(conn).and_then(|session| session.take_answer(&records)) {
+                    // Without the start of a boot, a watcher could not trace the log to what it lacks before that.
+                    let joins_boots =
+                        records.stretches.iter().any(|it| it.parent.count > 0 && it.parent.boot != it.boot());
                     self.keep(conn, part, records.stretches);
+                    if joins_boots {
+                        let depot = self.links[&conn].name().to_owned();
+                        self.have_watchers_check(&depot);
+                    }
                     self.ask_if_due(conn);
                 }
                 Ok(())
@@ -86,8 +93,8 @@ impl Hub {
         };
         let cursor = member.latest().cursor();
         let session = Session::open(link.session(), cursor);
-        let depot = link.name().to_owned();
-        self.expect_totals(&depot, cursor);
+        let (depot, layout) = (link.name().to_owned(), member.config().layout.clone());
+        self.expect_totals(&depot, cursor, &layout);
         self.introduce(conn, cursor);
         self.copy.turns.entry(conn).or_default().session = Some(session);
         self.survey_if_due(conn);
@@ -112,6 +119,8 @@ impl Hub {
         let records = report.records.take();
         records.as_ref().map_or(Ok(()), check_extract)?;
         self.note_tip(conn, report.cursor);
+        let needs_totals = self.needs_totals(conn, report.cursor);
+        self.session(conn).into_iter().for_each(|session| session.await_totals(needs_totals));
         let part = self.session(conn).and_then(|session| session.advance(report.cursor, records.as_ref()));
         let write = part.zip(records).and_then(|(part, records)| self.keep(conn, part, records.stretches));
         match write.filter(|id| self.holds_up_report(&self.copy.pending[id])) {

@@ -27,6 +27,8 @@ pub(super) struct Session {
     mark: Option<Mark>,
     /// Until the copy reaches this, there is no `copied_to`.
     seeded_at: Time,
+    /// No later cursor can be rebuilt until the depot's totals have come.
+    awaits_totals_at: Option<Time>,
     /// A depot's home is to hold the last [`SEED`] of its log, and any hub all that is later than this.
     is_home: bool,
     least_since: Time,
@@ -107,6 +109,7 @@ impl Session {
             time: cursor.time,
             mark: cursor.mark,
             seeded_at: if cursor.copied_to.is_some() { 0 } else { cursor.time.max(0) },
+            awaits_totals_at: None,
             is_home: false,
             least_since,
             uncopied: Ranges::of(copied_to, cursor.time),
@@ -136,7 +139,13 @@ impl Session {
     }
 
     pub fn copied_to(&self) -> Option<Time> {
-        Some(self.uncopied.span().map_or(self.time, |span| span.0)).filter(|&to| to >= self.seeded_at)
+        let to = self.uncopied.span().map_or(self.time, |span| span.0);
+        Some(self.awaits_totals_at.map_or(to, |at| at.min(to))).filter(|&to| to >= self.seeded_at)
+    }
+
+    /// Call before each report's cursor is taken.
+    pub fn await_totals(&mut self, are_needed: bool) {
+        self.awaits_totals_at = are_needed.then(|| self.awaits_totals_at.unwrap_or(self.time));
     }
 
     /// Takes a report's cursor. Returns what its records cover, if it has all of them.

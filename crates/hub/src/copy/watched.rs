@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Conn;
+use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::validate::{check_extract, check_totals, is_name};
 use tiertrack_query::{Extract, Mark, Stretch, Time};
 use tiertrack_records::fetch::TotalsPart;
@@ -14,6 +15,8 @@ use super::{Purpose, Push, SEED};
 use crate::Hub;
 
 const MOST_DEPOTS: usize = 2 * crate::depots::MOST_LINKS;
+/// A watched hub may never push again to show that the store works, so it is tried this long after it has failed.
+const RESUME_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ack {
@@ -42,8 +45,8 @@ pub(super) struct Watched {
     /// The one that the store is looking at. Then what it lacks of that, of which the first has been asked for.
     checking: Option<String>,
     wants: VecDeque<Want>,
-    /// The last write failed, so there is no use in asking.
-    is_failing: bool,
+    /// When the store last failed, unless it has worked since. There is no use in asking just then.
+    failed_at: Option<Mono>,
 }
 
 impl Hub {
@@ -54,7 +57,7 @@ impl Hub {
             Push::Supplied(to) => {
                 watched.wants.front_mut().into_iter().for_each(|want| want.after = want.after.max(to));
                 watched.wants.pop_front_if(|want| want.after >= want.to);
-                watched.wants.retain(|_| !watched.is_failing);
+                watched.wants.retain(|_| watched.failed_at.is_none());
                 watched.wants.front().into_iter().for_each(|want| self.out.send(conn, Ack::Want(want.clone()).frame()));
             }
             Push::Totals { id, depot, totals } => {
@@ -81,11 +84,19 @@ impl Hub {
     pub(super) fn hear_kept_for_watched(&mut self, conn: Conn, id: RequestId, depot: String, is_kept: bool) {
         let Some(watched) = self.copy.watched.get_mut(&conn) else { return };
         self.out.send(conn, Ack::Kept { id, is_kept }.frame());
-        watched.is_failing = !is_kept;
+        watched.failed_at = (!is_kept).then_some(self.clock);
         if !is_kept && watched.tips.contains_key(&depot) {
             watched.unchecked.insert(depot);
         }
         self.check_next(conn);
+    }
+
+    /// Call in each step. A hub that watches another steps several times a second.
+    pub(super) fn resume_checks(&mut self) {
+        let clock = self.clock;
+        let due =
+            |(&conn, it): (&Conn, &mut Watched)| it.failed_at.take_if(|at| clock - *at >= RESUME_AFTER).map(|_| conn);
+        Vec::from_iter(self.copy.watched.iter_mut().filter_map(due)).into_iter().for_each(|conn| self.check_next(conn));
     }
 
     /// Call when the store has lost something.
@@ -95,7 +106,7 @@ impl Hub {
     }
 
     fn check_next(&mut self, conn: Conn) {
-        let is_free = |it: &&mut Watched| it.checking.is_none() && it.wants.is_empty() && !it.is_failing;
+        let is_free = |it: &&mut Watched| it.checking.is_none() && it.wants.is_empty() && it.failed_at.is_none();
         let Some(watched) = self.copy.watched.get_mut(&conn).filter(is_free) else { return };
         let Some(depot) = watched.unchecked.pop_first() else { return };
         let Tip { mark, time } = watched.tips[&depot];
@@ -118,7 +129,7 @@ impl Hub {
             }
             None => {
                 watched.unchecked.insert(depot);
-                watched.is_failing = true;
+                watched.failed_at = Some(self.clock);
             }
         }
         self.check_next(conn);

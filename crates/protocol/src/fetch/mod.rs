@@ -8,6 +8,9 @@ use tiertrack_records::fetch::{End, Totals};
 
 pub use self::walk::Walk;
 
+/// A hub asks for a depot's totals after so many records at most, whatever they cost: four minutes of the largest depot.
+pub const MOST_BETWEEN_TOTALS: u64 = 16 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
     /// The log that had this mark at this time, back to where it meets this disk's, or else to its newest totals, or to its start.

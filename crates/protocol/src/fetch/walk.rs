@@ -6,12 +6,13 @@ use tiertrack_query::{Log, Stretch, Time};
 use tiertrack_records::fetch::{Answer, Ask, End, Filter, TotalsId, TotalsPart, Traced};
 
 use super::overlap::{drop_shared, marks_in_log, time_in_log};
-use super::{Fetched, Hole, Want};
+use super::{Fetched, Hole, MOST_BETWEEN_TOTALS, Want};
 
 /// With no recent totals, it looks again after each so many records: an hour of 40 sensors.
 const SEEK_EVERY: usize = 150_000;
-/// A fetch is held in memory, at about 25 bytes a record. What is beyond this many is a hole, which another fetch can fill.
-const MOST_RECORDS: usize = 8 << 20;
+/// A fetch is held in memory, at about 25 bytes a record. What is beyond this many is a hole. It reaches totals well before
+/// that, even if the last two were lost on their way.
+const MOST_RECORDS: usize = 4 * MOST_BETWEEN_TOTALS as usize;
 /// Totals that turn out to be of another log. Only a restore of the roots or a stolen key makes any.
 const MOST_FALSE_TOTALS: u8 = 8;
 
@@ -242,5 +243,32 @@ impl Walk {
             }
         }
         fetched
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack_query::{Batch, Mark, Reading};
+    use tiertrack_records::fetch::Totals;
+
+    use super::*;
+
+    #[test]
+    fn a_rebuild_reaches_totals_that_were_just_about_to_be_renewed() {
+        const BATCH: u64 = 1 << 16;
+        let end_of = |no: u64| End { mark: Mark { count: no * BATCH, boot: 1 }, time: no as Time };
+        let (first, last) = (end_of(1), end_of(2 + MOST_BETWEEN_TOTALS / BATCH));
+        let totals = Totals { time: first.time, mark: first.mark, bytes: vec![1] };
+        let mut walk = Walk::new(Want::Rebuild { end: last.mark, time: last.time });
+        walk.take(Answer::Totals(TotalsPart::whole(totals.clone())), None);
+        while let Some(Ask::Records { end, .. }) = walk.ask() {
+            let readings = vec![Reading { sensor: 0, time: 0, value: 0 }; BATCH as usize];
+            let batches = vec![Batch { logged_at: end.time, boot: 1, readings, others: Vec::new() }];
+            let back_to = end_of(end.mark.count / BATCH - 1);
+            let stretches = vec![Stretch { parent: back_to.mark, after: back_to.time, batches }];
+            walk.take(Answer::Records(Traced { back_to, stretches }), None);
+        }
+        let fetched = walk.into_fetched();
+        assert_eq!((fetched.holes, fetched.totals), (Vec::new(), Some(totals)));
     }
 }

@@ -66,6 +66,7 @@ mod stale_spells;
 mod storage;
 mod strays;
 mod survivors;
+mod totals;
 mod traces;
 mod uplink_status;
 
