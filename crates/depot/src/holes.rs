@@ -147,8 +147,7 @@ impl<L: Log> Depot<L> {
         if self.session.as_ref().is_some_and(|session| session.is_current()) {
             self.holes.unsupplied.retain(|end, _| is_gap(end));
             self.holes.unwritten.retain(is_gap);
-            let since = self.refilled_since(now);
-            let next = gaps.iter().rfind(|gap| gap.to >= since && !self.holes.has(gap.end));
+            let next = gaps.iter().rfind(|gap| self.is_worth_refilling(now, gap) && !self.holes.has(gap.end));
             if let Some(&gap) = next.filter(|_| self.holes.fetching.is_empty() && !self.log.is_short_of_room()) {
                 self.fetch_gap(gap);
             }
@@ -156,8 +155,11 @@ impl<L: Log> Depot<L> {
         self.holes.refusing_since.take_if(|_| self.holes.fetching.is_empty());
     }
 
-    fn refilled_since(&self, now: Now) -> Time {
-        self.clock.at(now).saturating_sub(REFILLED.min(self.retention))
+    /// The hole before a break was never trimmed, and may never have been copied or archived. So the retention says nothing of it.
+    fn is_worth_refilling(&self, now: Now, gap: &Gap) -> bool {
+        let is_before_break = self.log.tip().facts.broke.is_some_and(|it| it.logged_at == gap.to + 1);
+        let age = if is_before_break { REFILLED } else { REFILLED.min(self.retention) };
+        gap.to >= self.clock.at(now).saturating_sub(age)
     }
 
     fn fill(&mut self, base: &Base, mut batches: Vec<Batch>) -> io::Result<bool> {
@@ -173,12 +175,12 @@ impl<L: Log> Depot<L> {
 
     /// The log times for the alarm, which the last cursor gave as `shown`. A hole is forgotten with age, unless readings wait for it.
     pub(super) fn hole_to_show(&self, now: Now, shown: Option<(Time, Time)>, covered_to: Time) -> Option<(Time, Time)> {
-        let since = if self.log.tip().facts.pending.count() > 0 { -1 } else { self.refilled_since(now) };
+        let matters = |gap: &Gap| self.log.tip().facts.pending.count() > 0 || self.is_worth_refilling(now, gap);
         // After a restart it takes a fetch to know it again.
         let is_hole = |gap: &Gap| {
             (self.holes.has_had(gap.end) || shown.is_some_and(|it| it.1 == gap.to)) && !self.holes.is_unwritten(gap.end)
         };
-        let holes = self.log.gaps().into_iter().filter(|gap| (since..=covered_to).contains(&gap.to) && is_hole(gap));
+        let holes = self.log.gaps().into_iter().filter(|gap| gap.to <= covered_to && matters(gap) && is_hole(gap));
         holes.map(|gap| (gap.after + 1, gap.to)).reduce(|first, last| (first.0, last.1))
     }
 

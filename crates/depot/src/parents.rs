@@ -22,9 +22,9 @@ use tiertrack_protocol::{Conn, DepotConfig, Digest, Route, Tuning};
 pub(super) use self::quiet::Leeway;
 
 /// Idle links that a depot keeps. The second spares it a dial when its first fallback fails with its hub, or soon after.
-const STANDBYS: usize = 2;
+pub(super) const STANDBYS: usize = 2;
 /// A depot that has a hub looks no further down its list than this for standbys.
-const NEAREST: usize = 8;
+pub(super) const NEAREST: usize = 8;
 /// Links that are kept to hubs that cannot help at present. Such a hub speaks up once it can.
 const MOST_IN_RESERVE: usize = 4;
 /// Homes that it remembers beside the hubs that it was started with. Any hub can name one, so they must leave those among the
@@ -172,6 +172,18 @@ impl Parents {
             self.dial(mono, hub, out);
         }
         self.fetches_until = mono + GIVE_UP;
+    }
+
+    pub fn hub_names(&self) -> impl Iterator<Item = &str> {
+        self.hubs.iter().map(|hub| &*hub.route.name)
+    }
+
+    /// Has a link for a few seconds to the hub at this place in its list.
+    pub fn look_at(&mut self, mono: Mono, hub: usize, out: &mut Outbox) {
+        self.fetches_until = mono + GIVE_UP;
+        if mono >= self.hubs[hub].not_before && self.links.values().all(|link| link.hub != hub) {
+            self.dial(mono, hub, out);
+        }
     }
 
     /// Call while a fetch goes on, so that no link which was dialled for it is closed.

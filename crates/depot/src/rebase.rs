@@ -71,6 +71,7 @@ impl<L: Log> Depot<L> {
         };
         let Some(fetched) = self.fetcher.take(fetch) else { return Ok(Rebuilding::Fetching) };
         self.enter(Standing::Unchecked);
+        self.fetcher.note_other_disk();
         let Some((base, batches)) = replayable(&self.log, fetched)? else {
             self.holes.add(now.mono, mark);
             return self.rebuild(now, cursor);

@@ -6,6 +6,7 @@
 //! One ask is out at a time, and its answer takes the link about half a second. So a slow link is never so full that it seems dead. Only
 //! once a hub has searched in vain are the others asked together: they probably lack it too, and their answers are of the least size.
 
+mod canvass;
 mod strays;
 mod tries;
 
@@ -23,6 +24,7 @@ use tiertrack_query::{Log, Stretch, Time};
 pub use tiertrack_records::fetch::Totals;
 use tiertrack_records::fetch::{Answer, End};
 
+use self::canvass::Canvass;
 use self::strays::Strays;
 use self::tries::Tries;
 use super::pace::Pace;
@@ -41,6 +43,7 @@ pub struct Fetcher {
     running: BTreeMap<FetchId, (Walk, Tries)>,
     done: BTreeMap<FetchId, Fetched>,
     strays: Strays,
+    canvass: Canvass,
     /// Ends are wanted, though the log does not fit yet.
     for_ends: Option<FetchId>,
     /// The latest ask and when it left, until it is answered.
@@ -115,6 +118,11 @@ impl Fetcher {
         self.strays.restart(at).into_iter().for_each(|id| self.cancel(id));
     }
 
+    /// Call when another disk turns out to have reported.
+    pub(super) fn note_other_disk(&mut self) {
+        self.canvass = Canvass::after_a_loss();
+    }
+
     /// Whether more copies have come within reach since the last call, so that a hole is worth fetching again.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)
@@ -169,6 +177,8 @@ impl Fetcher {
         parents: &mut Parents,
         out: &mut Outbox,
     ) -> Mono {
+        self.strays.answered().flat_map(|conn| parents.hub_at(conn)).for_each(|hub| self.canvass.note_answer(hub));
+        let dial_at = if fits { self.canvass.tend(mono, parents, out) } else { Mono::NEVER };
         let mut links = parents.open();
         links.sort_by_key(|&conn| (Some(conn) != self.source, Some(conn) != parents.active()));
         self.waited_at.take_if(|at| links.is_empty() || mono - *at >= HOLE_AFTER / 2);
@@ -202,7 +212,7 @@ impl Fetcher {
         let ask_at = self.ask_if_due(mono, (&links, fits || self.for_ends.is_some()), parents, out);
         let is_idle = self.running.is_empty() && self.for_ends.is_none();
         let check_at = if is_idle || links.is_empty() { Mono::NEVER } else { mono + DIAL_EVERY };
-        if has_results || has_strays { mono } else { ask_at.min(check_at) }
+        if has_results || has_strays { mono } else { ask_at.min(check_at).min(dial_at) }
     }
 
     fn ask_if_due(

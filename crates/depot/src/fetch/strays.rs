@@ -91,6 +91,10 @@ impl Strays {
         }
     }
 
+    pub fn answered(&self) -> impl Iterator<Item = Conn> {
+        self.asked.iter().filter(|(_, asked)| asked.is_none()).map(|(&conn, _)| conn)
+    }
+
     /// The ends that have been named, oldest first, once some link has answered and every other has too or has had its time.
     pub fn all_ends(&self, mono: Mono, links: &[Conn]) -> Option<Vec<End>> {
         let is_over = |asked: &Option<(u32, Mono)>| asked.is_none_or(|(_, at)| mono >= at + FETCH_ELSEWHERE);

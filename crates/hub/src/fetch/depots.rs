@@ -114,11 +114,15 @@ impl Hub {
         Ok(())
     }
 
-    /// The archive has answered after the depot was told that nothing could be found.
+    /// A holder has answered after the depot was told what could be found without it.
     pub(super) fn hear_late_answer(&mut self, depot: String, ask: Ask, answer: Answer) {
         if !matches!(answer, Answer::Lacking { earlier: None, .. }) {
             self.tell_of_more_copies(Some(&depot));
         }
+        let answer = match (self.fetching.depots.take_rest(&depot, ask), answer) {
+            (Some(Answer::Ends(known)), Answer::Ends(more)) => Answer::ends([known, more].concat()),
+            (Some(answer), Answer::Lacking { .. }) | (_, answer) => answer,
+        };
         self.fetching.depots.keep(self.clock, depot, ask, answer);
     }
 

@@ -34,7 +34,7 @@ pub(super) enum Tier {
     Archive,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Holder {
     Store,
     Peer(Conn),
@@ -49,6 +49,8 @@ pub(super) struct Searches {
     due: BTreeSet<(Mono, SearchId)>,
     /// What the archive has yet to answer, though the search may have ended.
     in_archive: BTreeMap<SearchId, (String, Ask)>,
+    /// The disks that a depot's search has stopped waiting for. Each answers in the end, or its link closes.
+    late: BTreeMap<(SearchId, Holder), (String, Ask)>,
 }
 
 struct Search {
@@ -101,7 +103,11 @@ impl Hub {
 
     pub(crate) fn hear_holder(&mut self, id: SearchId, holder: Holder, answer: Answer) {
         let searches = &mut self.fetching.searches;
-        let asked = if holder == Holder::Archive { searches.in_archive.remove(&id) } else { None };
+        let asked = if holder == Holder::Archive {
+            searches.in_archive.remove(&id)
+        } else {
+            searches.late.remove(&(id, holder))
+        };
         let Some(search) = searches.running.get_mut(&id) else {
             // Its depot will ask again, and may never wait long enough for another read.
             if let Some((depot, ask)) = asked.filter(|asked| check_answer(asked.1, &answer).is_ok()) {
@@ -129,6 +135,13 @@ impl Hub {
                 search.add(Answer::UNSURE);
             }
             let is_settled = search.is_settled();
+            if !is_settled && matches!(search.client, Client::Depot(..)) {
+                let disks = search.awaited.iter().filter(|&&holder| holder != Holder::Archive);
+                self.fetching
+                    .searches
+                    .late
+                    .extend(disks.map(|&holder| ((id, holder), (search.depot.clone(), search.ask))));
+            }
             let Some(tier) = search.tiers.pop().filter(|_| !is_settled) else {
                 self.end_search(search);
                 continue;

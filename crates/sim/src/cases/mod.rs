@@ -33,6 +33,7 @@ mod holes;
 mod hub_disks;
 mod judges;
 mod large_hubs;
+mod last_reports;
 mod listings;
 mod loans;
 mod looking_back;
