@@ -14,4 +14,4 @@ For the second, the watcher could have looked again itself at any old start of a
 
 **Cost.** A message to each watcher for such a boot. A depot with a short retention shows its `hole` for longer.
 
-**Tests.** The last three of the simulator's `last_reports.rs`, and the four plans. Under 16 timings each, those failed so 52 times of 64 without the fixes.
+**Tests.** The last three of the simulator's `last_reports.rs`, and the four plans. Without the fixes, those fail in 52 of 64 timings.

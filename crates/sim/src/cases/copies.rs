@@ -66,11 +66,13 @@ fn a_depot_is_stale_only_briefly_while_a_copy_takes_its_turn_over_a_slow_link() 
     assert!(stale.contains(&true), "no link is slow enough to try the oracle's limit");
 }
 
-/// That happens before the copy has had any turn.
+/// That happens before the copy has had any turn, in about one timing of three. In a few others it is shown as stale a little too soon.
 #[test]
 #[should_panic(expected = "a depot with a path is stale")]
 fn known_issue_a_depot_is_stale_if_it_is_moved_while_every_link_is_slow() {
-    is_stale_in_turns_with_latency(900);
+    for error in (0..72).step_by(6).filter_map(|seed| take_turns(900, seed).err()) {
+        assert!(!error.to_string().starts_with("a depot with a path"), "{error}");
+    }
 }
 
 #[test]
@@ -79,14 +81,19 @@ fn a_depot_stays_fresh_while_it_and_a_copy_take_turns_over_ordinary_links() {
 }
 
 fn is_stale_in_turns_with_latency(latency: i64) -> bool {
+    take_turns(latency, 0).unwrap().oracle.gaps.contains(&Gap::StaleAtChangeOfHands)
+}
+
+fn take_turns(latency: i64, seed: u64) -> anyhow::Result<World> {
     let mut plan = calm(2, 2);
-    plan.weather.latency = latency;
-    let mut world = World::new(plan, false).unwrap();
-    world.run_for(60_000).unwrap();
-    world.switch_on_copy(0, Some(world.now)).unwrap();
-    after(&mut world, Action::FeedCopy { depot: 0 }, 300_000);
+    (plan.weather.latency, plan.seed) = (latency, seed);
+    let mut world = World::new(plan, false)?;
+    world.run_for(60_000)?;
+    world.switch_on_copy(0, Some(world.now))?;
+    after(&mut world, Action::FeedCopy { depot: 0 }, 0);
+    world.run_for(300_000)?;
     assert!(world.shown.0.sources[0].reset_at.is_some());
-    world.oracle.gaps.contains(&Gap::StaleAtChangeOfHands)
+    Ok(world)
 }
 
 /// The hub speaks far less often than the copy runs.
