@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `a_run_is_listed_past_an_edit_of_its_rule_though_its_sensor_moves_in_the_same_outage`.
+Its first version passed without the fix, since the new rule confirmed the run first. It now has the run listed before the outage.

@@ -272,3 +272,16 @@ fn known_issue_a_query_that_is_newer_than_a_retirement_leaves_out_readings_that_
     assert_eq!(tallies(&world)[0], (1, 0));
     assert_eq!(total(&mut world), 1.0, "a newer query leaves it out");
 }
+
+/// That release may have answered for it, and kept no record of that.
+#[test]
+fn a_stay_that_release_0_4_had_closed_counts_nothing_more() {
+    let mut world = network();
+    world.control.state.act_as_release_0_4();
+    after(&mut world, CUT, 1000);
+    read(&mut world, TRUCK);
+    close(&mut world, 30_000);
+    world.control.state.end_release_0_4();
+    after(&mut world, MEND, 0);
+    assert_eq!(outcome(&mut world), [(0, 0), (1, 0)]);
+}

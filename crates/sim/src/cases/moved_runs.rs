@@ -42,9 +42,9 @@ fn a_run_is_listed_past_an_edit_of_its_rule_though_its_sensor_moves_in_the_same_
             world.run_for(1000).unwrap();
         }
     };
-    after(&mut world, Action::cut(OLD, None), 1000);
     stay_warm(&mut world);
-    put_rule(&mut world, 6000);
+    after(&mut world, Action::cut(OLD, None), 0);
+    put_rule(&mut world, 16_000);
     stay_warm(&mut world);
     let last = now(&world) - 1000;
     move_truck(&mut world, (0, 1), 5000);
