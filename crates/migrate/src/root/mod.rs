@@ -30,6 +30,15 @@ pub fn recorded_revocations(snapshot: &[u8]) -> bool {
     release_of(snapshot).is_none_or(|release| release >= Release::V0_3)
 }
 
+/// The earlier release went on answering for a while after its last backup, and an upgrade must not take `version` back.
+pub fn state_of_backup(snapshot: &[u8]) -> Result<State, Error> {
+    let mut state = state(snapshot)?;
+    if release_of(snapshot).is_some() {
+        state.skip_unrecorded_versions();
+    }
+    Ok(state)
+}
+
 /// Reads a snapshot of this release or of any earlier one.
 pub fn state(snapshot: &[u8]) -> Result<State, Error> {
     let mut state = state_to_replay_on(snapshot)?;

@@ -63,6 +63,11 @@ impl State {
         });
     }
 
+    /// Passes over more commands than the roots of 40 hubs apply in a day, at under 100 a second.
+    pub fn skip_unrecorded_versions(&mut self) {
+        self.version = self.version.saturating_add(1 << 24);
+    }
+
     fn pass_over(&mut self) -> Outcome {
         self.version += 1;
         Outcome::Done

@@ -200,7 +200,10 @@ fn a_backup_of_three_roots_is_answered_from_at_once_with_every_depot_away() {
         ROOTS.into_iter().for_each(|root| upgrade.network.wipe(root));
         migrate_backup(&upgrade.network, &sample);
         upgrade.start(&ROOTS);
-        upgrade.expected.assert_kept(&upgrade.network, "r2");
+        let version = |answers: &Value| answers["version"].as_u64().unwrap();
+        let first = upgrade.expected.assert_kept(&upgrade.network, "r2");
+        // The old roots may have run on for an hour after the backup, at four ticks a second.
+        assert!(version(&first) > version(&upgrade.expected.answers) + 4 * 3600);
         upgrade.start(&[&HUBS[..], &DEPOTS].concat());
         upgrade.assert_whole("r3");
     }
