@@ -47,7 +47,7 @@ impl Founding {
             problems.extend(rules.problems(flaws));
         }
         Problems::check(problems)?;
-        let WrittenFleet { fleet, places } = tidy.expect("only a problem leaves no fleet");
+        let WrittenFleet { fleet, places, .. } = tidy.expect("only a problem leaves no fleet");
         Ok(Founding { fleet, queries: queries.items, catalog, places })
     }
 
@@ -76,6 +76,7 @@ pub fn load_founded<'a>(dir: &Path, nodes: impl IntoIterator<Item = &'a str>) ->
     let columns = written.fleet.sensor_labels.iter().filter(|name| name.eq_ignore_ascii_case("uploads_every"));
     let of_depots = written.fleet.depot_labels.iter().filter(|name| name.eq_ignore_ascii_case("stale_after"));
     written.fleet.always_labels = columns.chain(of_depots).cloned().collect();
+    written.is_founded = true;
     let tidy = written.tidy(&Spellings::of_nodes(nodes), &mut problems);
     Problems::check(problems).map(|()| tidy.expect("only a problem leaves no fleet").fleet)
 }
@@ -92,6 +93,8 @@ pub fn load_queries_and_rules(dir: &Path) -> Result<(Queries, Option<Rules>), Pr
 pub struct WrittenFleet {
     pub fleet: Fleet,
     places: Places,
+    /// It is read only for its nodes, so a slip that the roots took long ago must not keep those from starting.
+    is_founded: bool,
 }
 
 /// Between a folder and a running fleet.
@@ -118,7 +121,7 @@ impl WrittenFleet {
         let (mut problems, known) = (Vec::new(), Spellings::of(running, &self.fleet));
         let tidy = self.tidy(&known, &mut problems);
         Problems::check(problems)?;
-        let WrittenFleet { fleet, places } = tidy.expect("only a problem leaves no fleet");
+        let WrittenFleet { fleet, places, .. } = tidy.expect("only a problem leaves no fleet");
         let (after, diff) = running.merged(&fleet, None, 0)?;
         let warnings = (warns_anyway || !diff.is_empty()).then(|| places.warnings(&fleet, &after, queries, rules));
         let mappings = fleet.mappings.clone();
@@ -148,13 +151,13 @@ impl WrittenFleet {
         let mappings = mappings.map_err(|problem| problems.push(problem)).ok()?;
         let fleet = Fleet { hubs, depot_labels, depots, sensor_labels, sensors, mappings, always_labels: Vec::new() };
         let places = Places { hubs: hub_table, depots: depot_table, sensors: sensor_table, mappings: path };
-        Some(WrittenFleet { fleet, places })
+        Some(WrittenFleet { fleet, places, is_founded: false })
     }
 
     /// `None` unless it is sound, and there were no problems before.
     fn tidy(mut self, known: &Spellings, problems: &mut Vec<String>) -> Option<WrittenFleet> {
         let slips = known.tidy(&mut self.fleet);
-        let flaws = self.fleet.flaws().into_iter().chain(slips).chain(self.fleet.slips());
+        let flaws = self.fleet.flaws().into_iter().chain(slips).chain(self.fleet.slips().filter(|_| !self.is_founded));
         problems.extend(flaws.map(|(place, flaw)| self.places.describe(&self.fleet, place, flaw)));
         problems.is_empty().then_some(self)
     }

@@ -35,6 +35,7 @@ fn a_folder_names_the_line_of_each_slip() {
     let [address, period] = &problems[..] else { panic!("{problems:?}") };
     assert!(address.contains("hubs.csv:3") && address.contains("over 300 bytes"), "{address}");
     assert!(period.contains("sensors.csv:2") && period.contains("minutes or months"), "{period}");
+    tiertrack_query::load_founded(folder.path(), ["h1", "h2", "d1"]).expect("a network that has them starts again");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Rules that were changed under a release before 0.4.0, and whose reports a migration has to ask for again.
+//! Rules that were changed, and sensors that were retired, under a release before 0.4.0, and whose reports a migration has to ask for again.
 //!
 //! A rule now starts at the roots' cursor, and ends where a depot logs that it has heard. Here the cursors have gone back to a snapshot, and
 //! no depot has logged any such thing. So these rules keep the log times that their own release gave them.
@@ -6,21 +6,38 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiertrack_query::{DepotId, ExcursionEvent, RuleId, Time};
+use tiertrack_query::{DepotId, ExcursionEvent, RuleId, Time, Version};
 
 use super::State;
 
-/// By rule, and then by depot, the last log time at which it was in force.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct TimedEnds(BTreeMap<RuleId, Vec<Time>>);
+pub(super) struct TimedEnds {
+    /// By rule, and then by depot, the last log time at which it was in force.
+    rules: BTreeMap<RuleId, Vec<Time>>,
+    /// The log time of the report in which a depot first showed each fleet.
+    fleets: BTreeMap<(DepotId, Version), Time>,
+}
 
 impl TimedEnds {
     pub fn is_past(&self, depot: DepotId, event: &ExcursionEvent) -> bool {
-        self.0.get(&event.rule).and_then(|ends| ends.get(depot as usize)).is_some_and(|&end| end < event.at)
+        self.rules.get(&event.rule).and_then(|ends| ends.get(depot as usize)).is_some_and(|&end| end < event.at)
+    }
+
+    /// When a depot first showed this fleet, or a later one.
+    pub fn shown_at(&self, depot: DepotId, fleet: Version) -> Option<Time> {
+        self.fleets.range((depot, fleet)..=(depot, Version::MAX)).next().map(|(_, &time)| time)
     }
 }
 
 impl State {
+    /// Call for each cursor of a report that is left out. All of those come again as one, which would cut runs only at its own end.
+    pub fn note_fleet_shown(&mut self, depot: DepotId, fleet: Version, time: Time) {
+        let is_new = (self.cursor(depot).fleet + 1..=self.catalog.fleet_version).contains(&fleet);
+        if is_new && self.timed_ends.shown_at(depot, fleet).is_none() {
+            self.timed_ends.fleets.insert((depot, fleet), time);
+        }
+    }
+
     /// Call when a command of such a release has made a new version of the catalog, with how far each depot was covered by then.
     pub fn place_rules_by_time(&mut self, covered_to: &[Time]) {
         let (version, by_depot) =
@@ -32,7 +49,7 @@ impl State {
                 self.catalog.rules.start(id, by_depot(since));
             }
             if let Some(end) = ended_at.filter(|_| terms.ended == Some(version)) {
-                self.timed_ends.0.insert(id, by_depot(end));
+                self.timed_ends.rules.insert(id, by_depot(end));
             }
         }
     }
@@ -40,23 +57,28 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_protocol::Tuning;
+    use tiertrack_protocol::{Cursor, Tuning};
     use tiertrack_query::{Catalog, Extremes, Fleet, FleetDepot, FleetHub, FleetSensor, RuleText, RunEnd, Stage};
 
     use super::*;
     use crate::{Change, Command, ExcursionId};
 
-    #[test]
-    fn a_rule_that_an_earlier_release_changed_keeps_its_start_and_its_end() {
-        let fleet = Fleet {
+    fn fleet(sensor: &str) -> Fleet {
+        Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
             depots: vec![FleetDepot { name: "d".into(), hub: "h".into(), labels: vec![] }],
-            sensors: vec![FleetSensor { name: "s".into(), depot: "d".into(), labels: vec![] }],
+            sensors: vec![FleetSensor { name: sensor.into(), depot: "d".into(), labels: vec![] }],
             ..Fleet::default()
-        };
-        let rule = |when: &str| RuleText { when: when.into(), held_for: "5s".into(), ..RuleText::default() };
+        }
+    }
+
+    fn rule(when: &str) -> RuleText {
+        RuleText { when: when.into(), held_for: "5s".into(), ..RuleText::default() }
+    }
+
+    fn founded() -> State {
         let catalog =
-            Catalog::found(&fleet, &[].into()).unwrap().with_rules(&[("hot".into(), rule("value > 8"))].into());
+            Catalog::found(&fleet("s"), &[].into()).unwrap().with_rules(&[("hot".into(), rule("value > 8"))].into());
         let mut state = State::default();
         state.apply(Command::Found {
             catalog: catalog.unwrap().into(),
@@ -64,6 +86,29 @@ mod tests {
             admin: [0; 32],
             time: 0,
         });
+        state
+    }
+
+    #[test]
+    fn a_run_that_an_earlier_release_cut_with_its_sensor_keeps_its_end() {
+        let mut state = founded();
+        let change = Change::ApplyFleet(fleet("other").into());
+        state.apply(Command::Admin { who: String::new(), time: 60_000, change });
+        for (fleet, time) in [(0, 59_500), (1, 60_500), (1, 61_500)] {
+            state.note_fleet_shown(0, fleet, time);
+        }
+
+        let before = state.cursor(0);
+        state.depots[0].reported.cursor = Cursor { time: 900_000, version: 1, fleet: 1, ..before };
+        let (stage, extremes) = (Stage::Confirmed(10_000), Some(Extremes::of(20_000)));
+        state.take_excursions(0, before, &[ExcursionEvent { rule: 0, sensor: 0, at: 15_000, stage, extremes }]);
+        let listed = state.excursions.get(ExcursionId { start: 10_000, depot: 0, sensor: 0, rule: 0 });
+        assert_eq!(listed.unwrap().end, Some(60_500));
+    }
+
+    #[test]
+    fn a_rule_that_an_earlier_release_changed_keeps_its_start_and_its_end() {
+        let mut state = founded();
         let change = Change::PutRule { name: "hot".into(), text: rule("value > 9") };
         state.apply(Command::Admin { who: String::new(), time: 60_000, change });
         state.place_rules_by_time(&[58_000]);

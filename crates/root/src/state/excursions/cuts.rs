@@ -42,10 +42,17 @@ impl State {
         let (cursor, sensors) = (self.cursor(depot), &self.catalog.depots[depot as usize].sensors);
         if cursor.fleet > before.fleet {
             let is_news = |it: &Sensor| it.is_retired_by(cursor.fleet) && !it.is_retired_by(before.fleet);
-            for (_, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
-                self.excursions.retired_at.insert((depot, no), cursor.time);
+            for (sensor, no) in sensors.iter().zip(0..=SensorNo::MAX).filter(|(it, _)| is_news(it)) {
+                let shown_at = self.retirement_shown_at(depot, sensor);
+                self.excursions.retired_at.insert((depot, no), shown_at);
             }
         }
+    }
+
+    /// At the cursor, unless it was shown to an earlier release in a report that a migration left out.
+    fn retirement_shown_at(&self, depot: DepotId, sensor: &Sensor) -> Time {
+        let earlier = sensor.retired.and_then(|fleet| self.timed_ends.shown_at(depot, fleet));
+        self.cursor(depot).time.min(earlier.unwrap_or(Time::MAX))
     }
 
     /// Where a run ends, if its depot was looking back for its rule at `before`, and has shown its sensor's retirement on this disk.
@@ -76,9 +83,9 @@ impl State {
     pub(in crate::state) fn cut_at(&self, own: ExcursionId, relabels: &Relabels) -> Option<Time> {
         let id = self.under_last_number(own, relabels);
         let (cursor, entry) = (self.cursor(id.depot), &self.catalog.depots[id.depot as usize]);
-        let is_retired = entry.sensors[usize::from(id.sensor)].is_retired_by(cursor.fleet);
+        let retired = Some(&entry.sensors[usize::from(id.sensor)]).filter(|it| it.is_retired_by(cursor.fleet));
         let ended = entry.ended.get(&id.sensor).copied().filter(|&ended| ended < cursor.time);
-        let retirement = ended.or(is_retired.then_some(cursor.time));
+        let retirement = ended.or(retired.map(|it| self.retirement_shown_at(id.depot, it)));
         retirement.map(|end| self.or_by_rule(own, end)).or_else(|| self.cut_by_rule(own, cursor))
     }
 
