@@ -11,6 +11,7 @@ clock should never lock a sensor out, so it stays a known issue: `known_issue_a_
 
 **A slow clock that the root shares.** Every node is half an hour slow and the gateway is right, or every node is right and the gateway is half an hour fast. The messages
 are the same. In the second case the reading must be rejected, so it is in the first. Counting sensors does not help, since one gateway dates them all.
+Since readings can be pending, there is [a fix to try](shared-slow-clock-rejects-readings.md).
 
 **A hub that alone answers moves a root ahead.** The root's own clock is years out, the recorded time is three days old by the hub's, and no other machine answers. Either the hub
 lies, or the network was off for three days. In the second case depots must be current within 30 s, which needs the hub's time. A second hub outvotes it, and [is now waited for](../replaced/first-hub-sets-the-time.md).

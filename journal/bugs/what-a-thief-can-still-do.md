@@ -56,6 +56,7 @@ So this is impossible only with what depots keep today.
 the backup's tokens, since a restore is for when there may be no other root. So nothing can be done until it hears from another node. Hubs [now remember](restarted-hub-heeds-revoked-root.md)
 revoked certificates, so those stay shut out of hubs. Tokens do not.
 *Not tried:* hubs could carry revoked tokens back to the roots, which would shorten the time to that of the first hub's dial. Each knows the hash of every good token, so the roots would have to sign the list.
+The catalog's history now does that. [What is left](stale-history-revives-a-token.md) has a fix to try.
 
 **The issuer cannot be revoked.** Whatever a stolen issuer signs looks just like what the roots have signed with it, so revoking it shuts out every node that has renewed. Each would need a new certificate from the
 authority's key, which is what replacing the authority is. Expiry shuts out no key because a depot that was off for longer than its certificate lasts must come back by itself, and a thief can ask in the same way.

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Gap {
     /// A true reading was rejected by a clock that is behind, and that the root had confirmed:
-    /// a limit that docs/ingest.md states, and that `a_wrong_clock_that_the_root_shares_rejects_true_readings` shows
+    /// `known_issue_a_wrong_clock_that_the_root_shares_rejects_true_readings`
     RejectedByWrongClock,
     /// A depot was covered past what confirms an excursion, and had yet to read the part of it from before its rule:
     /// `known_issue_a_depot_that_is_slow_to_read_a_rules_for_is_covered_past_an_excursion_that_is_not_listed`
     ListedLate,
     /// A late reading split a run, and the later part is dated after the cut that ends its excursion, so nothing listed overlaps that part:
-    /// `a_cut_excuses_only_what_a_late_reading_has_split_off_its_own_run`
+    /// `known_issue_a_run_that_a_late_reading_splits_off_after_a_cut_is_not_listed`
     SplitOffAfterCut,
     /// A current depot's `copied_to` trailed, because the hub with the second copy is far away or their link is poor:
     /// `known_issue_copied_to_trails_between_hubs_that_are_far_apart`
@@ -29,7 +29,7 @@ pub enum Gap {
     /// `known_issue_a_depot_that_has_no_room_for_a_rebase_is_stale`
     StaleWithFullDisk,
     /// A row is not current, and never will be, because of a lost disk:
-    /// `a_new_querys_window_that_was_on_a_lost_disk_is_answered`
+    /// `known_issue_a_new_querys_window_that_has_a_reading_in_a_hole_is_held_for_good`
     HeldForGood,
     /// A window that was open at a retired depot's last report has not settled:
     /// `known_issue_a_retired_depots_last_window_does_not_settle_if_no_hub_has_its_log`

@@ -1,5 +1,7 @@
 //! The roots' state, from a backup or from a root's folder.
 
+#[cfg(test)]
+mod sliding;
 mod with_reports;
 
 use std::collections::{BTreeMap, BTreeSet};

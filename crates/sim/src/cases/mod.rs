@@ -53,6 +53,7 @@ mod rebuilds;
 mod releases;
 mod resets;
 mod restarts;
+mod restored_past;
 mod restores;
 mod retirements;
 mod richer_queries;
@@ -69,6 +70,9 @@ mod strays;
 mod survivors;
 mod totals;
 mod traces;
+mod unkept_notes;
+mod unlisted_runs;
+mod unsettled;
 mod uplink_status;
 
 use std::collections::BTreeMap;

@@ -24,23 +24,23 @@ use crate::world::World;
 
 const REBOOT: Action = Action::Reboot { depot: 1, error: 0 };
 
-fn staffed() -> World {
+pub(super) fn staffed() -> World {
     let mut world = hushed(Plan { has_staff: true, ..plan() });
     put_rule(&mut world, 5000);
     world.run_for(10_000).unwrap();
     world
 }
 
-fn warm_up(world: &mut World) {
+pub(super) fn warm_up(world: &mut World) {
     [6000, 2000].into_iter().for_each(|millis| read(world, 0, WARM, millis));
 }
 
-fn at_depot(world: &World) -> Vec<LocalExcursion> {
+pub(super) fn at_depot(world: &World) -> Vec<LocalExcursion> {
     world.sites[1].listing().unwrap().excursions().cloned().collect()
 }
 
 /// On the depot's only excursion, whose id it returns.
-fn write(world: &mut World, note: &str) -> String {
+pub(super) fn write(world: &mut World, note: &str) -> String {
     let [LocalExcursion { id, .. }] = &at_depot(world)[..] else { panic!("{:?}", at_depot(world)) };
     let given = Acknowledgement { by: "day-shift".into(), at: now(world), note: note.into() };
     world.sites[1].write_note(id, &given).unwrap();

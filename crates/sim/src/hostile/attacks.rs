@@ -17,10 +17,10 @@ use crate::clock::EPOCH;
 
 const YEAR: Millis = 365 * DAY;
 
-struct ToHub<F>(F);
-struct ToRoot<F>(F);
+pub(super) struct ToHub<F>(pub F);
+pub(super) struct ToRoot<F>(pub F);
 struct Welcomes<F>(F);
-struct Follows<F>(F);
+pub(super) struct Follows<F>(pub F);
 struct Heartbeats<F>(F);
 
 impl<F: FnMut(&DepotToHub) -> Option<DepotToHub>> Lies for Follows<F> {
@@ -58,7 +58,7 @@ impl<F: FnMut(&mut HubHeartbeat)> Lies for Heartbeats<F> {
 }
 
 /// Restarts the thief in a network at rest, and lets it lie for 40 s.
-fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
+pub(super) fn under_attack(thief: Node, lies: impl Lies + 'static) -> World {
     under_attack_after(20_000, thief, lies)
 }
 

@@ -15,6 +15,8 @@ mod false_totals;
 mod forger;
 #[cfg(test)]
 mod invention;
+#[cfg(test)]
+mod lasting_harm;
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;

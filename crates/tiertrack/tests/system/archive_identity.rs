@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::archive::{QUICK, await_past};
-use crate::common::{Network, now, succeeded, tiertrack, write_fleet};
+use crate::common::{Network, now, succeeded, tiertrack, until, write_fleet};
 
 fn url(folder: &Path) -> String {
     format!("file://{}", folder.display())
@@ -59,4 +59,28 @@ fn a_folder_that_up_cannot_make_at_first_is_made_once_it_can_be() {
     let logged_at = network.log("d1", "t1", 1.0);
     fs::remove_file(obstacle).unwrap();
     await_past(&network, "d1", "archived_to", logged_at);
+}
+
+/// All is lost but the object that names the archive, which docs/archive.md says to make again.
+#[test]
+#[should_panic(expected = "its readings have no labels")]
+fn known_issue_an_archive_that_is_started_again_never_gets_the_fleet() {
+    let mut network = Network::start_with(write_fleet, &QUICK);
+    let (old, new) = (network.path("network/archive"), network.path("new"));
+    let archive_through_each_hub = |network: &Network| {
+        for _ in 0..2 {
+            let logged = [("d1", "t1"), ("d3", "t3")].map(|(depot, sensor)| (depot, network.log(depot, sensor, 1.0)));
+            logged.into_iter().for_each(|(depot, at)| drop(await_past(network, depot, "archived_to", at)));
+        }
+    };
+    archive_through_each_hub(&network);
+    until("the fleet is archived", || old.join("fleet").exists());
+    archive_through_each_hub(&network);
+
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    fs::create_dir(&new).unwrap();
+    fs::rename(old.join("id"), new.join("id")).unwrap();
+    restart_hubs(&mut network, Some(&new));
+    archive_through_each_hub(&network);
+    assert!(new.join("fleet").exists(), "its readings have no labels");
 }

@@ -251,3 +251,12 @@ fn wipe_for_sample(network: &mut Network, node: &str) {
     network.wipe(node);
     files_beside_keys(network, node).into_iter().for_each(|file| fs::remove_file(file).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "a depot's lost disk stops the upgrade")]
+fn known_issue_a_roots_folder_from_before_0_4_is_refused_if_a_depot_lost_its_disk_since_its_snapshot() {
+    let (data, sample) = (tempfile::tempdir().unwrap(), samples().into_iter().find(|it| it.join("r1").exists()));
+    copy(&sample.unwrap().join("r1"), data.path());
+    let said = String::from_utf8(tiertrack(["migrate".as_ref(), data.path().as_os_str()]).stderr).unwrap();
+    assert!(!said.contains("was reset"), "a depot's lost disk stops the upgrade: {said}");
+}

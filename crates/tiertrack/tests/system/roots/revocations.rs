@@ -100,6 +100,16 @@ fn a_revocation_that_the_restored_root_missed_is_made_again_by_another() {
 }
 
 #[test]
+#[should_panic(expected = "a revoked token works again")]
+fn known_issue_a_token_whose_revocation_the_restored_root_missed_works_until_another_node_is_heard() {
+    let (mut network, leaver) = restore_a_root_that_missed_a_revocation();
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    network.restart("r1");
+    until("r1 answers", || network.api("r1").get("/api/v1/catalog").is_ok());
+    assert_eq!(status_for(&network, &leaver), 401, "a revoked token works again");
+}
+
+#[test]
 fn a_restore_with_no_record_of_revocations_keeps_no_token_unless_it_is_told_to() {
     let mut network = Network::start();
     let leaver = create_admin(&network, "leaver");

@@ -1,0 +1,240 @@
+//! What has counted must be the same after a restore of the roots. Each story is told with its trigger, and without it.
+
+use tiertrack_depot::Pace;
+use tiertrack_protocol::END_OF_TIME;
+use tiertrack_protocol::pending::{Chosen, PendingAction};
+use tiertrack_protocol::time::Duration;
+use tiertrack_query::{Millis, Profile, Reading, Time};
+use tiertrack_root::{Change, Command};
+
+use super::fixtures::{
+    self, COLD, CUT, DEPOT, MEND, WARM, WIPE, all_rows, change, count, have_excursion, hushed, now, play, put_query,
+    put_rule, read, source,
+};
+use super::loans::{self, dump, move_truck};
+use crate::action::Action::{self, BackupRoots, RestoreRoots};
+use crate::clock::{DAY, HOUR};
+use crate::oracle::Edit;
+use crate::plan::Plan;
+use crate::question::{Aggregate, Column, Question};
+use crate::world::World;
+
+/// How much a depot looks back over at a time.
+const SLICES: [u64; 3] = [1000, 24, 8];
+const RETIRE: Action = Action::Retire { node: DEPOT };
+
+/// It has a rule and a backup. The oracle is off, so that each story fails by its own demand.
+fn backed_up() -> World {
+    let by_kind = Question { group_by: [Column::Sensor, Column::Kind].into(), ..count(DAY) };
+    let mut plan = Plan { questions: [("q0".into(), by_kind)].into(), has_archive: true, ..loans::plan() };
+    plan.roster.add_sensor(1);
+    let mut world = hushed(plan);
+    world.has_own_checker = true;
+    put_rule(&mut world, 5000);
+    play(&mut world, &[(MEND, 10_000), (BackupRoots, 1000)]);
+    world
+}
+
+fn counts(world: &mut World) -> Vec<String> {
+    let rows = all_rows(world, 0).into_iter().filter(|row| row.value > Some(0.0));
+    rows.map(|row| format!("{:?}: {:?}", row.group, row.value)).collect()
+}
+
+/// Each excursion's start and end.
+fn spans(world: &World) -> Vec<(Time, Option<Time>)> {
+    world.control.state.excursions().newest_first(None, false).map(|(id, it)| (id.start, it.end)).collect()
+}
+
+/// The depot is cut off, so it takes one more reading of the van. It links again only after a restore.
+fn move_van_and_restore(world: &mut World, is_moved: bool) {
+    is_moved.then(|| play(world, &[(Action::MoveSensor { depot: 1, sensor: 1, to: 2 }, 10_000)]));
+    world.send(1, &[Reading { sensor: 1, time: now(world), value: COLD }]).unwrap();
+    play(world, &[(RestoreRoots, 20_000), (MEND, 90_000)]);
+}
+
+fn an_outages_readings_keep_their_labels(has_old_reading: bool) {
+    let mut world = backed_up();
+    move_truck(&mut world, (0, 1), 20_000);
+    let old = (now(&world) - 600_000, COLD);
+    has_old_reading.then(|| loans::send(&mut world, 1, &[old]));
+    play(&mut world, &[(MEND, 20_000), (Action::MoveSensor { depot: 1, sensor: 2, to: 2 }, 20_000), (CUT, 1000)]);
+    have_excursion(&mut world);
+    play(&mut world, &[0, 3].map(|sensor| (Action::Relabel { depot: 1, sensor }, 1000)));
+    move_van_and_restore(&mut world, true);
+    let rows = all_rows(&mut world, 0);
+    let fridge = rows.iter().find(|row| row.group["sensor"] == "s1-0" && row.value == Some(4.0)).unwrap();
+    assert_eq!(fridge.group["kind"], world.plan.roster.depots[1].sensors[0].labels.kind, "they have later labels");
+}
+
+#[test]
+#[should_panic(expected = "they have later labels")]
+fn known_issue_a_restore_relabels_what_a_cut_off_depot_logged() {
+    an_outages_readings_keep_their_labels(true);
+}
+
+fn a_moved_loggers_memory_keeps_its_labels(is_van_moved: bool) {
+    let mut world = backed_up();
+    move_truck(&mut world, (0, 1), 20_000);
+    let memory = dump(&world);
+    loans::send(&mut world, 1, &memory);
+    play(&mut world, &[(MEND, 30_000), (Action::Relabel { depot: 1, sensor: 3 }, 20_000), (CUT, 1000)]);
+    let [before] = &counts(&mut world)[..] else { panic!("only the logger has read") };
+    move_van_and_restore(&mut world, is_van_moved);
+    let after = counts(&mut world);
+    assert!(after.contains(before), "they have later labels: {before} is not in {after:?}");
+}
+
+#[test]
+#[should_panic(expected = "they have later labels")]
+fn known_issue_a_restore_relabels_what_a_moved_logger_uploaded() {
+    a_moved_loggers_memory_keeps_its_labels(true);
+}
+
+fn a_row_has_the_reopened_depot_that_it_covers(is_added_while_closed: bool) {
+    let mut world = backed_up();
+    read(&mut world, 0, 25_000, 10_000);
+    play(&mut world, &[(BackupRoots, 0), (RETIRE, 90_000)]);
+    for is_closed in [true, false] {
+        if is_closed == is_added_while_closed {
+            let time = world.control.time(world.now);
+            put_query(&mut world, time, Question { aggregate: Aggregate::Max, every: None, ..count(DAY) });
+        }
+        play(&mut world, &[(Action::BringBack { node: DEPOT }, 20_000)]);
+    }
+    play(&mut world, &[(CUT, 0), (RestoreRoots, 60_000)]);
+    let (row, source) = (all_rows(&mut world, 1).remove(0), source(&mut world));
+    assert_eq!((source.fleet, source.readings), (0, 1));
+    assert!(row.value == Some(25.0) || row.coverage.contains_key("d1"), "a covered reading is left out: {row:?}");
+}
+
+#[test]
+#[should_panic(expected = "a covered reading is left out")]
+fn known_issue_a_restored_row_leaves_out_a_reopened_depot_that_it_claims_to_cover() {
+    a_row_has_the_reopened_depot_that_it_covers(true);
+}
+
+fn an_excursion_ends_at_the_move_that_cut_it(is_backup_older: bool) {
+    let mut world = backed_up();
+    (0..8).for_each(|_| read(&mut world, 0, WARM, 1000));
+    play(&mut world, &[(Action::MoveSensor { depot: 1, sensor: 0, to: 2 }, 20_000)]);
+    let [(_, Some(before))] = spans(&world)[..] else { panic!("the move has cut nothing") };
+    play(&mut world, &[(if is_backup_older { MEND } else { BackupRoots }, 60_000), (RestoreRoots, 60_000)]);
+    let [(_, Some(after))] = spans(&world)[..] else { panic!("it is not listed again") };
+    assert!((after - before).abs() <= 5000, "its end has moved: by {} ms", after - before);
+}
+
+#[test]
+#[should_panic(expected = "its end has moved")]
+fn known_issue_a_restore_stretches_an_excursion_that_a_move_had_cut() {
+    an_excursion_ends_at_the_move_that_cut_it(true);
+}
+
+fn each_rule_keeps_its_excursion(is_changed_thrice: bool, slice: u64) {
+    let mut world = backed_up();
+    world.sites[1].look_back = Pace { slice, passes: 1, before_report: 1, rest: Duration::from_millis(300) };
+    play(&mut world, &[(Action::Reboot { depot: 1, error: 0 }, 20_000), (BackupRoots, 0)]);
+    let stay_warm = |world: &mut World, seconds| (0..seconds).for_each(|_| read(world, 0, WARM, 1000));
+    stay_warm(&mut world, 12);
+    for held_for in [5001, 5002, 5003].into_iter().take(if is_changed_thrice { 3 } else { 1 }) {
+        put_rule(&mut world, held_for);
+        stay_warm(&mut world, 12);
+    }
+    let ids = |World { control, .. }: &World| {
+        let (record, catalog) = (control.state.excursions(), control.state.catalog());
+        Vec::from_iter(record.newest_first(None, false).map(|(id, it)| (record.text_of(catalog, id), it.is_cut)))
+    };
+    let before = ids(&world);
+    assert_eq!(before.len(), if is_changed_thrice { 4 } else { 2 });
+    for _ in 0..5 {
+        play(&mut world, &[(RestoreRoots, 0)]);
+        stay_warm(&mut world, 60);
+        assert_eq!(ids(&world), before, "other excursions are listed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "other excursions are listed")]
+fn known_issue_a_restore_changes_excursions_ids_after_three_changes_of_their_rule() {
+    SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(true, slice));
+}
+
+fn a_destroyed_depots_readings_still_count(is_backup_older: bool) {
+    let mut world = backed_up();
+    have_excursion(&mut world);
+    let logged_by = Some(now(&world));
+    play(&mut world, &[(MEND, 600_000), (if is_backup_older { MEND } else { BackupRoots }, 0)]);
+    let (before, source) = ((counts(&mut world), spans(&world)), source(&mut world));
+    assert!(source.readings == 4 && source.copied_to.min(source.archived_to) >= logged_by, "{source:?}");
+    play(&mut world, &[(WIPE, 0), (RestoreRoots, 30_000), (RETIRE, 300_000)]);
+    assert_eq!((counts(&mut world), spans(&world)), before, "they no longer count");
+}
+
+#[test]
+#[should_panic(expected = "they no longer count")]
+fn known_issue_a_restore_drops_a_destroyed_depots_readings_though_hubs_have_them() {
+    a_destroyed_depots_readings_still_count(true);
+}
+
+fn an_order_to_discard_stays_on_the_audit_log(is_backup_older: bool) {
+    let mut world = backed_up();
+    let chosen = Chosen { sensor: None, from: 0, to: END_OF_TIME };
+    let change = Change::SettlePending { depot: "d1".into(), action: PendingAction::Discard, chosen };
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time: now(&world), change }, None);
+    play(&mut world, &[(MEND, 10_000), (if is_backup_older { MEND } else { BackupRoots }, 0)]);
+    let is_audited = |world: &World| world.control.state.audit().any(|entry| entry.what.contains("discard"));
+    assert!(is_audited(&world));
+    play(&mut world, &[(RestoreRoots, 60_000)]);
+    assert!(is_audited(&world), "the order is gone");
+}
+
+#[test]
+#[should_panic(expected = "the order is gone")]
+fn known_issue_a_restore_forgets_who_discarded_readings() {
+    an_order_to_discard_stays_on_the_audit_log(true);
+}
+
+fn set_uploads_every(world: &mut World, uploads_every: Option<Millis>) {
+    let (mut roster, time) = (world.oracle.roster.clone(), world.control.time(world.now));
+    let profile = Profile { period: Some(2000), uploads_every, ..Profile::default() };
+    roster.depots[1].sensors[0].profiles.push((None, profile));
+    change(world, time, Change::ApplyFleet(roster.fleet().into()), Edit::Fleet(roster));
+    world.run_for(20_000).unwrap();
+}
+
+/// A warm value stands for 9 s, until the next upload shows that it lasted for 2 s.
+fn a_run_is_judged_as_it_was(then: Option<Millis>, later: Option<Millis>) {
+    let mut world = backed_up();
+    set_uploads_every(&mut world, then);
+    play(&mut world, &[(BackupRoots, 0)]);
+    read(&mut world, 0, WARM, 9000);
+    read(&mut world, -7000, COLD, 10_000);
+    set_uploads_every(&mut world, later);
+    let before = fixtures::excursion_starts(&world);
+    assert_eq!(before.len(), usize::from(then.is_none()));
+    play(&mut world, &[(RestoreRoots, 60_000)]);
+    assert_eq!(fixtures::excursion_starts(&world), before, "it is judged anew");
+}
+
+#[test]
+#[should_panic(expected = "it is judged anew")]
+fn known_issue_a_restore_drops_an_excursion_from_before_its_sensor_had_an_uploads_every() {
+    a_run_is_judged_as_it_was(None, Some(HOUR));
+}
+
+#[test]
+#[should_panic(expected = "it is judged anew")]
+fn known_issue_a_restore_invents_an_excursion_from_when_its_sensor_had_an_uploads_every() {
+    a_run_is_judged_as_it_was(Some(HOUR), None);
+}
+
+#[test]
+fn without_their_triggers_a_restore_changes_none_of_these() {
+    an_outages_readings_keep_their_labels(false);
+    a_moved_loggers_memory_keeps_its_labels(false);
+    a_row_has_the_reopened_depot_that_it_covers(false);
+    an_excursion_ends_at_the_move_that_cut_it(false);
+    SLICES.into_iter().for_each(|slice| each_rule_keeps_its_excursion(false, slice));
+    a_destroyed_depots_readings_still_count(false);
+    an_order_to_discard_stays_on_the_audit_log(false);
+    [None, Some(HOUR)].into_iter().for_each(|always| a_run_is_judged_as_it_was(always, always));
+}

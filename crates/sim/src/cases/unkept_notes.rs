@@ -1,0 +1,86 @@
+//! Notes that were confirmed, and that a restore, a lost disk or an upgrade then loses. Each story is also told without its trigger.
+
+use tiertrack_root::{Change, Command, ExcursionId};
+
+use super::fixtures::{COLD, CUT, MEND, START, WIPE, now, play, read};
+use super::on_site::{staffed, warm_up, write};
+use crate::action::Action::{self, BackupRoots, RestoreRoots};
+use crate::world::World;
+
+const WORDS: &str = "stock destroyed";
+
+fn with_an_excursion() -> (World, ExcursionId) {
+    let mut world = staffed();
+    warm_up(&mut world);
+    world.run_for(10_000).unwrap();
+    let (id, _) = world.control.state.excursions().newest_first(None, false).next().unwrap();
+    (world, id)
+}
+
+fn note_on(world: &World, id: ExcursionId) -> Command {
+    let change = Change::Acknowledge { ids: vec![id], note: WORDS.into() };
+    Command::Admin { who: "day-shift".into(), time: now(world), change }
+}
+
+fn is_listed(world: &World) -> bool {
+    let record = world.control.state.excursions();
+    record.newest_first(None, false).any(|(_, excursion)| excursion.notes().any(|it| it.note == WORDS))
+}
+
+fn a_note_outlasts_a_restore(is_backup_older: bool) {
+    let (mut world, id) = with_an_excursion();
+    play(&mut world, &[(BackupRoots, 0)]);
+    world.control.administer(world.now, note_on(&world, id), None);
+    world.run_for(30_000).unwrap();
+    assert!(is_listed(&world));
+    play(&mut world, &[(if is_backup_older { MEND } else { BackupRoots }, 0), (RestoreRoots, 60_000)]);
+    assert!(is_listed(&world), "the note is gone");
+}
+
+#[test]
+#[should_panic(expected = "the note is gone")]
+fn known_issue_a_restore_drops_a_note_that_was_made_at_the_roots_since_the_backup() {
+    a_note_outlasts_a_restore(true);
+}
+
+fn a_note_outlasts_its_depots_disk(link: Action) {
+    let (mut world, _) = with_an_excursion();
+    play(&mut world, &[(link, 1000)]);
+    write(&mut world, WORDS);
+    play(&mut world, &[(link, 20_000), (WIPE, 0), (MEND, 0), (START, 60_000)]);
+    assert!(is_listed(&world), "the note is gone");
+}
+
+#[test]
+#[should_panic(expected = "the note is gone")]
+fn known_issue_an_unsent_note_is_lost_with_its_depots_disk() {
+    a_note_outlasts_its_depots_disk(CUT);
+}
+
+/// An upgrade from 0.3.0 leaves a note waiting until its depot reports that excursion again. There a relabel began a second one.
+fn a_note_on_a_second_excursion_outlasts_an_upgrade(is_parted_by_a_relabel: bool) {
+    let (mut world, first) = with_an_excursion();
+    match is_parted_by_a_relabel {
+        true => play(&mut world, &[(Action::Relabel { depot: 1, sensor: 0 }, 10_000)]),
+        false => read(&mut world, 0, COLD, 10_000),
+    }
+    let second = ExcursionId { start: now(&world), sensor: if is_parted_by_a_relabel { 2 } else { 0 }, ..first };
+    let note = note_on(&world, second);
+    world.control.state.apply_without_reports(Some(note));
+    warm_up(&mut world);
+    read(&mut world, 0, COLD, 60_000);
+    assert!(is_listed(&world), "the note is gone");
+}
+
+#[test]
+#[should_panic(expected = "the note is gone")]
+fn known_issue_an_upgrade_loses_the_note_on_an_excursion_that_a_relabel_began() {
+    a_note_on_a_second_excursion_outlasts_an_upgrade(true);
+}
+
+#[test]
+fn without_their_triggers_these_notes_are_kept() {
+    a_note_outlasts_a_restore(false);
+    a_note_outlasts_its_depots_disk(MEND);
+    a_note_on_a_second_excursion_outlasts_an_upgrade(false);
+}
