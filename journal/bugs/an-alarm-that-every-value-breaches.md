@@ -11,3 +11,5 @@
 **Test.** `an_alarm_that_every_value_breaches_is_a_slip`.
 
 **Cost.** None.
+
+Release 0.4.0 did give a warning, which a stored query still gets. Two tests demanded that it was saved with one. They now demand the refusal, and that another query's warning is shown.

@@ -163,7 +163,7 @@ fn holds_tests(path: &Path) -> bool {
 #[test]
 fn every_section_of_the_promises_leads_to_its_tests() {
     let promises = prose(&repository().join("PROMISES.md"));
-    let sections = Vec::from_iter(promises.split("\n## ").skip(1));
+    let sections = Vec::from_iter(promises.split("\n## ").skip(1).filter(|it| !it.starts_with("What is not promised")));
     assert!(sections.len() > 10);
     for section in sections {
         let (_, tests) = section.split_once("\nTests:").unwrap_or_else(|| panic!("no tests for {section:.60}"));

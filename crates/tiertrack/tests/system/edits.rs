@@ -97,12 +97,13 @@ fn a_name_that_no_url_can_hold_is_refused() {
 }
 
 #[test]
-fn what_always_holds_is_warned_of() {
+fn what_always_holds_is_refused_or_warned_of() {
     let network = Network::start();
     let root = network.api("r1");
     let warnings = |path, text| root.put(path, &text).unwrap()["warnings"].to_string();
     let alarm = |above, below| json!({"sql": "SELECT max(value) FROM latest", "within": 0, "alarm": {"above": above, "below": below}});
-    assert!(warnings("/api/v1/queries/q", alarm(1, 5)).contains("always holds"));
+    let refusal = root.put("/api/v1/queries/q", &alarm(1, 5)).unwrap_err().to_string();
+    assert!(refusal.contains("every value is above 1 or below 5") && refusal.contains("400"), "{refusal}");
     assert_eq!(warnings("/api/v1/queries/q", alarm(5, 1)), "[]");
     let rule = |when| json!({"when": when, "for": "5s"});
     assert!(

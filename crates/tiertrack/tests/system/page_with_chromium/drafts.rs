@@ -157,6 +157,11 @@ fn a_new_query_cannot_take_a_name_that_is_in_use_or_unusable_and_is_never_said_t
     page.fill("[name=above]", "1");
     page.fill("[name=below]", "5");
     page.see(".cost .warning", "always holds");
+    page.fill("[name=name]", "warmest");
+    page.click("button", "Save");
+    page.see(".problem", "swap the limits");
+    page.fill("[name=above]", "20");
+    page.fill("[name=sql]", "SELECT max(value) FROM latest WHERE value < kind");
 
     // The stream is held back, as on a slow link.
     page.evaluate(
@@ -166,12 +171,11 @@ fn a_new_query_cannot_take_a_name_that_is_in_use_or_unusable_and_is_never_said_t
            window.release = () => (held.forEach((event) => apply(...event)), (store.apply = apply));
          })",
     );
-    page.fill("[name=name]", "warmest");
     page.click("button", "Save");
     page.see(".empty", "Waiting for the first answer to warmest");
     page.evaluate("release()");
     page.see(".focus .figure", "9.5 exact");
-    page.see(".warning", "always holds");
+    page.see(".warning", "it is above every value");
     assert_eq!(page.errors, [""; 0]);
 }
 
