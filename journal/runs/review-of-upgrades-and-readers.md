@@ -20,7 +20,8 @@
 | `version` after an upgrade by a backup | Stricter. The old check stands, and the system was fixed. The margin is a bound on how long the old roots run on |
 | The simulator's gateway drops a reading whose sensor a restore has undone | Sound. No depot had been sent it |
 | Made-up values of 0.4.0 in `migrate`, and the wait before the test of routes | Sound. No assertion changed |
+| An alarm that always holds is refused, where it was warned of | As strict, and the changelog has the step. The warning remains for queries of 0.4.0, and this test no longer reaches it |
 | SQLite's truth for `rules test` | Sound. It is as exact, and ends a run at a relabel, as the guide says |
-| Twelve failing seeds became plans | As strict for eleven. Seed 603756 lost its test and got no plan, though it still fails. The plan of 800577 retires no depot, so that bug needs less than was listed |
+| Twelve failing seeds became plans | As strict for eleven. Seed 603756 lost its test and got no plan, though it still fails. It has one now, which is not shrunk. So has 820595, of the same kind, in which a depot is put back to an image and its hub loses its disk. The plan of 800577 retires no depot, so that bug needs less than was listed |
 
 No plan keeps the kind "a depot's note is not on its run at the roots". None of its five listed seeds fails so now.
