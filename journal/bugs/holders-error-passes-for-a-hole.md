@@ -8,7 +8,7 @@ And a store or an archive that failed gave the same answer as one that lacks the
 **Fix.** The store keeps what it cannot read, and raises `hub_disk`. A lack now says whether it is *unsure*, as it is too if the archive has not answered in time. A depot with no session makes a hole only after 12 s without such an answer.
 One that has a session does not wait, since its hole only keeps readings pending. Nor does any wait if some hub has the log.
 
-**Cost.** One bit on the wire. A depot whose log is really gone is stale for as long as the archive is down, or the disk of a hub in its reach fails. Its log says so, but no alarm names that wait: there are only `stale`, and `hub_disk` or `archive_behind`.
+**Cost.** One bit on the wire. A depot whose log is really gone is stale for as long as the archive is down, or the disk of a hub in its reach fails. [An alarm](no-alarm-named-a-wait-for-the-archive.md) names that wait.
 A hub that is down or hung is still taken to have nothing.
 
 **On the way.** A depot takes no readings while it fetches its log, so at first it refused them for the whole outage. An older case, which expected a break there, showed that. It now logs on from when it would have given up.

@@ -369,6 +369,8 @@ pub enum HubToRoot {
     LoggedTo(DepotId, Time),
     /// Each after the depot that it is from.
     Relayed(Vec<(DepotId, Relayed)>),
+    /// This depot keeps asking for its log, and the archive or a hub's disk keeps failing to look for it.
+    Unsure(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

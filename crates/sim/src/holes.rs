@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tiertrack_protocol::Cursor;
 use tiertrack_query::{Log, Mark, Millis, Time};
+use tiertrack_records::fetch::Ask;
 
 use super::clock::{Instant, NEVER};
 use super::net::Host;
@@ -124,12 +125,14 @@ impl World {
     }
 
     /// Call when a process asks for log. It may get none, or have no room for it.
-    pub fn note_fetch(&mut self, node: Node) -> Result<()> {
+    pub fn note_fetch(&mut self, node: Node, ask: Ask) -> Result<()> {
         let depot = node.depot().expect("only a depot fetches");
         let to = self.site(node).log().gaps().last().map(|gap| gap.to);
         // "An error from a disk or a store costs time, and never data." It waits for the archive, if only that could have its log.
         let written = || self.oracle.truths[depot].events.written.all().map(|(mark, line)| (line.logged_at, mark));
-        if self.now < self.store.down_until && self.is_judged() && self.lacks_a_holder((node, depot), written(), 0)? {
+        // A depot that reports asks where other logs end too, and never waits for that.
+        let may_wait = self.now < self.store.down_until && !matches!(ask, Ask::Ends { .. });
+        if may_wait && self.is_judged() && self.lacks_a_holder((node, depot), written(), 0)? {
             self.progress.interrupt(self.now, |other| other == depot);
         }
         let Events { unreadable_to, filled_at, .. } = self.oracle.truths[depot].events;

@@ -497,7 +497,7 @@ impl World {
                     match message {
                         DepotToHub::Report(report) => self.note_report(node, depot, &report)?,
                         DepotToHub::ForArchive(it) => self.store.supplied += it.records.len() as u64,
-                        DepotToHub::Fetch(_) => self.note_fetch(node)?,
+                        DepotToHub::Fetch(fetch) => self.note_fetch(node, fetch.ask)?,
                         DepotToHub::Lost { .. } => self.note_giving_up(node)?,
                         _ => {}
                     }

@@ -146,8 +146,11 @@ impl Hub {
             };
             let others = depots.asks.remove(&depot).filter(|&asks| asks > 1);
             depots.asks.extend(others.map(|asks| (depot.clone(), asks - 1)));
-            if self.links.contains_key(&conn) {
-                let answer = depots.cut(clock, depot, fetch, answer);
+            if let Some(link) = self.links.get(&conn) {
+                if !link.is_reporting() && matches!(answer, Answer::Lacking { is_unsure: true, .. }) {
+                    self.note_doubt(&depot);
+                }
+                let answer = self.fetching.depots.cut(clock, depot, fetch, answer);
                 self.send(conn, &HubToDepot::Fetched { id: fetch.id, answer });
             }
         }

@@ -7,6 +7,7 @@
 //! Nothing here is remembered for long, and no answer to a query rests on it.
 
 mod depots;
+mod doubts;
 mod peers;
 mod search;
 mod values;
@@ -29,6 +30,7 @@ use crate::Hub;
 pub(crate) struct Fetching {
     searches: Searches,
     depots: Depots,
+    doubts: doubts::Doubts,
     peers: Peers,
     walks: Walks,
     values: Values,

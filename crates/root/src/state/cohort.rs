@@ -42,6 +42,7 @@ pub(crate) struct Depot {
     pub is_shut: bool,
     /// When another depot last had readings to pass on to it, while it was retired.
     pub wanted_at: Option<Mono>,
+    pub failed_search: Option<Box<super::doubts::FailedSearch>>,
     /// The last that has come back with the history, or that the root has imposed.
     pub release: Option<Box<CoveredRelease>>,
     /// Part of a backlog that no hub is sending at present.
@@ -78,6 +79,7 @@ impl Default for Depot {
             arrears: None,
             is_shut: false,
             wanted_at: None,
+            failed_search: None,
             release: None,
             staged: None,
             is_unheard: false,

@@ -37,6 +37,7 @@ mod departures;
 pub(super) mod depots;
 pub(super) mod derived;
 mod digest;
+mod doubts;
 mod estimate;
 mod excursion_ids;
 pub(super) mod excursions;

@@ -166,16 +166,45 @@ fn a_retired_depot_passes_on_what_is_pending_and_honours_no_token_meanwhile() {
     }
 }
 
+fn discard(world: &mut World, sensor: Option<String>) {
+    let (chosen, time) = (Chosen { sensor, from: 0, to: END_OF_TIME }, world.control.time(world.now));
+    let change = Change::SettlePending { depot: "d1".into(), action: PendingAction::Discard, chosen };
+    world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
+    world.run_for(2000).unwrap();
+}
+
 #[test]
 fn an_operator_can_give_up_what_is_pending_at_a_retired_depot_that_is_gone() {
     let mut world = with_a_reading_to_pass_on();
     after(&mut world, KILL, 30_000);
     for (sensor, left) in [(Some(TRUCK.to_owned()), 1), (None, 0)] {
-        let (chosen, time) = (Chosen { sensor, from: 0, to: END_OF_TIME }, world.control.time(world.now));
-        let change = Change::SettlePending { depot: "d1".into(), action: PendingAction::Discard, chosen };
-        world.control.administer(world.now, Command::Admin { who: "operator".into(), time, change }, None);
-        world.run_for(2000).unwrap();
+        discard(&mut world, sensor);
         assert_eq!(tallies(&world)[0], (0, left));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a discarded reading counts")]
+fn known_issue_readings_that_were_discarded_while_their_depot_was_retired_and_away_count_if_it_is_brought_back() {
+    let mut world = with_a_reading_to_pass_on();
+    after(&mut world, KILL, 30_000);
+    discard(&mut world, None);
+    play(&mut world, &[(Action::Heal, 0), (START, 0), (Action::BringBack { node: DEPOT }, 90_000)]);
+    assert_eq!(tallies(&world), [(0, 0), (0, 0)], "a discarded reading counts");
+}
+
+#[test]
+#[should_panic(expected = "a retired depot's last value is back")]
+fn known_issue_a_retired_depots_last_values_are_back_in_latest_when_it_turns_up() {
+    let mut latest = fixtures::count(60_000);
+    latest.every = None;
+    let mut world = hushed(Plan { questions: [("q0".into(), latest)].into(), true_clocks: false, ..plan() });
+    read(&mut world, FRIDGE);
+    play(&mut world, &[(MEND, 10_000), (KILL, 0), (RETIRE, 40_000), (START, 0)]);
+    let without_it = fixtures::all_rows(&mut world, 0)[0].value;
+    for _ in 0..1000 {
+        world.run_for(10).unwrap();
+        assert_eq!(fixtures::all_rows(&mut world, 0)[0].value, without_it, "a retired depot's last value is back");
     }
 }
 

@@ -27,7 +27,11 @@ fn an_empty_disk_waits_for_an_archive_that_is_down_if_no_hub_has_its_log() {
     wipe(&mut world, 1, true);
     after(&mut world, START, 30_000);
     assert!(world.sites[1].log().tip().readings() > 0 && source(&mut world).stale, "it logs on meanwhile");
-    world.run_for(90_000).unwrap();
+    for (millis, named) in [(0, 1), (55_000, 1), (15_000, 0), (20_000, 0)] {
+        world.run_for(millis).unwrap();
+        let waiting = Vec::from_iter(world.control.state.depots_awaiting_a_holder());
+        assert_eq!(waiting, vec![("d1", "h0"); named]);
+    }
     assert_rebuilt(world);
 }
 

@@ -181,6 +181,18 @@ pub fn unlisted(state: &State) -> Vec<(Trouble, Sign)> {
     state.depots_with_unlisted_excursions().map(|(depot, at)| (Trouble::Unlisted(depot.into()), sign(at))).collect()
 }
 
+pub fn awaited_holders(state: &State) -> Vec<(Trouble, Sign)> {
+    let sign = |hub| {
+        let reason = format!(
+            "it stays stale until it has its log back, and the archive or a hub's disk that may have that fails when {hub} \
+             asks. The hubs' logs say which. To give that up, restart the hubs with `--no-archive` until the depot is \
+             current, or start the hub whose disk fails on an empty data folder"
+        );
+        Sign::Present { reason, patience: 0 }
+    };
+    state.depots_awaiting_a_holder().map(|(depot, hub)| (Trouble::Waiting(depot.into()), sign(hub))).collect()
+}
+
 fn staleness(source: &Source, now: Time) -> Sign {
     match source.covered_to {
         None => Sign::Present { reason: "it has never reported".into(), patience: STARTING_FOR },
