@@ -40,7 +40,7 @@ pub struct Extracted {
     pub value: String,
     /// In line protocol, the key that it was under.
     pub field: String,
-    /// A hash of its LoRaWAN frame, if its time is only when that was heard.
+    /// Its LoRaWAN frame, if its time is only when that was heard: 32 bits of its count, and then 32 of a hash of its bytes.
     pub frame: Option<NonZeroU64>,
 }
 
@@ -317,7 +317,7 @@ fn as_text(value: &Value) -> String {
 impl Codec {
     fn frame(&self, item: Scope) -> Option<NonZeroU64> {
         let (count, bytes) = (self.count.as_ref()?.get(item)?.as_u64()?, self.bytes.get(item).and_then(Value::as_str));
-        NonZeroU64::new(xxhash_rust::xxh3::xxh3_64_with_seed(bytes.unwrap_or_default().as_bytes(), count))
+        NonZeroU64::new(count << 32 | xxhash_rust::xxh3::xxh3_64(bytes.unwrap_or_default().as_bytes()) >> 32)
     }
 
     /// Whether a device sent bytes that nothing has decoded. A frame on port 0 is for the network itself.

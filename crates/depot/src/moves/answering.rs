@@ -82,7 +82,8 @@ impl<L: Log> Depot<L> {
             return Ok(());
         };
         // It may have yet to hear that a sensor has come, or have heard that it has gone again. The sender keeps those readings.
-        let is_here = |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none());
+        let is_here =
+            |name: &str| self.latest_stay(name).is_some_and(|stay| stay.left.is_none()) && !self.awaits_kept(name);
         let number = |name: &String| self.numbering.all_of_name(name).last().copied().filter(|_| is_here(name));
         let numbers = Vec::from_iter(parcel.names.iter().map(number));
         let mut readings = Vec::new();

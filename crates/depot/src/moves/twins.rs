@@ -1,9 +1,9 @@
-//! Finds a reading's **twin**: the one that this depot made of the same message, at a broker that two depots share.
+//! Finds a reading's **twin**: the one that this depot made of the same message, from a broker or a gateway that two depots share.
 //!
 //! A message without a time is dated by each depot that takes it, and both do while its sensor moves. The two readings then differ by
 //! a few milliseconds, so the log would not know them for duplicates.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
 use tiertrack_protocol::relay::Point;
@@ -16,9 +16,13 @@ const APART: Millis = 500;
 /// A question is asked again within a minute, if its answer is lost. By then far fewer than this many others have been.
 const MOST_REMEMBERED: usize = 1 << 16;
 
-/// By sensor, for those whose messages come from the broker without times.
 #[derive(Default)]
-pub struct Twins(HashMap<String, Undated>);
+pub struct Twins {
+    /// By sensor, for those whose messages come without times.
+    undated: HashMap<String, Undated>,
+    /// See [`Depot::note_kept_logged`].
+    kept_logged: Option<BTreeMap<String, Vec<Time>>>,
+}
 
 #[derive(Default)]
 struct Undated {
@@ -30,17 +34,30 @@ struct Undated {
 }
 
 impl<L: Log> Depot<L> {
-    /// Call when a sensor's messages begin to come from the broker without times, with the first one's date, and when they cease to.
+    /// Call when a sensor's messages begin to come without times, with the first one's date, and when they cease to.
     pub fn note_undated(&mut self, sensor: String, since: Option<Time>) {
         match since {
-            Some(since) => _ = self.twins.0.entry(sensor).or_insert(Undated { since, ..Undated::default() }),
-            None => _ = self.twins.0.remove(&sensor),
+            Some(since) => _ = self.twins.undated.entry(sensor).or_insert(Undated { since, ..Undated::default() }),
+            None => _ = self.twins.undated.remove(&sensor),
         }
+    }
+
+    /// Call if readings are kept aside for sensors that may have been moved here: with nothing at the start, and then with the times of
+    /// each sensor's moves here whose kept readings have been logged.
+    pub fn note_kept_logged(&mut self, moves: BTreeMap<String, Vec<Time>>) {
+        self.twins.kept_logged = Some(moves);
+    }
+
+    /// Whether twins of the sensor's readings may still be kept aside, where no search finds them.
+    pub(super) fn awaits_kept(&self, sensor: &str) -> bool {
+        let came = self.latest_stay(sensor).and_then(|stay| stay.came);
+        came.zip(self.twins.kept_logged.as_ref())
+            .is_some_and(|(came, logged)| logged.get(sensor).is_none_or(|moves| !moves.contains(&came)))
     }
 
     /// Whether the log has the twin of another depot's reading.
     pub(super) fn has_twin(&mut self, sensor: &str, Point { time, value }: Point) -> io::Result<bool> {
-        let Some(Undated { since, matched, spent }) = self.twins.0.get_mut(sensor) else { return Ok(false) };
+        let Some(Undated { since, matched, spent }) = self.twins.undated.get_mut(sensor) else { return Ok(false) };
         if spent.len() >= MOST_REMEMBERED {
             (*matched, *spent) = Default::default();
         }

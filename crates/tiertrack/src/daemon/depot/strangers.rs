@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,6 +41,9 @@ pub struct Stranger {
     pub time: Time,
     pub value: i64,
     pub dating: Dating,
+    /// The LoRaWAN frame that it came in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frame: Option<NonZeroU64>,
     /// When its sensor had last been moved here, as far as the depot knew.
     #[serde(skip_serializing_if = "Option::is_none")]
     came: Option<Time>,
@@ -47,7 +51,11 @@ pub struct Stranger {
 
 impl Stranger {
     pub fn new(Incoming { sensor, time, value }: Incoming, dating: Dating) -> Stranger {
-        Stranger { sensor: sensor.to_owned(), time, value, dating, came: None }
+        Stranger { sensor: sensor.to_owned(), time, value, dating, frame: None, came: None }
+    }
+
+    pub fn in_frame(self, frame: Option<NonZeroU64>) -> Stranger {
+        Stranger { frame, ..self }
     }
 
     pub fn is_undated(&self) -> bool {
@@ -214,6 +222,7 @@ impl Strangers {
             }
         }
         let by = BTreeMap::from_iter(waiting.iter().map(|it| (it.sensor.clone(), vocabulary.last_came(&it.sensor))));
+        task.note_kept_logged(vocabulary.clone()).await;
         files.searched_with = vocabulary;
         if !by.is_empty() {
             // Without this record they are only offered again at the next start, as duplicates.
@@ -227,7 +236,7 @@ impl Strangers {
         loop {
             tokio::time::sleep(TEND_EVERY).await;
             let is_empty = self.files.lock().await.is_empty();
-            if is_empty || !task.is_ready() || !self.admit(&task).await || !task.status().await.is_heard {
+            if !task.is_ready() || !self.admit(&task).await || is_empty || !task.status().await.is_heard {
                 continue;
             }
             let mut files = self.files.clone().lock_owned().await;

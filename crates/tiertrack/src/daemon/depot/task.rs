@@ -110,7 +110,7 @@ impl DepotTask {
             background: Background::default(),
             metrics: metrics.clone().into(),
         };
-        let (scrub, gateways) = (Scrub::default(), Gateways::open(data, &depot, clock::now()));
+        let (scrub, gateways) = (Scrub::default(), Gateways::open(data, &mut depot, clock::now()));
         let mut task = DepotTask {
             depot,
             calls,
@@ -320,7 +320,12 @@ impl Handle {
 
     /// See [`Depot::note_undated`].
     pub async fn note_undated(&self, sensors: Vec<(String, Option<Time>)>) {
-        self.call(move |task| sensors.into_iter().for_each(|(name, since)| task.depot.note_undated(name, since))).await;
+        self.call(move |task| task.gateways.undated.note(&mut task.depot, sensors)).await;
+    }
+
+    /// See [`Depot::note_kept_logged`].
+    pub async fn note_kept_logged(&self, vocabulary: Arc<Vocabulary>) {
+        self.call(move |task| task.depot.note_kept_logged(vocabulary.came.clone())).await;
     }
 
     /// See [`Depot::list_loss`].

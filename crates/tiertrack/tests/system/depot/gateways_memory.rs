@@ -12,6 +12,8 @@ use crate::common::{Network, SENSORS, bare_client, eventually, now, succeeded, w
 const MAPPINGS: &str =
     "door = { webhook = true, time = 'at', time_may_repeat = true, values = [{ path = 'v', sensor = 'door1' }] }
     lora = { preset = 'chirpstack', values = [{ path = 'object.t', sensor = 't1' }] }
+    any_lora = { preset = 'chirpstack', values = [{ path = 'object.t', sensor = 't1', known_only = true }] }
+    any = { webhook = true, values = [{ path = 'v', sensor = 't1', known_only = true }] }
     untimed = { webhook = true, values = [{ path = 'v', sensor = 't1' }] }";
 
 fn start() -> Network {
@@ -173,4 +175,93 @@ fn a_request_with_a_key_counts_once_though_its_mapping_has_since_gained_a_time()
     apply_mappings(&network, &MAPPINGS.replace("untimed = {", "untimed = { time = 'at',"));
     send("first");
     assert_eq!(values(&network), ["t1=1"]);
+}
+
+fn uplink(count: u32, time: i64, value: i64) -> Value {
+    json!({"rxInfo": [{"nsTime": time}], "fCnt": count, "fPort": 1, "data": value.to_string(), "object": {"t": value}})
+}
+
+#[test]
+fn each_frame_counts_of_a_device_whose_count_never_rises() {
+    let (network, start) = (start(), now() - 60_000);
+    for (no, value) in (0..).zip([1, 0, 1, 1, 0]) {
+        assert_eq!(hook(&network, "lora", uplink(0, start + 5000 * no, value))["accepted"], 1, "frame {no}");
+    }
+}
+
+/// Moves `t1` to `d2` while neither depot can hear, and waits until that has taken effect.
+fn move_unheard(network: &mut Network) {
+    ["h1", "h2"].into_iter().for_each(|hub| network.kill(hub));
+    apply_move(network);
+    let time = now() + 2500;
+    eventually("the time of the move has passed", || (now() > time).then_some(()));
+}
+
+fn readings_once_settled(network: &Network, depot: &str) -> Value {
+    let time = now() + 2000;
+    let is_settled = |it: &Value| it["fleet"] == 1 && it["covered_to"].as_i64() > Some(time) && it["pending"] == 0;
+    network.await_source(depot, "has settled", is_settled)["readings"].clone()
+}
+
+#[test]
+fn a_frame_that_is_delivered_twice_counts_once_at_a_depot_that_has_yet_to_hear_of_its_move() {
+    let mut network = start();
+    move_unheard(&mut network);
+    for time in [now(), now() + 50] {
+        assert_eq!(deliver(&network, "d2", "/api/v1/webhooks/any_lora", None, &uplink(7, time, 4).to_string()), 200);
+    }
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    network.await_source("d2", "has it", |source| source["readings"].as_u64() > Some(0));
+    assert_eq!(readings_once_settled(&network, "d2"), 1);
+}
+
+/// Gives `d2` a message without a time to keep, and `d1` its own reading of that, and one of a later message. Leaves `d1` off.
+fn give_both_a_message_unheard(network: &mut Network) {
+    move_unheard(network);
+    assert_eq!(deliver(network, "d2", "/api/v1/webhooks/any", None, r#"{"v": 4}"#), 200);
+    let kept = fs::read_to_string(network.node("d2").data.join("strangers")).unwrap();
+    let time: i64 = kept.split(r#""time":"#).nth(1).unwrap()[..13].parse().unwrap();
+    let own = [(7, 4), (20, 5)].map(|(after, value)| json!({"sensor": "t1", "time": time + after, "value": value}));
+    assert_eq!(deliver(network, "d1", "/api/v1/readings", None, &json!(own).to_string()), 200);
+    network.kill("d1");
+}
+
+#[test]
+fn a_kept_message_counts_once_though_its_depot_restarts_before_the_other_passes_its_own_on() {
+    let mut network = start();
+    give_both_a_message_unheard(&mut network);
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    network.await_source("d2", "has it", |source| source["readings"] == 1);
+    ["d2", "d1"].into_iter().for_each(|depot| network.restart(depot));
+    network.await_source("d2", "has been passed one", |source| source["readings"].as_u64() > Some(1));
+    assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);
+}
+
+/// While its file is away, the kept reading cannot be logged. So it loses the race with the one that is passed on.
+#[test]
+fn a_kept_message_counts_once_though_the_other_depot_passes_its_own_on_first() {
+    let mut network = start();
+    give_both_a_message_unheard(&mut network);
+    let (file, away) = (network.node("d2").data.join("strangers"), network.path("away"));
+    fs::rename(&file, &away).unwrap();
+    ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
+    network.await_source("d2", "has heard", |source| source["fleet"] == 1);
+    network.restart("d1");
+    network.await_source("d1", "has heard", |source| source["fleet"] == 1);
+    let time = now() + 3000;
+    network.await_source("d1", "has offered them", |source| source["covered_to"].as_i64() > Some(time));
+    fs::rename(&away, &file).unwrap();
+    network.await_source("d2", "has been passed one", |source| source["readings"].as_u64() > Some(1));
+    assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [0, 2]);
+}
+
+#[test]
+fn a_message_without_a_time_that_is_posted_to_both_depots_just_before_a_move_counts_once() {
+    let network = start();
+    assert_eq!(hook(&network, "untimed", json!({"v": 4}))["accepted"], 1);
+    let time: i64 = logged(&network)[0].split(',').nth(1).unwrap().parse().unwrap();
+    move_t1_to_d2(&network);
+    let twin = json!([{"sensor": "t1", "time": time + 7, "value": 4}]);
+    assert_eq!(deliver(&network, "d2", "/api/v1/readings", None, &twin.to_string()), 200);
+    assert_eq!(["d1", "d2"].map(|depot| readings_once_settled(&network, depot)), [1, 0]);
 }

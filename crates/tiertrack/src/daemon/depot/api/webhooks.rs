@@ -55,6 +55,9 @@ pub async fn receive(
     strangers.retain(|it| !(has_key && it.is_undated()));
     api.strangers.date(&mut strangers, now, None);
     api.strangers.admit(&api.task).await;
+    api.task
+        .note_undated(batch.as_strangers().map(|it| (it.sensor.clone(), it.is_undated().then_some(now))).collect())
+        .await;
     let reply = log_batch(&api, batch, account).await?;
     api.strangers.keep(&api.task, &read_with, strangers).await;
     Ok(reply)

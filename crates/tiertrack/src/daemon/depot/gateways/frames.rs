@@ -25,6 +25,11 @@ struct Heard {
     value: i64,
 }
 
+/// Whether the device gives each frame the same count, as one may that forgets it in its sleep. That count then tells nothing.
+fn is_stuck(known: &[Heard]) -> bool {
+    matches!(known, [.., one, next] if one.frame >> 32 == next.frame >> 32)
+}
+
 pub struct Frames {
     file: SideFile,
     /// By sensor, oldest first.
@@ -44,7 +49,7 @@ impl Frames {
             let known = updated.get(sensor).or(self.latest.get(sensor)).map_or(&[][..], Vec::as_slice);
             let is_same =
                 |it: &&Heard| (it.frame, it.value) == (frame, value) && it.time.abs_diff(time) < REPEATS_WITHIN;
-            match known.iter().find(is_same) {
+            match known.iter().find(is_same).filter(|_| !is_stuck(known)) {
                 Some(first) => repeats.push((index, first.time)),
                 None => {
                     let kept = &known[known.len().saturating_sub(MOST_KEPT - 1)..];

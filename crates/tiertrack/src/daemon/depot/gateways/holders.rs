@@ -7,6 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Incoming;
 use tiertrack_protocol::claims::{Claim, Claims};
+use tiertrack_query::Time;
 
 use super::measurements::{Refused, sort};
 use super::side_file::SideFile;
@@ -20,6 +21,8 @@ pub struct Held {
     pub claim: Option<Claim>,
     /// The restore id of the roots that have that.
     pub told: Option<u64>,
+    /// The last move here since which that series has come.
+    pub seen_since: Option<Time>,
     /// A line of each series that has been refused.
     pub rivals: Vec<String>,
     /// What release 0.4.0 knew, until there is a claim.
@@ -98,7 +101,8 @@ impl Holders {
         let heard = |(name, claim): (String, Claim)| {
             let held = self.by_sensor.get(&name).cloned().unwrap_or_default();
             let stands = held.claim.as_ref().is_none_or(|own| own.turn <= claim.turn);
-            stands.then_some((name, Held { claim: Some(claim), told: Some(roots), untagged: None, ..held }))
+            let seen_since = held.seen_since.filter(|_| held.claim.as_ref().is_some_and(|own| own.line == claim.line));
+            stands.then_some((name, Held { claim: Some(claim), told: Some(roots), seen_since, untagged: None, ..held }))
         };
         self.save(claims.into_iter().filter_map(heard).collect())
     }

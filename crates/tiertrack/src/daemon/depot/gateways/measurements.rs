@@ -52,13 +52,18 @@ pub(super) fn sort(
         let (sensor, line) = (reading.sensor, origin.line());
         let held = updated.get(sensor).or(known.get(sensor)).unwrap_or(&free);
         let is_unopposed = origin.meant.is_empty() || held.rivals.is_empty();
-        if is_unopposed && held.claim.as_ref().is_some_and(|claim| claim.line == line) {
+        let seen_since = vocabulary.last_came(sensor);
+        if is_unopposed && held.seen_since == seen_since && held.claim.as_ref().is_some_and(|claim| claim.line == line)
+        {
             continue;
         }
         match judge(sensor, origin, held, vocabulary) {
             Verdict::Takes if is_valid(reading) => {
                 let turn = held.claim.as_ref().map_or(0, |claim| claim.turn.saturating_add(1));
-                updated.insert(sensor, Held { claim: Some(Claim { line, turn }), ..Held::default() });
+                updated.insert(sensor, Held { claim: Some(Claim { line, turn }), seen_since, ..Held::default() });
+            }
+            Verdict::Read if held.seen_since != seen_since => {
+                _ = updated.insert(sensor, Held { seen_since, ..held.clone() })
             }
             Verdict::Takes | Verdict::Read => {}
             Verdict::Refused(why) => {
@@ -111,6 +116,8 @@ fn judge(sensor: &str, new: &Origin, held: &Held, vocabulary: &Vocabulary) -> Ve
     let is_other_field = first.field != series.field;
     match (holder.naming, new.naming) {
         _ if first == series => Verdict::Read,
+        // A sensor that has moved comes through its new depot's gateway.
+        _ if held.seen_since < vocabulary.last_came(sensor) && first.is_alike_but_for_host(series) => Verdict::Takes,
         (Naming::Plain | Naming::Beside, Naming::Chosen) => Verdict::Takes,
         (Naming::Chosen, Naming::Plain) if first.field == sensor && !is_other_field => Verdict::Unused,
         (_, Naming::Beside) if is_other_field => Verdict::Unused,

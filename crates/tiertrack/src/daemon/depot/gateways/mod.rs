@@ -14,6 +14,7 @@ mod sharing;
 pub(super) mod side_file;
 #[cfg(test)]
 mod tests;
+mod undated;
 mod untagged;
 
 use std::collections::HashMap;
@@ -34,6 +35,7 @@ use self::keys::Keys;
 use self::measurements::Refused;
 pub use self::measurements::sort_as_if_new;
 use self::sharing::Sharing;
+use self::undated::Undated;
 use super::parse::{Batch, RequestKey};
 use super::vocabulary::Vocabulary;
 
@@ -43,18 +45,21 @@ pub struct Gateways {
     frames: Frames,
     holders: Holders,
     sharing: Sharing,
+    pub undated: Undated,
     /// By sensor, the time that was last given to a reading without one. That may be late or pending, and so not its newest in the log.
     last_dates: HashMap<String, Time>,
 }
 
 impl Gateways {
-    pub fn open(data: &Path, depot: &Depot<DiskLog>, now: Now) -> Gateways {
+    pub fn open(data: &Path, depot: &mut Depot<DiskLog>, now: Now) -> Gateways {
+        depot.note_kept_logged(Default::default());
         Gateways {
             keys: Keys::open(data),
             changes: Changes::open(data),
             frames: Frames::open(data),
             holders: Holders::open(data),
             sharing: Sharing::open(data, depot, now.mono),
+            undated: Undated::open(data, depot),
             last_dates: HashMap::new(),
         }
     }
@@ -107,7 +112,7 @@ impl Gateways {
         let (mark, arrival) = (depot.log().tip().mark, depot.date(now));
         self.keys.settle(batch.key, mark)?;
         let sorting = self.holders.sort(&mut batch, vocabulary, |reading| depot.admits(reading))?;
-        self.frames.date(&mut batch, |reading| depot.admits(reading))?;
+        self.frames.date(&mut batch, |reading| depot.has_had(reading.sensor))?;
         if !self.keys.recall(&mut batch)? {
             let as_sent = batch.key.map(|_| batch.clone());
             self.date(depot, now, &mut batch)?;

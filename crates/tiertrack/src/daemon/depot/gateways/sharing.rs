@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tiertrack_depot::Depot;
 use tiertrack_log::DiskLog;
-use tiertrack_protocol::claims::{Claims, first_of};
+use tiertrack_protocol::claims::{Claim, Claims, first_of};
 use tiertrack_protocol::relay::{Body, Parcel};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{RELAY_RETRY, RELAY_TIMEOUT};
@@ -103,8 +103,7 @@ impl Sharing {
 
     fn hear(&mut self, mono: Mono, roots: u64, (told, claims): (Claims, Claims), holders: &mut Holders) {
         let (was_question, last) = (told.is_empty(), claims.last().map(|(sensor, _)| sensor.clone()));
-        // Roots that know none of these sensors need not be told of them again.
-        if let Err(error) = holders.hear(roots, if claims.is_empty() { told } else { claims }) {
+        if let Err(error) = holders.hear(roots, settled(told, claims)) {
             return tracing::warn!("cannot save the series of sensors: {error}");
         }
         (self.again_at, self.rest) = (mono, Duration::ZERO);
@@ -138,4 +137,14 @@ impl Sharing {
             Err(error) => tracing::warn!("cannot save what the depot has taken on: {error}"),
         }
     }
+}
+
+/// The claims that the roots need not be told again, given their reply. They may know none of these sensors. And they take no later
+/// claim from a depot that its sensor has left, however often they are told.
+pub(super) fn settled(told: Claims, reply: Claims) -> Claims {
+    if reply.is_empty() {
+        return told;
+    }
+    let later = |(sensor, kept): &(String, Claim)| told.iter().find(|it| it.0 == *sensor && it.1.turn > kept.turn);
+    reply.into_iter().map(|kept| later(&kept).cloned().unwrap_or(kept)).collect()
 }

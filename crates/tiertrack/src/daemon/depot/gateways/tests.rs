@@ -183,3 +183,29 @@ fn the_roots_claim_stands_unless_the_depots_has_followed_it_and_restored_roots_a
     site.holders().hear(1, of_roots()).unwrap();
     assert_eq!(Vec::from_iter(site.holders().untold(1).map(|it| it.1.turn)), [1]);
 }
+
+#[test]
+fn a_moved_sensor_takes_the_host_of_its_first_line_and_no_other_tag() {
+    let mut site = Site::with("s", "");
+    site.holders().hear(1, vec![("s".into(), Claim { line: "t,host=a,sensor=s value=0".into(), turn: 0 })]).unwrap();
+    site.refuses("t,host=b,sensor=s value=4", "left out");
+    for (came, host) in [(1, "b"), (2, "a"), (3, "a")] {
+        site.vocabulary.came.insert("s".into(), vec![came]);
+        site.refuses("h,host=c,sensor=s value=55", "left out");
+        site.refuses("t,host=c,sensor=s,at=core value=9", "left out");
+        assert_eq!(site.write(format!("t,host={host},sensor=s value=4")), ["s=4"]);
+        site.refuses("t,host=c,sensor=s value=9", "left out");
+    }
+}
+
+#[test]
+fn a_later_claim_that_the_roots_will_not_take_is_told_once() {
+    let mut site = Site::with("s", "");
+    site.write("h,sensor=s value=55");
+    let kept = Vec::from_iter(site.holders().untold(1));
+    site.map(&format!("[m]\nmeasurement = 't'\n{BY_TAG}"));
+    site.write("t,sensor=s value=4");
+    let told = site.holders().untold(1).collect();
+    site.holders().hear(1, super::sharing::settled(told, kept)).unwrap();
+    assert_eq!(site.holders().untold(1).count(), 0);
+}

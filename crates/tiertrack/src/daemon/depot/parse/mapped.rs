@@ -27,7 +27,7 @@ pub fn mapped(
             Err(bad) => batch.push(Err(Flaw::from(*bad)))?,
         }
     }
-    let stranger = |reading| Some(Stranger::new(incoming(reading).ok()?, dating(reading)));
+    let stranger = |it: &Extracted| Some(Stranger::new(incoming(it).ok()?, dating(it)).in_frame(it.frame));
     batch.strangers = extraction.strangers.iter().filter_map(stranger).collect();
     batch.attribute(|| excerpt(message));
     Ok(batch)
@@ -48,12 +48,14 @@ fn dating(reading: &Extracted) -> Dating {
 impl Batch {
     /// Its own readings, in the form in which they can be kept.
     pub fn as_strangers(&self) -> impl Iterator<Item = Stranger> {
-        self.iter().enumerate().filter_map(|(index, item)| Some(Stranger::new(item.ok()?, self.dating(index))))
+        self.items.iter().flatten().map(|item| Stranger::new(self.incoming(item), item.dating).in_frame(item.frame))
     }
 
     /// Adds one that was kept. If it came without a time, it has been given one for good.
     pub fn push_stranger(&mut self, stranger: &Stranger) -> Result<(), BadBody> {
         let dating = if stranger.is_undated() { Dating::Stated } else { stranger.dating };
-        self.push_as(Ok(Incoming { sensor: &stranger.sensor, time: stranger.time, value: stranger.value }), dating)
+        self.push_as(Ok(Incoming { sensor: &stranger.sensor, time: stranger.time, value: stranger.value }), dating)?;
+        self.frame_last(stranger.frame);
+        Ok(())
     }
 }

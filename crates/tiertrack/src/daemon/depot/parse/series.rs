@@ -63,6 +63,12 @@ impl Series {
         (self.field != VALUE).then_some(&self.field)
     }
 
+    /// Whether the two differ at most in the tag by which Telegraf names the machine that it runs on.
+    pub fn is_alike_but_for_host(&self, other: &Series) -> bool {
+        let [own, others] = [self, other].map(|it| it.key.tags.lines().filter(|tag| !tag.starts_with("host=")));
+        (&self.key.measurement, &self.field) == (&other.key.measurement, &other.field) && own.eq(others)
+    }
+
     /// For people, with only the tags that `other` lacks.
     pub fn beside(&self, other: &Series) -> String {
         let own = self.key.tags.lines().filter(|&tag| other.key.tags.lines().all(|it| it != tag));
