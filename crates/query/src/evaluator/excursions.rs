@@ -390,31 +390,28 @@ impl Run {
         Run { first: reading, last: reading, extremes, is_confirmed: false, is_reported: false }
     }
 
-    /// When its value will have stood for long enough, if its sensor has a period and logs nothing more.
+    /// When its value will have stood for long enough, if its sensor has a period and logs nothing more. One that had by the rule's
+    /// start is due just after that.
     fn deadline(&self, monitor: &Monitor) -> Time {
         let deadline = self.first.logged_at + monitor.terms.held_for;
-        monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait)
+        let deadline = monitor.uploads_every.map_or(deadline, |wait| deadline.max(self.last.logged_at) + wait);
+        monitor.terms.since.map_or(deadline, |since| deadline.max(since + 1))
     }
 
-    /// Whether it has a reading after the rule's start, or had yet to be confirmed then.
+    /// Whether it has a reading after the rule's start.
     fn is_covered(&self, monitor: &Monitor) -> bool {
-        let is_short = self.last.time - self.first.time < monitor.terms.held_for;
-        monitor
-            .terms
-            .since
-            .is_none_or(|since| self.last.logged_at > since || is_short && self.deadline(monitor) > since)
+        Some(self.last.logged_at) > monitor.terms.since
     }
 
     /// If it is an excursion once the log has reached `time` without ending it, the log time that shows it to be one.
     fn confirmed_at(&self, monitor: &Monitor, sensor: SensorNo, time: Time) -> Option<Time> {
         let (held_for, deadline) = (monitor.terms.held_for, self.deadline(monitor));
-        let at = if self.last.time - self.first.time >= held_for {
+        if self.last.time - self.first.time >= held_for && self.is_covered(monitor) {
             Some(self.last.logged_at)
         } else {
             (deadline <= time && monitor.has_period(sensor, deadline, time))
                 .then_some(deadline.max(self.last.logged_at))
-        };
-        at.filter(|_| self.is_covered(monitor))
+        }
     }
 }
 
@@ -457,8 +454,8 @@ impl Track {
             (run.last, run.extremes) = (reading, extremes);
             return self.wait_until(monitor, reading.logged_at - 1, events);
         }
-        let is_covered = |run: &Run| Some(reading.logged_at) > monitor.terms.since && run.is_covered(monitor);
-        let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && is_covered(run);
+        let is_covered = Some(reading.logged_at) > monitor.terms.since;
+        let has_lasted = |run: &Run| reading.time - run.first.time >= monitor.terms.held_for && is_covered;
         let is_periodic = monitor.has_period(self.sensor, reading.logged_at, reading.logged_at);
         if is_periodic && self.run.as_ref().is_some_and(|run| !run.is_confirmed && has_lasted(run)) {
             self.confirm(monitor, reading.logged_at, events);
@@ -502,7 +499,7 @@ impl Track {
 
     fn confirm(&mut self, monitor: &Monitor, at: Time, events: &mut Events) {
         let run = self.run.as_mut().expect("only a run is confirmed");
-        // The end of a long run from before the rule could pass for a short one that had yet to be confirmed then.
+        // A run that is all from before the rule waits for its start, which its id is made from.
         if self.lacks_start && self.is_unbroken && Some(run.last.logged_at) <= monitor.terms.since {
             return;
         }

@@ -64,20 +64,13 @@ fn by_definition(history: &History, monitor: &Monitor, floor: Floor, time: Time)
             let (first, last, end) = (own[run[0]], own[run[run.len() - 1]], own.get(run[run.len() - 1] + 1));
             let deadline = first.logged_at + held_for;
             let due = |at: usize| monitor.uploads_every.map_or(deadline, |wait| deadline.max(own[at].logged_at) + wait);
-            let is_covered = |at: usize| {
-                let goes_on = |since| own.get(at + 1).is_none_or(|next| next.logged_at > since);
-                let is_pending = |since| own[at].time - first.time < held_for && due(at) > since && goes_on(since);
-                monitor.terms.since.is_none_or(|since| own[at].logged_at > since || is_pending(since))
-            };
+            let due = |at: usize| due(at).max(monitor.terms.since.map_or(Time::MIN, |since| since + 1));
+            let shows_it = |it: &Logged| it.time - first.time >= held_for && Some(it.logged_at) > monitor.terms.since;
             // After one of its readings, nothing more is logged until it has stood for long enough.
-            let is_left_standing = |&at: &usize| {
-                own.get(at + 1).map_or(time >= due(at), |next| next.logged_at > due(at)) && is_covered(at)
-            };
-            let has_stood =
-                end.is_some_and(|end| end.time - first.time >= held_for) || run.iter().any(is_left_standing);
-            if is_covered(run[run.len() - 1])
-                && (last.time - first.time >= held_for || (monitor.is_periodic && has_stood))
-            {
+            let is_left_standing =
+                |&at: &usize| own.get(at + 1).map_or(time >= due(at), |next| next.logged_at > due(at));
+            let has_stood = end.is_some_and(shows_it) || run.iter().any(is_left_standing);
+            if shows_it(&last) || monitor.is_periodic && has_stood {
                 let extremes = run.iter().map(|&at| Extremes::of(own[at].value)).reduce(Extremes::merge).unwrap();
                 found.insert((sensor, first.time), (end.map(|end| end.time), extremes));
             }

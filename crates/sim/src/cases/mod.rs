@@ -58,6 +58,7 @@ mod restores;
 mod retirements;
 mod richer_queries;
 mod root_clocks;
+mod rule_edits;
 mod rule_ends;
 mod rule_times;
 mod runs_across_stays;

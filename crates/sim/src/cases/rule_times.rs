@@ -62,15 +62,25 @@ fn a_rule_that_is_deleted_while_a_depot_is_retired_ends_there_at_the_retirement(
 }
 
 #[test]
-fn a_new_rule_lists_a_run_that_its_period_confirms_after_since_and_not_one_that_it_had_confirmed_before() {
-    for (open_for, expected) in [(10_000, &[(0, Some(60_000), false)][..]), (30_000, &[])] {
+fn a_new_rule_lists_no_value_that_has_stopped_standing() {
+    let mut world = with_a_door();
+    read(&mut world, 0, WARM, 30_000);
+    read(&mut world, 0, COLD, 10_000);
+    put_rule(&mut world, 20_000);
+    world.run_for(30_000).unwrap();
+    assert_eq!(listed(&world, 0), []);
+}
+
+#[test]
+fn a_new_rule_lists_a_value_that_stands_whether_or_not_it_has_lasted_by_since() {
+    for open_for in [10_000, 30_000] {
         let mut world = with_a_door();
         let opened = EPOCH + world.now;
         read(&mut world, 0, WARM, open_for);
         put_rule(&mut world, 20_000);
         world.run_for(60_000 - open_for - 20).unwrap();
         read(&mut world, 0, COLD, 10_000);
-        assert_eq!(listed(&world, opened), expected);
+        assert_eq!(listed(&world, opened), [(0, Some(60_000), false)]);
     }
 }
 

@@ -20,30 +20,25 @@ impl Ruling {
         let periods = Vec::from_iter(later.chain([sensor.profile_in(first.fleet)]).map(|it| it.period.is_some()));
         // One that was confirmed before the rule began is listed only if it goes on.
         let is_long = last.reading.time - first.reading.time >= self.rule.held_for;
-        let was_pending =
-            |deadline| !is_long && Some(deadline) > self.since && run.ended_at.is_none_or(|at| Some(at) > self.since);
-        let is_new = |deadline| Some(last.logged_at) > self.since || was_pending(deadline);
-        let are_new = Vec::from_iter(self.deadlines(run, sensor).map(|(deadline, _)| is_new(deadline)));
         let verdict = match run.has_stood {
-            _ if !are_new.contains(&true) => Some(false),
-            _ if is_long => Some(true),
+            _ if run.ended_at.is_some_and(|at| Some(at) <= self.since) => Some(false),
+            _ if is_long && Some(last.logged_at) > self.since => Some(true),
             _ if !periods.contains(&true) => Some(false),
-            _ if are_new.contains(&false) => None,
             Some(true) if periods.contains(&false) => None,
             has_stood => has_stood,
         };
         verdict.filter(|&is_one| !(is_one && run.is_optional))
     }
 
-    /// When a run will have stood for long enough, and whether that waits for an upload. A depot goes by the latest profile that it
+    /// When a run will have stood for long enough. A depot goes by the latest profile that it
     /// has, however old the readings are, so there is one for each.
-    fn deadlines(&self, run: &Run, sensor: &Sensor) -> impl Iterator<Item = (Time, bool)> {
+    fn deadlines(&self, run: &Run, sensor: &Sensor) -> impl Iterator<Item = Time> {
         let (first, last) = (run.readings[0], run.readings[run.readings.len() - 1]);
         let deadline = first.logged_at + self.rule.held_for;
         let later = sensor.profiles.iter().filter(move |it| it.0 > Some(first.fleet)).map(|it| it.1);
         later.chain([sensor.profile_in(first.fleet)]).map(move |profile: Profile| match profile.uploads_every {
-            None => (deadline, false),
-            Some(wait) => (deadline.max(last.logged_at) + wait, true),
+            None => deadline,
+            Some(wait) => deadline.max(last.logged_at) + wait,
         })
     }
 
@@ -51,8 +46,7 @@ impl Ruling {
     fn wait_until(&self, run: Option<&mut Run>, sensor: &Sensor, time: Time, is_sure: bool) {
         let Some(run) = run.filter(|run| run.has_stood == Some(false)) else { return };
         let time = self.until.map_or(time, |until| until.min(time));
-        let is_due =
-            |(deadline, is_upload): (Time, bool)| deadline <= time && (!is_upload || Some(deadline) > self.since);
+        let is_due = |deadline| deadline <= time && Some(time) > self.since;
         let verdicts = Vec::from_iter(self.deadlines(run, sensor).map(is_due));
         if verdicts.contains(&true) {
             run.has_stood = (is_sure && !verdicts.contains(&false)).then_some(true);
