@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tiertrack_protocol::answers::AuditEntry;
 use tiertrack_query::Problems;
 
@@ -16,7 +17,7 @@ impl Excursion {
 
     /// A note from while it was shown as explained, or as over, does not count.
     pub fn is_acknowledged(&self) -> bool {
-        self.notes().any(|note| Some(note.at) >= self.alerts.renewed_at)
+        self.notes().map(|note| note.at).chain(self.alerts.repeated_at).any(|at| Some(at) >= self.alerts.renewed_at)
     }
 
     /// Whether it needs someone to acknowledge it.
@@ -63,10 +64,15 @@ impl State {
             }
             new.push(id);
         }
-        if !new.is_empty() {
-            let titles = Vec::from_iter(new.iter().map(|&id| self.title_of(id))).join(", ");
+        let is_changed =
+            |id: &&ExcursionId| new.contains(id) || record.get(**id).is_some_and(|it| !it.is_acknowledged());
+        let titles = ids.iter().unique().filter(is_changed).map(|&id| self.title_of(id)).join(", ");
+        if !titles.is_empty() {
             let what = format!("acknowledged {titles}: {}", given.note);
             self.access.record(AuditEntry { time: given.at, who: given.by.clone(), what });
+        }
+        for &id in ids.iter().filter(|id| !new.contains(id)) {
+            self.excursions.recounting(id, |it| it.alerts.repeated_at = it.alerts.repeated_at.max(Some(given.at)));
         }
         let given = Arc::new(given);
         new.into_iter().for_each(|id| self.excursions.add_note(id, given.clone()));

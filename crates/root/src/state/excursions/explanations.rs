@@ -78,13 +78,14 @@ impl State {
 
     fn review_explanation(&mut self, id: ExcursionId) {
         let (lasted_to, now) = (self.lasted_to(id), self.ticked_at.unwrap_or(id.start));
+        let Some(it) = self.excursions.get(id) else { return };
+        let (extent, was_explained) = (it.extent(id), it.is_explained);
+        let has_lost_excuse = it.alerts.is_excused && !self.pages().excuses(id, now);
         let record = &mut *self.excursions;
-        let Some(it) = record.get(id) else { return };
-        let (extent, was_explained, is_excused) = (it.extent(id), it.is_explained, it.alerts.is_excused);
         let is_explained = extent.is_explained(lasted_to);
         let expiry = extent.explained_until.filter(|_| is_explained && extent.end.is_none());
         record.expiring.extend(expiry.map(|until| (until, id)));
-        if is_explained == was_explained && (is_explained || !is_excused) {
+        if is_explained == was_explained && (is_explained || !has_lost_excuse) {
             return;
         }
         if is_explained {

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::timing::CLOCK_TOLERANCE;
-use tiertrack_query::{Catalog, Relabels, Shared, Time};
+use tiertrack_query::{Catalog, DepotId, Relabels, Shared, Time};
 
 use super::maintenance::spans;
 use super::{Excursion, ExcursionId, ExcursionRecord};
@@ -26,6 +26,8 @@ pub(super) struct AlertHistory {
     pub has_alerted: bool,
     /// Its notice was dropped, since maintenance covered it. Late readings may yet widen it.
     pub is_excused: bool,
+    /// When a root was last sent one of its notes again. That may be a person who used the same words, or a retry that came late.
+    pub repeated_at: Option<Time>,
 }
 
 /// The last page that an excursion is owed, or has had.
@@ -45,13 +47,13 @@ pub struct OwedPage {
 
 impl Excursion {
     /// A note from the future was dated by a wrong clock, and may have been written at any time.
-    fn note_times(&self, now: Time) -> impl Iterator<Item = Time> {
-        self.notes().map(|note| note.at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
+    fn note_times(&self, repeated_at: Option<Time>, now: Time) -> impl Iterator<Item = Time> {
+        self.notes().map(|note| note.at).chain(repeated_at).filter(move |&at| at <= now + CLOCK_TOLERANCE)
     }
 
     /// Call when it is no longer explained, excused or over.
     pub(super) fn renew(&mut self, now: Time) {
-        let after = self.note_times(now).chain(self.alerts.renewed_at).map(|at| at + 1);
+        let after = self.note_times(self.alerts.repeated_at, now).chain(self.alerts.renewed_at).map(|at| at + 1);
         (self.alerts.renewed_at, self.is_explained) = (Some(after.fold(now, Time::max)), false);
         self.alerts.is_excused = false;
     }
@@ -68,7 +70,9 @@ impl Excursion {
         let noticed_at = freed_at.max(renewed_at.filter(|_| has_alerted));
         let free_from = freed_at.max(renewed_at).max(self.explained_until).unwrap_or(Time::MIN);
         let is_held_at = |time| held.get(&time).is_some_and(|span| self.end.is_none_or(|end| span.start < end));
-        let is_taken = self.note_times(now).any(|at| at >= free_from && !is_held_at(at));
+        // A note that is sent again may only be a late retry, so it stops no page but one that has been sent.
+        let repeated_at = self.alerts.repeated_at.filter(|_| notice.has_paged(noticed_at));
+        let is_taken = self.note_times(repeated_at, now).any(|at| at >= free_from && !is_held_at(at));
         let is_paid = notice.has_paged(noticed_at) || is_taken && self.end > Some(stretch.end);
         Some(OwedPage {
             noticed_at,
@@ -96,14 +100,31 @@ impl Pages {
     fn all(&self, now: Time) -> impl Iterator<Item = (ExcursionId, &Notice, Option<OwedPage>)> {
         let mut relabels = HashMap::new();
         self.record.notices().filter_map(move |(id, notice)| {
-            let (it, mut held) = (self.record.get(id)?, RangeSet::new());
-            let (sensors, from) = (&self.catalog.depots[id.depot as usize].sensors, it.start(id).min(it.listed_at));
-            for window in self.record.maintenance().iter().filter(|window| from.min(now) < window.to) {
-                let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
-                held.extend(spans(window, (&self.catalog, &self.timeline), (id.depot, stay)));
-            }
-            Some((id, notice, it.page(id, notice, &held, now)))
+            let it = self.record.get(id)?;
+            Some((id, notice, it.page(id, notice, &self.held((id, it), &mut relabels, now), now)))
         })
+    }
+
+    /// Whether all of it that is not explained lay within maintenance.
+    pub(super) fn excuses(&self, id: ExcursionId, now: Time) -> bool {
+        let page =
+            |it: &Excursion| it.page(id, &Notice::default(), &self.held((id, it), &mut HashMap::new(), now), now);
+        self.record.get(id).is_some_and(|it| page(it).is_none())
+    }
+
+    fn held(
+        &self,
+        (id, it): (ExcursionId, &Excursion),
+        relabels: &mut HashMap<DepotId, Relabels>,
+        now: Time,
+    ) -> RangeSet<Time> {
+        let (sensors, from) = (&self.catalog.depots[id.depot as usize].sensors, it.start(id).min(it.listed_at));
+        let mut held = RangeSet::new();
+        for window in self.record.maintenance().iter().filter(|window| from.min(now) < window.to) {
+            let stay = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors)).stay(&id.sensor);
+            held.extend(spans(window, (&self.catalog, &self.timeline), (id.depot, stay)));
+        }
+        held
     }
 }
 

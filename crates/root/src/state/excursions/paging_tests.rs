@@ -77,6 +77,8 @@ struct Story {
     relabel: Option<Time>,
     outage: Range<Time>,
     notes: Vec<Time>,
+    /// Those of every note at the roots. Otherwise each has its own.
+    words: Option<&'static str>,
     depot_notes: Vec<Time>,
     /// When late readings come, and the whole run that they show.
     late: Option<(Time, Range<Time>)>,
@@ -111,7 +113,8 @@ impl Story {
             }
             if self.notes.contains(&second) {
                 let ids = state.excursions.newest_first(None, false).map(|it| it.0).collect();
-                change(&mut state, second, Change::Acknowledge { ids, note: second.to_string() });
+                let note = self.words.map_or(second.to_string(), String::from);
+                change(&mut state, second, Change::Acknowledge { ids, note });
             }
             for (id, _, page) in state.pages().owed(at(second)).filter(|it| !it.2.is_held) {
                 if !page.is_taken && !page.is_paid {
@@ -188,6 +191,24 @@ fn a_note_on_what_was_shown_as_explained_stops_no_page() {
 }
 
 #[test]
+fn the_words_of_an_earlier_note_take_an_excursion_but_cancel_no_page() {
+    let defrost = Story { defrost_to: Some(30), words: Some("seen"), ..warm(10..999) };
+    for (again, is_taken) in [(25, false), (31, true), (60, true)] {
+        let (pages, state) = Story { notes: vec![20, again], ..defrost.clone() }.play();
+        let (id, page) = state.pages().owed(at(LAST)).map(|it| (it.0, it.2)).next().unwrap();
+        assert_eq!((pages, state.excursions.get(id).unwrap().notes().count()), (vec![31], 1));
+        assert_eq!((page.is_taken, state.excursions.unacknowledged() == 0), (is_taken, is_taken), "{again}");
+    }
+}
+
+#[test]
+fn late_readings_void_a_note_only_if_they_take_its_excursion_out_of_a_maintenance() {
+    let repair = Story { notes: vec![100], ..warm(35..45) }.under(30..50);
+    let waiting = |run| Story { late: Some((200, run)), ..repair.clone() }.play().1.excursions.unacknowledged();
+    assert_eq!([waiting(32..48), waiting(20..45)], [0, 1]);
+}
+
+#[test]
 fn a_note_at_a_cut_off_depot_stops_a_page_only_if_that_was_not_held() {
     let noted_at = |second| Story { outage: 20..100, depot_notes: vec![second], ..warm(35..999) }.under(30..60);
     assert_eq!([50, 70].map(|second| noted_at(second).pages()), [vec![100], vec![]]);
@@ -242,12 +263,19 @@ fn stories() -> impl Strategy<Value = Story> {
         |(warm, defrost_to, windows, relabel, outage, notes, depot_notes)| {
             let (defrost_to, outage) = (defrost_to.filter(|&it| it > warm.start), outage.unwrap_or_default());
             let depot_notes = depot_notes.into_iter().filter(|&it| it >= warm.start + 5).collect();
-            Story { warm, defrost_to, windows, relabel, outage, notes, depot_notes, late: None }
+            Story { warm, defrost_to, windows, relabel, outage, notes, depot_notes, ..Story::default() }
         },
     )
 }
 
 proptest! {
+    #[test]
+    fn with_no_defrost_an_excursion_waits_until_it_has_any_note(story in stories()) {
+        let (_, state) = Story { defrost_to: None, ..story }.play();
+        let (_, it) = state.excursions.newest_first(None, false).next().unwrap();
+        prop_assert_eq!(state.excursions.unacknowledged(), usize::from(it.notes().next().is_none()));
+    }
+
     #[test]
     fn the_last_time_at_which_an_excursion_could_page_has_a_page_unless_someone_took_it(story in stories()) {
         let (pages, free) = (story.pages(), Vec::from_iter(story.warm.clone().filter(|&it| story.could_page(it))));
