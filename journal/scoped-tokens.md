@@ -17,4 +17,4 @@ A test asks every route in the OpenAPI documents of a root and a depot for anoth
 **Less plain leaks.** A place in a ranking tells of the others. A query's SQL may name a customer, and so may the name of a query in which the token has no rows. A depot's `silent` sensors, and the reasons for its alarms, name sensors.
 A sensor keeps its name when it is relabelled, so its chart would have shown its last owner's readings.
 
-**Left in.** A depot's count of readings, its hub and its losses are of the whole depot. A customer needs them to know how far to trust its rows.
+**Left in.** A depot's hub and its losses are of the whole depot. A customer needs them to know how far to trust its rows. Its count of readings was left in too, and [later taken out](bugs/customer-sees-a-whole-depots-count-and-notes.md).

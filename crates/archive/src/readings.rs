@@ -129,6 +129,12 @@ impl Selection {
         sources.map(move |source| self.points(source, sensor, self.period.clone())).buffer_unordered(BLOCKS_AHEAD)
     }
 
+    /// The same, each with where and when it was logged.
+    pub fn unsorted_rows<'a>(&'a self, sensor: &'a str) -> impl Stream<Item = Result<Vec<Row>>> + 'a {
+        let sources = stream::iter(self.sources_of(sensor));
+        sources.map(move |source| self.rows_in(source, sensor)).buffer_unordered(BLOCKS_AHEAD)
+    }
+
     /// The sensor's readings that were refused in the period, or are of it, in the order of that.
     pub async fn rejections(&self, sensor: &str) -> Result<BTreeSet<Rejection>> {
         let mut found = BTreeSet::new();

@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use tiertrack_query::{Evaluator, Log, SensorNo, Side, Sought, Time};
 
 use super::numbering::Numbering;
+use tiertrack_protocol::Selector;
 use tiertrack_protocol::inquiry::{Question, Sample, Stretches};
 use tiertrack_protocol::message::DepotToHub;
 use tiertrack_protocol::rejections::Rejections;
@@ -21,6 +22,7 @@ const MOST_WAITING: usize = 4;
 struct Task {
     id: u64,
     question: Question,
+    only: Selector,
     /// The log time read up to.
     read_to: Option<Time>,
     /// Once its readings in order have passed the period: the numbers that may have late ones after that, and the time reached in each.
@@ -32,9 +34,9 @@ struct Task {
 pub(super) struct DrillDown(VecDeque<Task>);
 
 impl DrillDown {
-    pub fn ask(&mut self, id: u64, question: Question) {
+    pub fn ask(&mut self, id: u64, question: Question, only: Selector) {
         if self.0.len() < MOST_WAITING {
-            self.0.push_back(Task::new(id, question));
+            self.0.push_back(Task { only, ..Task::new(id, question) });
         }
     }
 
@@ -64,7 +66,8 @@ impl DrillDown {
             }
             Question::Latest => {
                 let working = (0..=SensorNo::MAX).zip(&layout.sensors).filter(|(_, sensor)| sensor.retired.is_none());
-                working.filter_map(|(no, _)| last_of(no)).collect()
+                let is_own = own_numbers(numbering, &task.only);
+                working.filter(|it| is_own(it.0)).filter_map(|(no, _)| last_of(no)).collect()
             }
             Question::Pending(..) => return Ok(None),
             Question::Rejections => return Ok(Some(DepotToHub::Rejections { id: task.id, rejections: rejections() })),
@@ -80,6 +83,11 @@ impl DrillDown {
         let truncated = question.select(&mut samples, |sample| *sample) || lacks_some;
         Ok(Some(DepotToHub::Tell { id: task.id, samples, truncated }))
     }
+}
+
+/// The roots ask only a depot that the token may see, so any that it names is this one.
+fn own_numbers<'a>(numbering: &'a Numbering, only: &'a Selector) -> impl Fn(SensorNo) -> bool {
+    numbering.admitted(only.0.get("depot").map_or("", String::as_str), only)
 }
 
 /// A lost disk may have gone on logging until this one's first reading after the reset, and so may have had any between that and
@@ -112,7 +120,7 @@ impl<L: Log> super::Depot<L> {
 
 impl Task {
     fn new(id: u64, question: Question) -> Task {
-        Task { id, question, read_to: None, late: None, stretches: Stretches::of(question) }
+        Task { id, question, only: Selector::default(), read_to: None, late: None, stretches: Stretches::of(question) }
     }
 
     /// Returns whether that was the last piece.
@@ -121,7 +129,9 @@ impl Task {
             return Ok(true);
         };
         let Some(no) = numbering.in_log(sensor) else { return Ok(true) };
-        let numbers = numbering.all_of_name(&numbering.layout.sensors[usize::from(no)].name);
+        let mut numbers = numbering.all_of_name(&numbering.layout.sensors[usize::from(no)].name).to_vec();
+        let is_own = own_numbers(numbering, &self.only);
+        numbers.retain(|&no| is_own(no));
         let after = *self.read_to.get_or_insert_with(|| log.before(from));
         if let Some(late) = &mut self.late {
             return read_late(log, after, late, stretches);

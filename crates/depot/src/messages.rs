@@ -67,10 +67,12 @@ impl<L: Log> Depot<L> {
             HubToDepot::Hurry if self.is_quiet() => {}
             HubToDepot::Hurry => self.session.iter_mut().filter(|s| s.conn == conn).for_each(|s| s.hurry(now.mono)),
             HubToDepot::Relayed(message) => self.hear_relayed(now, conn, message),
-            HubToDepot::Ask { id, question: Question::Pending(action, chosen) } => {
+            HubToDepot::Ask { id, question: Question::Pending(action, chosen), .. } => {
                 self.hear_pending_order(now, (conn, id), action, chosen)
             }
-            HubToDepot::Ask { id, question } => self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question)),
+            HubToDepot::Ask { id, question, only } => {
+                self.session.iter_mut().for_each(|s| s.drill_down.ask(id, question, only.clone()))
+            }
             // Word from one hub may be older than a welcome from another.
             HubToDepot::Copy if self.session.is_some() || self.held_welcome.is_some() => {}
             HubToDepot::Copy => {

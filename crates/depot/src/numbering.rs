@@ -3,10 +3,11 @@
 //! They are the catalog's, unless the log was migrated with [`LogNumbers`] of its own. The log cannot be rewritten, so each layout is then
 //! translated.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
+use tiertrack_protocol::Selector;
 use tiertrack_query::{Layout, LogNumbers, Relabels, Sensor, SensorNo, Time};
 
 #[derive(Clone, Default)]
@@ -67,6 +68,20 @@ impl Numbering {
     /// The number that its readings are logged under, unless it is retired.
     pub fn working(&self, name: &str) -> Option<SensorNo> {
         self.all_of_name(name).iter().copied().rfind(|&no| self.layout.sensors[usize::from(no)].retired.is_none())
+    }
+
+    /// Gives each number's labels, with its depot's.
+    pub fn labels<'a>(&'a self) -> impl Fn(SensorNo) -> BTreeMap<&'a str, &'a str> {
+        let all = self.layout.site.labels.unpacked();
+        move |sensor| self.at_root(sensor).and_then(|no| all.get(usize::from(no))).cloned().unwrap_or_default()
+    }
+
+    /// Tells whether a token may see what was logged under a number, given the name of this depot.
+    pub fn admitted<'a>(&'a self, depot: &'a str, only: &'a Selector) -> impl Fn(SensorNo) -> bool {
+        let labels = (!only.is_all()).then(|| self.labels());
+        move |no| {
+            labels.as_ref().is_none_or(|of| only.admits(depot, &self.layout.sensors[usize::from(no)].name, of(no)))
+        }
     }
 
     pub fn at_root(&self, in_log: SensorNo) -> Option<SensorNo> {

@@ -46,6 +46,8 @@ pub struct LastReading {
     /// By its number in the log.
     pub sensor: SensorNo,
     pub reading: Option<Logged>,
+    /// The number that the reading has, which is an earlier one just after a relabel.
+    pub logged_under: SensorNo,
     pub is_silent: bool,
 }
 
@@ -54,12 +56,13 @@ impl<L: Log> Depot<L> {
     pub fn last_readings(&self, now: Now) -> Vec<LastReading> {
         let working = (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors).filter(|it| it.1.retired.is_none());
         let lasts = working.map(|(sensor, entry)| {
-            let reading = self.numbering.relabels.newest(sensor, &self.log.tip().last).map(|it| it.logged);
+            let newest = self.numbering.relabels.newest(sensor, &self.log.tip().last);
+            let (reading, logged_under) = (newest.map(|it| it.logged), newest.map_or(sensor, |it| it.sensor));
             let is_overdue = |it: Logged| {
                 self.clock.at(now)
                     > it.logged_at + entry.profile().grace() + self.numbering.layout.stale_after.as_millis()
             };
-            LastReading { sensor, reading, is_silent: reading.is_none_or(is_overdue) }
+            LastReading { sensor, reading, logged_under, is_silent: reading.is_none_or(is_overdue) }
         });
         lasts.collect()
     }

@@ -15,6 +15,7 @@ use tiertrack_protocol::inquiry::{LEADING_DEPOTS, Question, Responses, Sample, S
 use tiertrack_protocol::message::{HubToDepot, HubToRoot};
 use tiertrack_protocol::pending::PendingList;
 use tiertrack_protocol::rejections::Rejections;
+use tiertrack_protocol::share::Share;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::timing::{
     ASK_ARCHIVE_AFTER, HISTORY_TIMEOUT, INQUIRY_TIMEOUT, LEAST_FRESHNESS, UNITS_TIMEOUT, WIRED_LOSS,
@@ -33,6 +34,7 @@ pub(super) struct PendingInquiry {
 struct History {
     depot: DepotId,
     stretches: Stretches,
+    share: Share,
     /// The sensor's name, until the archive has been asked.
     sensor: Option<String>,
     /// The sensor was added after the fleet began, or the roots were restored, so it may have been at another depot.
@@ -73,6 +75,7 @@ impl Hub {
         question: Question,
         depots: Vec<DepotId>,
         (sensor, may_have_moved): (Option<String>, bool),
+        share: Share,
     ) {
         let history = Stretches::of(question).zip(depots.first()).map(|(stretches, &depot)| {
             let mut sensors = self.members.get(&depot).into_iter().flat_map(|member| &member.config().layout.sensors);
@@ -83,6 +86,7 @@ impl Hub {
             History {
                 depot,
                 stretches,
+                share: share.clone(),
                 sensor,
                 may_have_moved,
                 name: self.members.get(&depot).map(|member| member.name().to_owned()),
@@ -115,7 +119,7 @@ impl Hub {
         inquiry.responses.truncated = extremes.len() > LEADING_DEPOTS;
         for (depot, conn) in asked.into_iter().chain(extremes.into_iter().take(LEADING_DEPOTS).map(|it| it.1)) {
             inquiry.awaited.insert(depot);
-            self.send(conn, &HubToDepot::Ask { id, question });
+            self.send(conn, &HubToDepot::Ask { id, question, only: share.only.clone() });
         }
         self.inquiries.push(inquiry);
     }
@@ -169,6 +173,7 @@ impl Hub {
                     id: *id,
                     sensor,
                     stretches: history.stretches.clone(),
+                    share: history.share.clone(),
                 });
                 history.is_awaiting_archive = true;
             }

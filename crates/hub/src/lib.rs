@@ -402,8 +402,8 @@ impl Hub {
             }
             RootToHub::Probe => self.uplink.answer_probe(self.clock, &mut self.out),
             RootToHub::CheckStandby => self.uplink.check_standby(self.clock, &mut self.out),
-            RootToHub::Ask { id, question, depots, sensor, may_have_moved } => {
-                self.open_inquiry(id, question, depots, (sensor, may_have_moved))
+            RootToHub::Ask { id, question, depots, sensor, may_have_moved, share } => {
+                self.open_inquiry(id, question, depots, (sensor, may_have_moved), share)
             }
             RootToHub::Grants { number, grants, urgent } => {
                 self.allowances.amend(number, grants);

@@ -47,6 +47,8 @@ pub struct HomeSummary {
     /// Among those that are not stale: how many have silent sensors, and how many such sensors they have.
     pub with_silent: u32,
     pub silent_sensors: u32,
+    /// Left out if it is for any of its depots.
+    #[serde(default = "withheld", skip_serializing_if = "is_withheld")]
     pub readings: u64,
     /// The least among those that have reported, and that have the usual `stale_after`.
     pub covered_to: Option<i64>,
@@ -72,6 +74,8 @@ pub struct Source {
     /// It is still reading its log for a new rule or `for` query. The excursions under such a rule are listed once it has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub looking_back: bool,
+    /// Left out for a token that sees only some of its sensors.
+    #[serde(default = "withheld", skip_serializing_if = "is_withheld")]
     pub readings: u64,
     pub stale: bool,
     /// The milliseconds for which it may go uncovered before it is stale, as in `depots.csv`.
@@ -296,4 +300,13 @@ pub struct AuditEntry {
     pub time: i64,
     pub who: String,
     pub what: String,
+}
+
+/// Stands for a count that would tell a token of others' sensors. It is left out of JSON, and so is a saturating sum that has it.
+pub const fn withheld() -> u64 {
+    u64::MAX
+}
+
+fn is_withheld(count: &u64) -> bool {
+    *count == withheld()
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tiertrack_query::{Cell, DepotId, Millis, SensorNo, Time};
 use utoipa::ToSchema;
 
+use crate::Selector;
 use crate::pending::{Chosen, PendingAction, PendingList};
 use crate::rejections::Rejections;
 
@@ -33,6 +34,7 @@ pub enum Inquiry {
         from: Time,
         to: Time,
         points: u16,
+        only: Selector,
     },
     Rejections {
         depot: String,
@@ -40,6 +42,7 @@ pub enum Inquiry {
     /// What did each of this depot's sensors last read?
     Latest {
         depot: String,
+        only: Selector,
     },
     Pending {
         depot: String,

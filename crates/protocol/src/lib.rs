@@ -39,6 +39,7 @@ pub mod relay;
 pub mod renumbering;
 pub mod retention;
 mod selector;
+pub mod share;
 pub mod time;
 pub mod timing;
 pub mod tuning;

@@ -188,6 +188,8 @@ pub enum HubToDepot {
     Ask {
         id: u64,
         question: Question,
+        /// The answer leaves out what was logged under other labels.
+        only: crate::Selector,
     },
     /// Another process has this depot's place, until its turn is over. The link is then closed.
     Copy,
@@ -538,6 +540,7 @@ pub enum RootToHub {
         sensor: Option<String>,
         /// It may have been at another depot, though this one's layout does not show that.
         may_have_moved: bool,
+        share: crate::share::Share,
     },
     /// Pass [`HubToDepot::Call`] to these depots.
     Call(Vec<String>),

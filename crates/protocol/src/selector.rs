@@ -54,6 +54,15 @@ impl Selector {
         })
     }
 
+    /// The working sensors that it admits.
+    pub fn sensors<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = (DepotId, SensorNo)> {
+        let admits = catalog.having(&self.0);
+        let working = (0..).zip(catalog.depots.iter()).flat_map(|(id, depot)| {
+            (0..=SensorNo::MAX).zip(depot.sensors.iter()).filter(|it| it.1.retired.is_none()).map(move |it| (id, it.0))
+        });
+        working.filter(move |&(depot, no)| admits(depot, no))
+    }
+
     /// What is probably not meant.
     pub fn warnings(&self, catalog: &Catalog) -> Vec<String> {
         let has_any = self.is_all() || self.depots(catalog).next().is_some();

@@ -60,6 +60,12 @@ impl Columns {
         self.0.iter().map(label).collect()
     }
 
+    /// Whether two sets of old labels differ only in columns that are kept. If not, a new column may be an old one renamed, and the
+    /// text that one set has in it is not the other's.
+    fn drops_alike(&self, a: &[String], b: &[String]) -> bool {
+        a.iter().zip(b).zip(&self.0).all(|((a, b), column)| a == b || matches!(column, Column::Kept(_)))
+    }
+
     /// Old labels under the new columns. Those that were added are filled from `row`, if the name is still in the file.
     fn carried(&self, old: &[String], row: Option<&Vec<String>>) -> Vec<String> {
         let label = |(at, column): (usize, &Column)| match (*column, row) {
@@ -112,12 +118,23 @@ impl Catalog {
         let depot_rows: foldhash::HashMap<_, _> = fleet.depots.iter().map(|it| (&it.name, &it.labels)).collect();
         let sensor_rows: foldhash::HashMap<_, _> = fleet.sensors.iter().map(|it| (&it.name, &it.labels)).collect();
         let (mut sets, mut without_row) = (IndexSet::new(), vec![None; self.label_sets.len()]);
+        let all = || self.depots.iter().flat_map(|depot| depot.sensors.iter().zip(&depot.label_sets));
+        let retired = all().filter(|it| it.0.retired.is_some());
+        let mut newest: foldhash::HashMap<_, _> =
+            retired.map(|(it, &set)| (it.name.clone(), (it.added, set))).collect();
+        for (sensor, &set) in all() {
+            newest.get_mut(&sensor.name).into_iter().for_each(|it| *it = (sensor.added, set).max(*it));
+        }
         for depot in self.depots.iter_mut().map(|depot| &mut **depot) {
             let row = depot_rows.get(&depot.name).copied();
-            let former = depot.former_labels.iter_mut().map(|(_, labels)| labels);
-            former.chain([&mut depot.labels]).for_each(|labels| *labels = of_depots.carried(labels, row));
+            for (_, former) in &mut depot.former_labels {
+                *former = of_depots.carried(former, row.filter(|_| of_depots.drops_alike(former, &depot.labels)));
+            }
+            depot.labels = of_depots.carried(&depot.labels, row);
             for (sensor, set) in depot.sensors.iter().zip(&mut depot.label_sets) {
                 let (old, row) = (*set as usize, sensor_rows.get(&sensor.name).copied());
+                let last = newest.get(&sensor.name).map_or(old, |it| it.1 as usize);
+                let row = row.filter(|_| of_sensors.drops_alike(&self.label_sets[old], &self.label_sets[last]));
                 let mut carry = || sets.insert_full(of_sensors.carried(&self.label_sets[old], row)).0 as u32;
                 *set = if row.is_some() { carry() } else { *without_row[old].get_or_insert_with(carry) };
             }

@@ -115,6 +115,8 @@ pub enum LinkEvent {
         id: u64,
         question: Question,
         depots: Vec<DepotId>,
+        #[serde(default)]
+        only: tiertrack_protocol::Selector,
     },
 }
 

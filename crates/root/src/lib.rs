@@ -37,7 +37,7 @@ pub use self::leader::{Forward, LeaderClock, Receipt, Sequencer};
 pub use self::links::encode_queue::Job;
 pub use self::links::sessions::Sessions;
 pub use self::read::answers::{Lifetime, Position};
-pub use self::read::scope::Scope;
+pub use self::read::scope::{Excursions, Scope};
 pub use self::read::snapshot::{ReadSnapshot, Reader, Selection, SelectionError};
 pub use self::read::sources::Sources;
 pub use self::solo::Solo;

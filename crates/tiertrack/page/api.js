@@ -9,8 +9,16 @@ export const NO_ANSWER = `the ${isDepot ? "depot" : "root"} does not answer`;
 /** A token that is pasted from a message may come with quotes, spaces, unseen characters or the name of its scheme. */
 const bare = (pasted) => pasted.replace(/\p{Cf}/gu, "").replace(/^[\s'"`‘’“”„«»]*(Bearer\s+)?|[\s'"`‘’“”«»]+$/gi, "");
 
+/** The page uses one token for as long as it is loaded, so that nothing which that one fetched is shown to the next. */
+let first = null;
+
 export const token = {
-  get: () => localStorage.getItem(TOKEN),
+  get() {
+    first ??= localStorage.getItem(TOKEN);
+    return localStorage.getItem(TOKEN) === first ? first : null;
+  },
+  /** Someone has signed in with another, in this tab or any other. */
+  isReplaced: () => token.get() !== localStorage.getItem(TOKEN),
   set: (value) => localStorage.setItem(TOKEN, bare(value)),
   forget: () => localStorage.removeItem(TOKEN),
 };

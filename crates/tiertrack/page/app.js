@@ -101,9 +101,14 @@ function signOut() {
   location.reload();
 }
 
+let isLeaving = false;
+
 function redraw() {
+  if (isLeaving) return;
   takeToken();
-  render(html`<${App} />`, document.body);
+  isLeaving = token.isReplaced();
+  render(isLeaving ? null : html`<${App} />`, document.body);
+  if (isLeaving) location.reload();
 }
 
 redraw();
@@ -112,6 +117,7 @@ history.replaceState("visited", "");
 repeat(sendNotes, RESEND_MS);
 setInterval(redraw, REDRAW_MS);
 addEventListener("redraw", redraw);
+addEventListener("storage", redraw);
 addEventListener("hashchange", (event) => {
   redraw();
   scrollForNew(event);

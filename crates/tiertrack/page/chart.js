@@ -51,7 +51,7 @@ function options(width, height, bare, ruled, unit) {
   const line = (label, stroke, rest) => ({ label, stroke, value, points: { show: false }, ...rest });
   const grid = { stroke: colour("line"), width: 1 };
   const axis = { show: !bare, stroke: colour("dim"), font: "11px Inter", grid, ticks: { show: false } };
-  const stamp = (time, step) => (step >= 43_200 ? moment(time).slice(5, 16) : clock(time).slice(0, step >= 60 ? 5 : 8));
+  const stamp = (time, step, count) => (step >= 43_200 || step * (count - 1) > 86_400 ? moment(time).slice(5, 16) : clock(time).slice(0, step >= 60 ? 5 : 8));
   const range = (_, least, most) => {
     // A sparkline runs from zero to its mark. On a full chart, a distant mark would flatten the band to nothing.
     const isNear = (mark) =>
@@ -74,7 +74,7 @@ function options(width, height, bare, ruled, unit) {
         ...axis,
         size: 28,
         space: 90,
-        values: (_, times, _axis, _space, step) => times.map((s) => stamp(s * 1000, step)),
+        values: (_, times, _axis, _space, step) => times.map((s) => stamp(s * 1000, step, times.length)),
       },
       { ...axis, size: 62, values: (_, levels) => levels.map((level) => withUnit(level, unit)) },
     ],

@@ -20,6 +20,7 @@ const ABANDON_MS = 15_000;
 const [LATE_MS, GAIN_MS, CATCH_UP_MS] = [2000, 500, 3000];
 const RETRY_MS = 1000;
 const POLL_MS = 1000;
+const MAINTENANCE_POLL_MS = 3000;
 const NODES_POLL_MS = 15000;
 /** Of each sort. The counts say how many more there are. */
 const MOST_EXCURSIONS = 100;
@@ -63,6 +64,7 @@ export function connect() {
   repeat(pollSources, POLL_MS / 2);
   repeat(pollExcursions, POLL_MS);
   repeat(pollAlarms, POLL_MS);
+  repeat(pollMaintenance, MAINTENANCE_POLL_MS);
   repeat(pollTraffic, POLL_MS);
   repeat(pollNodes, POLL_MS / 2);
 }
@@ -111,7 +113,7 @@ function streamPath() {
 async function read(path) {
   const [attempt, started] = [new AbortController(), performance.now()];
   let [heardAt, offset, behind] = [started, null, null];
-  const isOver = () => performance.now() - heardAt > ABANDON_MS || path !== streamPath();
+  const isOver = () => performance.now() - heardAt > ABANDON_MS || path !== streamPath() || !token.get();
   const watchdog = setInterval(() => isOver() && attempt.abort(), WATCHDOG_MS);
   try {
     for await (const event of events(path, attempt.signal)) {
@@ -139,6 +141,10 @@ async function pollSources() {
 async function pollAlarms() {
   store.alarms = await get("alarms", null, AbortSignal.timeout(ABANDON_MS));
   link.alarmsAt = performance.now();
+}
+
+async function pollMaintenance() {
+  store.maintenance = await get("maintenance", null, AbortSignal.timeout(ABANDON_MS));
 }
 
 async function pollNodes() {

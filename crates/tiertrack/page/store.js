@@ -70,6 +70,8 @@ class Store {
   status = null;
   nodes = new Map();
   alarms = null;
+  /** @type {{maintenance: import("./views/maintenance.js").Window[], unmatched?: string[]}} */
+  maintenance = { maintenance: [] };
   /** How many excursions need attention, and the newest of each sort while they are on show. */
   counts = null;
   excursions = null;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use tiertrack_protocol::Selector;
 use tiertrack_protocol::notes::Acknowledgement;
-use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo};
+use tiertrack_protocol::share::{Part, Run, Term};
+use tiertrack_query::{Log, Predicate, RuleCaption, SensorNo, Time, Version};
 
 use super::notes::ByExcursion;
-use super::record::Record;
+use super::record::{Record, run_numbers};
 use super::{LocalExcursion, LocalExcursions};
 use crate::Depot;
 use crate::numbering::Numbering;
@@ -20,6 +21,8 @@ pub struct Listing {
     record: Arc<Record>,
     pub(super) notes: Arc<ByExcursion>,
     numbering: Arc<Numbering>,
+    /// The versions of the fleet that the log has heard of, each with the log time of that.
+    fleets: Arc<[(Time, Version)]>,
     restore_id: u64,
     /// Unless it is of all the sensors.
     shown: Option<Arc<BTreeSet<SensorNo>>>,
@@ -30,16 +33,23 @@ impl Listing {
         // The roots have cut all that a retired depot had open.
         let record = if depot.config()?.is_retired() { Arc::default() } else { list.progress.record.clone() };
         let (numbering, restore_id) = (depot.numbering.clone(), depot.restore_id());
-        Some(Listing { depot: list.name.clone(), record, notes: list.notes.all(), numbering, restore_id, shown: None })
+        let fleets = depot.log.tip().facts.heard.iter().map(|(at, heard)| (*at, heard.fleet)).collect();
+        Some(Listing {
+            depot: list.name.clone(),
+            record,
+            notes: list.notes.all(),
+            numbering,
+            fleets,
+            restore_id,
+            shown: None,
+        })
     }
 
     /// The same, without the other sensors and their excursions.
     pub fn only(self, selector: &Selector) -> Listing {
         let shown = (!selector.is_all()).then(|| {
-            let (labels, all) = (self.labels(), (0..=SensorNo::MAX).zip(&self.numbering.layout.sensors));
-            Arc::new(
-                all.filter(|&(no, it)| selector.admits(&self.depot, &it.name, labels(no))).map(|it| it.0).collect(),
-            )
+            let is_own = self.numbering.admitted(&self.depot, selector);
+            Arc::new((0..=SensorNo::MAX).take(self.numbering.layout.sensors.len()).filter(|&no| is_own(no)).collect())
         });
         Listing { shown, ..self }
     }
@@ -63,7 +73,26 @@ impl Listing {
 
     /// In no useful order.
     pub fn excursions(&self) -> impl Iterator<Item = &LocalExcursion> {
-        self.record.all().filter(|it| self.shows(it.sensor))
+        self.record.all().filter(|it| self.part_of(it).is_some())
+    }
+
+    /// How much it shows of an excursion.
+    pub fn part_of(&self, it: &LocalExcursion) -> Option<Part> {
+        let (layout, stay) = (&self.numbering.layout, self.numbering.relabels.stay(&it.sensor));
+        if self.shown.is_none() || stay.len() == 1 {
+            return self.shows(it.sensor).then(|| Part::whole(it.sensor));
+        }
+        let rules = layout.monitors.iter().map(|it| it.rule).filter(|&id| layout.site.rule(id) == Some(&it.rule));
+        let numbers = rules.map(|rule| run_numbers(&self.numbering, rule, &it.sensor));
+        let numbers = numbers.max_by_key(|it| it.len()).unwrap_or(stay);
+        let heard_at =
+            |version| self.fleets.iter().rev().take_while(|it| it.1 >= version).last().map_or(Time::MAX, |it| it.0);
+        let terms = Vec::from_iter(numbers.iter().map(|&sensor| {
+            let entry = &layout.sensors[usize::from(sensor)];
+            Term { sensor, from: heard_at(entry.added), to: entry.retired.map_or(Time::MAX, heard_at) }
+        }));
+        let last_told = terms.iter().rfind(|term| term.from <= it.changed_at).map(|term| term.sensor);
+        Run { listed_under: it.sensor, last_told, extent: it.extent }.part(&terms, |no| self.shows(no))
     }
 
     /// Those that were made here, oldest first.
@@ -89,10 +118,7 @@ impl Listing {
 
     /// Gives each sensor's labels, with its depot's.
     pub fn labels<'a>(&'a self) -> impl Fn(SensorNo) -> BTreeMap<&'a str, &'a str> {
-        let all = self.numbering.layout.site.labels.unpacked();
-        move |sensor| {
-            self.numbering.at_root(sensor).and_then(|no| all.get(usize::from(no))).cloned().unwrap_or_default()
-        }
+        self.numbering.labels()
     }
 
     /// The rules in force that apply to a sensor.

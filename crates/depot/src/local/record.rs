@@ -32,7 +32,7 @@ pub struct LocalExcursion {
     /// The log time that confirmed it.
     pub listed_at: Time,
     /// That of its last event.
-    changed_at: Time,
+    pub(super) changed_at: Time,
     /// How often its run had been listed before, under rules of the same name.
     ordinal: u32,
     /// The log's last break when it was listed. No run goes on across one.
@@ -72,7 +72,7 @@ pub(super) struct Record(
 );
 
 /// The numbers that a sensor's runs under a rule go on through.
-fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'a SensorNo) -> &'a [SensorNo] {
+pub(super) fn run_numbers<'a>(numbering: &'a Numbering, rule: RuleId, sensor: &'a SensorNo) -> &'a [SensorNo] {
     let own = || numbering.layout.monitors.iter().filter(|it| it.rule == rule);
     let goes_on = |a: &SensorNo, b: &SensorNo| own().any(|it| it.sensors.contains(a) && it.sensors.contains(b));
     numbering

@@ -14,6 +14,7 @@ use tiertrack_protocol::archival::Archived;
 use tiertrack_protocol::history::History;
 use tiertrack_protocol::inquiry::{Sample, Stretches};
 use tiertrack_protocol::message::HubToRoot;
+use tiertrack_protocol::share::Share;
 use tiertrack_protocol::timing::ARCHIVE_EVERY;
 use tiertrack_protocol::{Effects, Event, Now};
 use tiertrack_query::{DepotId, Time, Version};
@@ -30,7 +31,7 @@ pub enum ArchiveRequest {
     /// Try until they are durable.
     Store(Vec<Upload>),
     /// Fill these with a sensor's readings.
-    History { id: u64, sensor: String, stretches: Stretches },
+    History { id: u64, sensor: String, stretches: Stretches, share: Share },
     /// Try once, and store the fleet's part of the history too. That must reach this version.
     Moves(Box<Moves>, History, Version),
     /// Try once.

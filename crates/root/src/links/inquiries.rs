@@ -6,6 +6,7 @@ use tiertrack_query::{Cell, DepotId, Fold, HubId, Key};
 
 use crate::State;
 
+use tiertrack_protocol::Selector;
 use tiertrack_protocol::inquiry::{
     History, Inquiry, InquiryError, InquiryResult, LEADING_DEPOTS, LONGEST_HISTORY, MOST_SAMPLES, Point, Question,
     Responses, Unit, Units,
@@ -19,6 +20,7 @@ const LEAST_UNITS_A_HUB: u16 = 20;
 
 pub(crate) struct PendingInquiry {
     pub question: Question,
+    pub only: Selector,
     pub deadline: Mono,
     /// Whether it has gone to the hubs.
     pub is_asked: bool,
@@ -49,7 +51,11 @@ impl PendingInquiry {
                 None => responses.missing.push(depot),
             }
         }
-        Ok(PendingInquiry { question, deadline, is_asked: false, awaited, subject, responses })
+        let only = match inquiry {
+            Inquiry::History { only, .. } | Inquiry::Latest { only, .. } => only.clone(),
+            _ => Selector::default(),
+        };
+        Ok(PendingInquiry { question, only, deadline, is_asked: false, awaited, subject, responses })
     }
 
     /// Each hub is asked for its share of the units, so that a national question costs about what a regional one does.
@@ -136,11 +142,11 @@ impl State {
                 let (depot, chosen) = self.choose_pending(depot, chosen)?;
                 Ok((Question::Pending(*action, chosen), vec![depot]))
             }
-            Inquiry::Latest { depot } => match self.index.depots.get(depot) {
+            Inquiry::Latest { depot, .. } => match self.index.depots.get(depot) {
                 Some(&id) => Ok((Question::Latest, vec![id])),
                 None => Err(InquiryError::NotFound(format!("depot named {depot}"))),
             },
-            &Inquiry::History { ref sensor, from, to, points } => {
+            &Inquiry::History { ref sensor, from, to, points, ref only } => {
                 if from < 0
                     || !(0..=LONGEST_HISTORY).contains(&to.saturating_sub(from))
                     || !(1..=MOST_SAMPLES).contains(&points)
@@ -156,6 +162,7 @@ impl State {
                     Some(((is_working, entry.sensors[no].added), (depot, no as u16)))
                 });
                 let found = named.max().map(|(_, place)| place);
+                let found = found.filter(|&(depot, no)| only.admits_sensor(&self.catalog, depot, no));
                 let (depot, sensor) = found.ok_or_else(|| InquiryError::NotFound(format!("sensor named {sensor}")))?;
                 Ok((Question::History { sensor, from, to, points }, vec![depot]))
             }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tiertrack_protocol::Selector;
-use tiertrack_query::{Catalog, DepotId, Query, QueryId, SensorNo, Time, Version};
+use tiertrack_protocol::share::{Part, Share};
+use tiertrack_protocol::{Selector, Shared};
+use tiertrack_query::{Catalog, DepotId, Query, QueryId, Relabels, SensorNo, Time, Version};
 
-use crate::State;
+use crate::{ExcursionId, ExcursionRecord, State};
 
 /// Making one takes a pass over the fleet, so it is done outside the state, and kept for as long as the catalog's version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,6 +15,8 @@ pub struct Scope {
     version: Version,
     /// In order.
     pub(super) depots: Vec<DepotId>,
+    /// Those of them that have had a sensor of another.
+    shared: Vec<DepotId>,
     /// The numbers of its rows, in order, for each query that has any.
     pub(super) rows: BTreeMap<QueryId, Vec<usize>>,
 }
@@ -21,7 +24,12 @@ pub struct Scope {
 impl Scope {
     pub fn new(only: &Selector, catalog: &Catalog) -> Scope {
         let rows = catalog.standing().filter_map(|(id, query)| Some((id, own_rows(only, query)?))).collect();
-        Scope { only: only.clone(), version: catalog.version, depots: only.depots(catalog).collect(), rows }
+        let (depots, admits) = (Vec::from_iter(only.depots(catalog)), catalog.having(&only.0));
+        let is_shared = |&id: &DepotId| {
+            (0..=SensorNo::MAX).take(catalog.depots[id as usize].sensors.len()).any(|no| !admits(id, no))
+        };
+        let shared = depots.iter().copied().filter(is_shared).collect();
+        Scope { only: only.clone(), version: catalog.version, depots, shared, rows }
     }
 
     pub fn is_of(&self, catalog: &Catalog) -> bool {
@@ -57,16 +65,22 @@ impl Scope {
         sensors.filter(move |&(depot, no, _)| admits(depot, no))
     }
 
-    /// If a working sensor is its own, the version from which its readings are. A sensor keeps its name when it is relabelled, and what
-    /// it read for another owner is not shown.
-    pub fn owns_since(&self, catalog: &Catalog, name: &str) -> Option<Option<Version>> {
-        self.sensors(catalog, |_| true).find(|it| it.2 == name)?;
-        let admits = &catalog.having(&self.only.0);
-        let others = (0..=DepotId::MAX).zip(catalog.depots.iter()).flat_map(|(id, depot)| {
-            (0..=SensorNo::MAX).zip(depot.sensors.iter()).filter(move |&(no, it)| *it.name == *name && !admits(id, no))
-        });
-        Some(others.map(|(_, it)| it.retired.unwrap_or(catalog.version)).max())
+    /// Whether every sensor that one of its depots has had is its own.
+    pub(super) fn has_all_of(&self, depot: DepotId) -> bool {
+        self.shared.binary_search(&depot).is_err()
     }
+}
+
+/// For a question about the sensor of this name, or about no one sensor.
+pub(crate) fn share_of(catalog: &Catalog, only: Selector, name: Option<&str>) -> Share {
+    let places = name.filter(|_| !only.is_all()).map(|name| catalog.places_of([name])).unwrap_or_default();
+    let added = |&(depot, no): &(DepotId, SensorNo)| catalog.depots[depot as usize].sensors[usize::from(no)].added;
+    let others = places.iter().filter(|it| !only.admits_sensor(catalog, it.0, it.1)).map(|place| {
+        // A retired number still takes late readings, until its depot has another for that name.
+        let next = places.iter().filter(|it| it.0 == place.0 && it.1 > place.1).map(added).min();
+        (catalog.depots[place.0 as usize].name.clone(), added(place)..next.unwrap_or(Version::MAX))
+    });
+    Share { others: others.collect(), only }
 }
 
 /// A ranking is left out, since a row's being in it tells of the others.
@@ -77,9 +91,33 @@ fn own_rows(only: &Selector, query: &Query) -> Option<Vec<usize>> {
     Some(Vec::from_iter((0..query.groups.len()).filter(is_own))).filter(|rows| !rows.is_empty())
 }
 
+/// The excursions at one moment, with what it takes to tell whose they are.
+pub struct Excursions {
+    pub catalog: Shared<Catalog>,
+    pub record: Shared<ExcursionRecord>,
+    fleets: BTreeMap<Version, Time>,
+}
+
+impl Excursions {
+    /// Gives the part that a token has of an excursion, if it has any.
+    pub fn parts<'a>(&'a self, only: &'a Selector) -> impl FnMut(ExcursionId) -> Option<Part> + 'a {
+        let (catalog, mut relabels) = (&*self.catalog, BTreeMap::new());
+        let admits = catalog.having(&only.0);
+        move |id| {
+            if only.is_all() {
+                return Some(Part::whole(id.sensor));
+            }
+            let sensors = &catalog.depots[id.depot as usize].sensors;
+            let relabels = relabels.entry(id.depot).or_insert_with(|| Relabels::of(sensors));
+            let time_of = |version| self.fleets.range(..=version).next_back().map_or(0, |it| *it.1);
+            self.record.part_of(id, (catalog, relabels), time_of, |no| admits(id.depot, no))
+        }
+    }
+}
+
 impl State {
-    /// When the fleet of a version of the catalog came into force.
-    pub fn time_of_fleet(&self, version: Version) -> Time {
-        self.timeline.time_of(version)
+    pub fn excursions_with_owners(&self) -> Excursions {
+        let fleets = self.timeline.fleets.clone();
+        Excursions { catalog: self.catalog.clone(), record: self.excursions.clone(), fleets }
     }
 }

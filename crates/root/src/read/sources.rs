@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Either;
 use tiertrack_protocol::Shared;
-use tiertrack_protocol::answers::{Answers, HomeSummary, Source, Summary};
+use tiertrack_protocol::answers::{Answers, HomeSummary, Source, Summary, withheld};
 use tiertrack_query::{Catalog, DepotId, HubId, Time};
 
 use super::depots::{DepotView, DepotViews, SilentSensor};
@@ -96,7 +96,7 @@ impl Sources {
             home.away += u32::from(is_away);
             home.with_silent += u32::from(!is_stale && silent > 0);
             home.silent_sensors += if is_stale { 0 } else { silent };
-            home.readings += depot.cursor.readings;
+            home.readings = home.readings.saturating_add(self.readings(id));
             home.covered_to =
                 home.covered_to.into_iter().chain(depot.cursor.covered_to().filter(|_| !depot.is_quiet)).min();
             let trouble = [is_stale, silent > 0, is_away];
@@ -120,7 +120,7 @@ impl Sources {
             log: depot.cursor.log.shown(),
             fleet: depot.cursor.fleet,
             looking_back: depot.cursor.reads_the_past(),
-            readings: depot.cursor.readings,
+            readings: self.readings(id),
             stale: self.is_stale(id),
             stale_after: entry.stale_after,
             silent: silent.collect(),
@@ -153,6 +153,11 @@ impl Sources {
     pub(super) fn silent(&self, id: DepotId) -> &[SilentSensor] {
         let depot = &self.depots[id as usize];
         depot.silent.at(&self.catalog, depot.time_for_silence(self.time, &self.leaders))
+    }
+
+    fn readings(&self, id: DepotId) -> u64 {
+        let sees_all = self.scope.as_ref().is_none_or(|it| it.has_all_of(id));
+        if sees_all { self.depots[id as usize].cursor.readings } else { withheld() }
     }
 
     fn shown_silent(&self, id: DepotId) -> impl Iterator<Item = &SilentSensor> {

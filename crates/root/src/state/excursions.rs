@@ -14,6 +14,7 @@ mod explanations;
 mod maintenance;
 mod merging;
 mod owed;
+mod owners;
 #[cfg(test)]
 mod paging_tests;
 
@@ -77,6 +78,9 @@ pub struct Excursion {
     /// Its depot's last break when it was listed. No run goes on across one.
     #[serde(default)]
     broke_at: Option<Time>,
+    /// The newest of its sensor's numbers that an event of it has named, since there were several.
+    #[serde(default)]
+    last_told: Option<SensorNo>,
     /// Until when the spell that it began in explains it.
     pub explained_until: Option<Time>,
     /// It has not outlasted that.
@@ -295,6 +299,7 @@ impl State {
             self.review_repeats((depot, &relabels), ended_repeats);
             self.cut_as_of_report(report, events);
         }
+        events.iter().for_each(|event| self.note_number(report, event));
         self.note_retirements_shown(depot, before);
         self.expire_explanations(self.cursor(depot).time);
     }

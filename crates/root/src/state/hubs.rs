@@ -185,13 +185,14 @@ impl State {
                 }
                 self.hear_hub(hub, message, cost, (clock, transit), is_timely);
             }
-            LinkEvent::Ask { id, question, depots } => {
+            LinkEvent::Ask { id, question, depots, only } => {
                 let sensor = self.sensor_named_in(question, &depots);
                 let may_have_moved = match (question, &sensor) {
                     (Question::History { from, .. }, Some(name)) => self.may_have_undone_stay(name, depots[0], from),
                     _ => false,
                 };
-                self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved });
+                let share = crate::read::scope::share_of(&self.catalog, only, sensor.as_deref());
+                self.tell(hub, RootToHub::Ask { id, question, depots, sensor, may_have_moved, share });
             }
             LinkEvent::Silent if is_active => {
                 self.hubs[hub as usize].slow_at = Some(self.now);

@@ -161,7 +161,7 @@ pub struct State {
     budget: Budget,
     placement: Placement,
     alarms: Shared<AlarmRecord>,
-    excursions: Shared<ExcursionRecord>,
+    pub(crate) excursions: Shared<ExcursionRecord>,
     backlog: Backlog,
     pub(super) timeline: Shared<Timeline>,
     #[serde(default)]

@@ -11,7 +11,7 @@ use tiertrack_query::{DepotId, Time, Version};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     /// The catalog versions that founded or changed the fleet.
-    pub(super) fleets: BTreeMap<Version, Time>,
+    pub(crate) fleets: BTreeMap<Version, Time>,
     /// How far each depot's first report covered it.
     first_covered: BTreeMap<DepotId, Time>,
 }

@@ -103,12 +103,19 @@ function Answer({ answer, text, at }) {
       <${SearchBox} name="filter" placeholder="Filter groups" />
     </div>
   `;
+  const earlier = html`
+    <p class="note">
+      These are the newest windows, and it began on ${moment(answer.since)} UTC.${" "}
+      <code>GET /api/v1/answers</code> gives those that are kept, with <code>from</code> and <code>to</code>.
+    </p>
+  `;
   const doubtful = all.filter((row) => !isCurrent(row)).length;
   return html`
     ${top}
     <${Card} class="rows" aside=${controls}
       title="${plural(all.length, "row")}${doubtful ? `, ${doubtful} ${all[0].partialSince ? "partial" : "not current"}` : ""}">
       ${rows.length > 0 && html`<${RowTable} answer=${answer} rows=${rows} chosen=${row} />`}
+      ${hasWindows && answer.since < starts.at(-1) && earlier}
       <${Trouble} fetched=${past} />
       ${past.data && all.length === 0 && html`<p class="empty">The root has no such window of this answer.</p>`}
       ${answer.since > store.time && html`<p class="empty">Its first window starts at ${moment(answer.since)} UTC.</p>`}

@@ -10,17 +10,18 @@ import { store } from "../store.js";
 import { html } from "../vendor/htm-preact.js";
 import { Readings, Uplink } from "./depot.js";
 import { Held, Maintenance } from "./maintenance.js";
-import { NoteForm, Notes, beginNote, noteDrafts } from "./notes.js";
+import { NoteForm, Notes, author, beginNote, noteDrafts } from "./notes.js";
 import { Badge, Card, Trouble, useFetch } from "./parts.js";
 
 const RULES_REFETCH_MS = 30_000;
 const HISTORY_REFETCH_MS = 10_000;
 /** One that the roots learned of this long after it ended was over before anyone could have known. */
 const LATE_MS = 10_000;
+/** A depot does not hear of the control room's notes. */
 const TITLES = {
-  open: "Out of range, and nobody has it",
+  open: isDepot ? "Out of range, with no note made here" : "Out of range, and nobody has it",
   answered: "Out of range, and in hand",
-  over: "Over, but not yet acknowledged",
+  over: isDepot ? "Over, with no note made here" : "Over, but not yet acknowledged",
   explained: "Out of range, but explained",
 };
 
@@ -125,6 +126,7 @@ export function List({ title, name, list: { excursions, next }, aside, chosen, f
 
 /** What it read, in large and in small. */
 function reading({ rule, min, max, above, below, unit }) {
+  if (max === null) return ["out of range", "its sensor has changed hands, so no values are shown"];
   // A 0 or a 1 with no unit is a state, such as an open door, and has no worse or better.
   if (min === max && !unit && (max === 0 || max === 1)) return [rule.replaceAll("_", " "), `its sensor read ${max}`];
   const limit = below ?? above;
@@ -144,7 +146,7 @@ function Explanation({ it: { explained, explained_until, end } }) {
 
 function Line({ it, isChosen }) {
   const isAnswering = noteDrafts.get(it.id) !== null;
-  const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`);
+  const answer = () => beginNote(it.id, [it.id], `${it.sensor} at ${it.depot}`, it.acknowledgements);
   const [large, small] = reading(it);
   const isBlind = it.end === null && (depot.silent.has(it.sensor) || sourceOf(it.depot)?.stale || it.sensor in (sourceOf(it.depot)?.silent ?? {}));
   const { acknowledged } = it;
@@ -167,7 +169,7 @@ function Line({ it, isChosen }) {
         <span class="dim">${it.end === null ? "since" : "from"} ${moment(it.start)} UTC</span>
       </a>
       <div class="owner">
-        ${acknowledged ? html`<b>${acknowledged.by}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">nobody yet</span>`}
+        ${acknowledged ? html`<b>${author(acknowledged)}</b>` : !store.mayAcknowledge && !it.explained && html`<span class="dim">${isDepot ? "no note here" : "nobody yet"}</span>`}
         ${store.mayAcknowledge && !isAnswering && html`<button onClick=${answer}>${acknowledged || it.explained ? "Add a note" : "Acknowledge"}</button>`}
       </div>
       <${Notes} notes=${it.acknowledgements} />

@@ -3,7 +3,7 @@
 
 import { NO_ANSWER, Refusal, request } from "../api.js";
 import { Drafts } from "../drafts.js";
-import { duration, moment } from "../format.js";
+import { clock, duration, moment } from "../format.js";
 import { link, pollExcursions } from "../live.js";
 import { store } from "../store.js";
 import { html, useEffect, useRef } from "../vendor/htm-preact.js";
@@ -13,6 +13,7 @@ import { html, useEffect, useRef } from "../vendor/htm-preact.js";
  * @property {string[]} ids They are fixed first, so that no excursion which arrives meanwhile is acknowledged unseen.
  * @property {string} subject
  * @property {string} note
+ * @property {string[]} [said] The words of its author's earlier notes.
  * @property {boolean} [isQueued] Its author has pressed Save, and the root has not yet answered.
  * @property {string} [problem]
  */
@@ -22,8 +23,17 @@ export const noteDrafts = new Drafts("note");
 /** The keys of those that are on their way. @type {Set<string>} */
 const sending = new Set();
 
-/** @type {(key: string, ids: string[], subject: string) => void} */
-export const beginNote = (key, ids, subject) => noteDrafts.set(key, { ids, subject, note: "" });
+/** @typedef {{by: string, at: number, note: string}} Note */
+
+/** One that may be another customer's has no name. @param {Note} note */
+export const author = ({ by }) => by || "someone else";
+
+/** @type {(key: string, ids: string[], subject: string, earlier?: Note[]) => void} */
+export function beginNote(key, ids, subject, earlier = []) {
+  const caller = /** @type {{name: string} | null} */ (store.caller);
+  const said = earlier.filter(({ by }) => by === caller?.name).map(({ note }) => note);
+  noteDrafts.set(key, { ids, subject, said, note: "" });
+}
 
 export async function sendNotes() {
   const due = noteDrafts.entries().filter(([key, draft]) => draft.isQueued && !sending.has(key));
@@ -69,13 +79,15 @@ export function NoteForm({ of }) {
     if (document.activeElement?.tagName !== "INPUT") input.current?.focus({ preventScroll: true });
   }, []);
   if (draft === null) return null;
-  const { ids, subject, note, isQueued, problem } = draft;
+  const { ids, subject, said, note, isQueued, problem } = draft;
   /** @param {{target: HTMLInputElement}} event */
-  const type = ({ target }) => noteDrafts.set(of, { ids, subject, note: target.value });
+  const type = ({ target }) => noteDrafts.set(of, { ids, subject, said, note: target.value });
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
-    noteDrafts.set(of, { ids, subject, note, isQueued: true });
+    // The same words would be taken for the earlier note, sent again.
+    const words = said?.includes(note) ? `${note} (again at ${clock(store.time)} UTC)` : note;
+    noteDrafts.set(of, { ids, subject, said, note: words, isQueued: true });
     sendNotes();
   };
   return html`
@@ -89,12 +101,12 @@ export function NoteForm({ of }) {
   `;
 }
 
-/** @param {{notes: {by: string, at: number, note: string}[]}} props Oldest first. */
+/** @param {{notes: Note[]}} props Oldest first. */
 export function Notes({ notes }) {
   if (notes.length === 0) return null;
   const lines = notes.map(
     ({ by, at, note }) => html`
-      <li><b>${by}</b> <small title="${moment(at)} UTC">${duration((store.time ?? at) - at)} ago</small> <span>${note}</span></li>
+      <li><b>${author({ by, at, note })}</b> <small title="${moment(at)} UTC">${duration((store.time ?? at) - at)} ago</small> <span>${note}</span></li>
     `,
   );
   return html`<ol class="notes">${lines}</ol>`;

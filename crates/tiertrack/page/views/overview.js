@@ -36,6 +36,12 @@ export function Vitals() {
   const counts = ["depots", "stale", "away", "silent_sensors", "readings"];
   const [depots, stale, moved, silent, readings] = counts.map((count) => store.total(count));
   const lag = store.lag.points(store.time);
+  // A token is not given the count of a depot that it shares with others.
+  const counted = html`
+    <${Vital} title="Readings counted" figure=${number(readings)}>
+      <p>each exactly once, in ${plural(store.queryNames().length, "standing query", "standing queries")}</p>
+    <//>
+  `;
   return html`
     <div class="vitals">
       <${Vital} title="Depots current" figure=${number(depots - stale)} unit="of ${number(depots)}">
@@ -45,9 +51,7 @@ export function Vitals() {
           ${silent > 0 && html`<${Badge} tone="warn">${plural(silent, "silent sensor")}<//>`}
         </p>
       <//>
-      <${Vital} title="Readings counted" figure=${number(readings)}>
-        <p>each exactly once, in ${plural(store.queryNames().length, "standing query", "standing queries")}</p>
-      <//>
+      ${!Number.isNaN(readings) && counted}
       <${Vital} title="Oldest coverage" figure=${duration(store.oldest())} unit="behind">
         <p>stale by 10 s, or its stale_after</p>
         <${Chart} bare height=${62} points=${lag} marks=${[10]} label="The age of the oldest coverage" />

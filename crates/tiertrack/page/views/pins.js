@@ -3,8 +3,10 @@
 import { byName } from "../format.js";
 import { store } from "../store.js";
 
-const PINS = "tiertrack.pins";
 const DEFAULT_COUNT = 3;
+
+/** A query's name may be that of a customer, so tokens share pins only if they see the same. */
+const item = () => `tiertrack.pins${store.seesAll ? "" : `/${JSON.stringify(store.caller.only)}`}`;
 
 /** Those with alarms, and those with the shortest names, which tend to be the broadest. */
 function suggested() {
@@ -14,10 +16,11 @@ function suggested() {
 
 /** The first suggestion is kept, so that a screen on a wall changes only when someone there changes it. */
 function names() {
-  if (localStorage.getItem(PINS) === null && store.hasTexts && store.queryNames().length > 0) {
-    localStorage.setItem(PINS, JSON.stringify(suggested()));
+  if (store.caller === null) return [];
+  if (localStorage.getItem(item()) === null && store.hasTexts && store.queryNames().length > 0) {
+    localStorage.setItem(item(), JSON.stringify(suggested()));
   }
-  return JSON.parse(localStorage.getItem(PINS)) ?? [];
+  return JSON.parse(localStorage.getItem(item())) ?? [];
 }
 
 export const pins = {
@@ -27,6 +30,6 @@ export const pins = {
   answers: () => names().flatMap((name) => store.answers.get(name) ?? []),
   toggle(name) {
     const others = names().filter((other) => other !== name);
-    localStorage.setItem(PINS, JSON.stringify(pins.has(name) ? others : [...others, name]));
+    localStorage.setItem(item(), JSON.stringify(pins.has(name) ? others : [...others, name]));
   },
 };

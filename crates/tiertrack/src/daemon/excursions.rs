@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::notes::{Acknowledgement, LONGEST_NOTE};
-use tiertrack_query::{Extent, Limit, RuleCaption};
+use tiertrack_protocol::share::Part;
+use tiertrack_query::{Extent, Limit, RuleCaption, Time};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::ApiError;
@@ -33,7 +34,7 @@ pub(super) struct Filter {
     depot: Option<String>,
     rule: Option<String>,
     /// The `next` of an earlier reply.
-    pub after: Option<String>,
+    after: Option<String>,
     /// How many to list, up to 1,000, which is the default.
     limit: Option<usize>,
 }
@@ -60,8 +61,9 @@ pub(crate) struct ListedExcursion {
     /// It was ended by a lost disk, or by a change to the fleet or the rule.
     pub cut: bool,
     /// Values that it has had. They are its extremes once it has ended uncut, and at most 30 s behind before.
-    pub min: f64,
-    pub max: f64,
+    /// They are null for a token that is limited to some sensors, if they may be another's.
+    pub min: Option<f64>,
+    pub max: Option<f64>,
     /// The last of `acknowledgements`.
     pub acknowledged: Option<Acknowledgement>,
     /// Every note, oldest first.
@@ -101,8 +103,8 @@ impl ListedExcursion {
             start: extent.start,
             end: extent.end,
             cut: extent.is_cut,
-            min: units(extent.extremes.min),
-            max: units(extent.extremes.max),
+            min: Some(units(extent.extremes.min)),
+            max: Some(units(extent.extremes.max)),
             acknowledged: acknowledgements.last().cloned(),
             acknowledgements,
             explained: is_explained,
@@ -119,18 +121,40 @@ impl ListedExcursion {
     /// The value that is furthest past its limit. If there is no limit, or it has been on both sides of it, either extreme may be
     /// the worse, so it is both.
     pub fn worst(&self) -> String {
+        let Some((min, max)) = self.min.zip(self.max) else { return "-".into() };
         match (self.above, self.below) {
-            (Some(limit), _) if self.min >= limit => self.max.to_string(),
-            (_, Some(limit)) if self.max <= limit => self.min.to_string(),
-            _ if self.min == self.max => self.max.to_string(),
-            _ => format!("{} to {}", self.min, self.max),
+            (Some(limit), _) if min >= limit => max.to_string(),
+            (_, Some(limit)) if max <= limit => min.to_string(),
+            _ if min == max => max.to_string(),
+            _ => format!("{min} to {max}"),
         }
+    }
+
+    /// Without what may be another's, for the token of this name.
+    pub(super) fn narrowed(mut self, part: Part, reader: &str) -> ListedExcursion {
+        if !part.is_whole {
+            (self.min, self.max) = (None, None);
+            for others in self.acknowledgements.iter_mut().chain(&mut self.acknowledged).filter(|it| it.by != reader) {
+                (others.by, others.note) = Default::default();
+            }
+        }
+        self
     }
 
     /// Such as `11.4 °C`.
     pub fn with_unit(&self, value: impl std::fmt::Display) -> String {
         self.unit.as_ref().map_or_else(|| value.to_string(), |unit| format!("{value} {unit}"))
     }
+}
+
+pub(super) fn check_may_note(part: Part) -> Result<(), ApiError> {
+    let refusal = || ApiError::forbidden("that excursion has gone on under labels that this token lacks");
+    (!part.has_passed_on).then_some(()).ok_or_else(refusal)
+}
+
+/// The start that an excursion was first listed with.
+fn start_in(id: &str) -> Option<Time> {
+    id.split('-').next()?.parse().ok()
 }
 
 pub(super) fn units(thousandths: i64) -> f64 {
@@ -149,6 +173,15 @@ pub(super) struct Subject<'a> {
 }
 
 impl Filter {
+    /// The id of the last on the page before, and the start that it had then. Late readings may have moved that since.
+    pub fn after(&self) -> Result<Option<(&str, Time)>, ApiError> {
+        let Some(after) = self.after.as_deref() else { return Ok(None) };
+        let (id, start) =
+            after.split_once('@').map_or((after, start_in(after)), |(id, start)| (id, start.parse().ok()));
+        let start = start.ok_or_else(|| ApiError::bad_request("`after` must be the `next` of an earlier page"))?;
+        Ok(Some((id, start)))
+    }
+
     /// By all but `id` and `after`.
     pub fn admits(&self, it: Subject) -> bool {
         let is_named = |wanted: &Option<String>, name: &str| wanted.as_ref().is_none_or(|wanted| wanted == name);
@@ -171,7 +204,9 @@ impl Filter {
                 break;
             }
         }
-        let next = found.next().and(excursions.last()).map(|last| last.id.clone());
+        let next = found.next().and(excursions.last()).map(|ListedExcursion { id, start, .. }| {
+            if start_in(id) == Some(*start) { id.clone() } else { format!("{id}@{start}") }
+        });
         ExcursionList { excursions, next }
     }
 }

@@ -13,6 +13,16 @@ fn stale_counts(story: &str) -> Vec<u32> {
 }
 
 #[test]
+fn a_command_that_the_demo_prints_finds_it_in_the_folder_that_it_was_given() {
+    let (scratch, mut demo) = (tempfile::tempdir().unwrap(), Command::new(PROGRAM));
+    demo.args(["demo", "--hubs", "2", "--dir", "it's here"]).current_dir(scratch.path());
+    let mut running = Group::spawn(demo.stdout(Stdio::piped()));
+    let mut welcome = BufReader::new(running.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let printed = welcome.find(|line| line.contains("demo thrash")).unwrap() + " --seconds 1";
+    succeeded(Command::new("sh").args(["-c", &printed]).current_dir(scratch.path()).output().unwrap());
+}
+
+#[test]
 fn the_demo_shows_where_to_look_and_recovers_from_each_scene() {
     let scratch = tempfile::tempdir().unwrap();
     let demo = |args: &[&str]| {

@@ -1,6 +1,7 @@
 //! Tests of real processes, sockets and disks. One binary with a module for each subject, to keep linking short.
 
-pub mod clocks;
+pub mod changing_hands;
+mod clocks;
 mod common;
 
 mod alarms;
@@ -34,6 +35,7 @@ mod late_alarms;
 mod links;
 mod mappings;
 mod on_site;
+mod open_requests;
 mod outages;
 mod page_with_chromium;
 mod past_labels;

@@ -3,7 +3,9 @@
 mod drafts;
 mod finding;
 mod large;
+mod marks;
 mod on_site;
+mod tokens;
 mod truth;
 
 use crate::common::{Browser, Network, Sensors, succeeded, until};

@@ -222,3 +222,12 @@ fn a_sensor_that_changes_hands_takes_none_of_its_past_along() {
     let all = ["answers", "excursions"].map(|path| acme.get(&format!("/api/v1/{path}")).unwrap().to_string()).concat();
     assert!(all.contains("12.5") && all.contains("4.5") && !all.contains("77.1") && !all.contains("31.5"), "{all}");
 }
+
+#[test]
+fn a_customers_note_is_no_formula_in_an_export() {
+    let (network, token) = two_customers();
+    let note = json!({"ids": [await_excursion(&network, "r1", "sensor=own")["id"]], "note": "=1+1"});
+    Client::new(&network.node("r1").http, &token).post("/api/v1/excursions/acknowledge", &note).unwrap();
+    let export = succeeded(network.cli("r1", &["excursions", "export"]));
+    assert!(export.contains(",'=1+1,"), "{export}");
+}

@@ -85,13 +85,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !fleet.join("queries.toml").exists() {
         Shape::new(args.hubs.into(), SEED).write_with_richer_queries(&fleet)?;
     }
-    let up = up::Args { fleet: Some(fleet), data: args.dir, seed: SEED, ..up::Args::default() };
+    let up = up::Args { fleet: Some(fleet), data: args.dir.clone(), seed: SEED, ..up::Args::default() };
     Launch::run(&up, async |launch| {
         unless_missing(std::fs::remove_file(&socket))?;
         let requests = UnixListener::bind(&socket).with_context(|| format!("cannot listen on {}", socket.display()))?;
         let mut stage = Stage::build(launch)?;
         stage.launch.start().await?;
-        stage.welcome();
+        stage.welcome(&args.dir);
         loop {
             tokio::select! {
                 (_, death) = stage.launch.supervisor.next_death() => tracing::warn!("{death}"),
@@ -128,7 +128,7 @@ impl<'a> Stage<'a> {
         Ok(Self { launch, victim, region, ingress })
     }
 
-    fn welcome(&self) {
+    fn welcome(&self, dir: &std::path::Path) {
         let nodes = &self.launch.supervisor.nodes;
         let count = |role| nodes.iter().filter(|node| node.role == role).count();
         println!(
@@ -139,9 +139,11 @@ impl<'a> Stage<'a> {
         println!("  The control room:  {}/#token={}", nodes[0].http, self.launch.token);
         println!("  Every node:        {}\n", self.launch.state.network_file().display());
         let program = std::env::args().next().unwrap_or_default();
+        let quoted = dir.to_string_lossy().replace('\'', r"'\''");
+        let option = if dir.as_os_str() == FOLDER { String::new() } else { format!(" --dir '{quoted}'") };
         println!("Break it from another terminal, in this folder:\n");
         for scene in ["freezer", "outage", "storm", "thrash", "reparent"] {
-            println!("  {program} demo {scene}");
+            println!("  {program} demo {scene}{option}");
         }
         println!("\nCtrl-C stops it.");
     }

@@ -1,5 +1,6 @@
 //! `tiertrack excursions`.
 
+use std::collections::HashSet;
 use std::io;
 
 use serde_json::{Value, from_value, json};
@@ -9,6 +10,7 @@ use super::text::table;
 use super::{Output, escape};
 use crate::client::Client;
 use crate::daemon::root::api::excursions::{ExcursionList, ListedExcursion};
+use crate::sheet::text;
 use crate::utc::{self, rfc3339};
 
 const COLUMNS: [&str; 16] = [
@@ -146,9 +148,11 @@ fn describe(ExcursionList { excursions, next }: ExcursionList) -> String {
 fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
     let (mut csv, mut after) = (csv::Writer::from_writer(io::stdout().lock()), None);
     csv.write_record(COLUMNS)?;
+    // One that late readings widen meanwhile comes again on a later page.
+    let mut seen = HashSet::new();
     loop {
         let ExcursionList { excursions, next } = from_value(filter.page(client, after)?)?;
-        for it in excursions {
+        for it in excursions.into_iter().filter(|it| seen.insert(it.id.clone())) {
             let answer = it.acknowledged.map(|it| [it.by, rfc3339(it.at), it.note]).unwrap_or_default();
             let earlier = it.acknowledgements.split_last().map_or(&[][..], |(_, earlier)| earlier).iter();
             let earlier =
@@ -156,17 +160,17 @@ fn export(client: &Client, filter: &Filter) -> anyhow::Result<()> {
             let (times, cut) = ((rfc3339(it.start), it.end.map(rfc3339)), it.cut);
             csv.serialize((
                 it.id,
-                it.rule,
-                it.sensor,
-                it.depot,
+                text(&it.rule),
+                text(&it.sensor),
+                text(&it.depot),
                 times,
                 cut,
                 it.min,
                 it.max,
-                it.unit,
-                answer,
+                it.unit.as_deref().map(text),
+                answer.each_ref().map(|it| text(it)),
                 earlier,
-                it.severity,
+                text(&it.severity),
                 it.explained,
             ))?;
         }

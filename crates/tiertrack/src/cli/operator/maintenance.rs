@@ -48,7 +48,7 @@ enum Change {
 pub fn run(Args { change, output }: Args) -> anyhow::Result<()> {
     let client = output.client.connect()?;
     match change {
-        None => output.print(client.get(PATH)?, |WindowList { maintenance }| {
+        None => output.print(client.get(PATH)?, |WindowList { maintenance, .. }| {
             if maintenance.is_empty() {
                 return "No maintenance.\n".into();
             }

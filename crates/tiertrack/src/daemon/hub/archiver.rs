@@ -14,6 +14,7 @@ use prometheus_client::registry::Registry;
 use tiertrack_archive::{Archive, Compactor, Error, Location, Stored, Upload, Wanted};
 use tiertrack_hub::{ArchiveReply, ArchiveRequest, Recorded};
 use tiertrack_protocol::inquiry::Stretches;
+use tiertrack_protocol::share::Share;
 use tiertrack_protocol::timing::SECOND_ARCHIVE_OFFER;
 use tiertrack_records::fetch::Answer;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
@@ -126,8 +127,8 @@ impl Worker {
                 self.outbox.send(ArchiveReply::Moves { lacks_homes: stored.ok() }).ok();
                 return self.fleet.forget_when_idle().await;
             }
-            ArchiveRequest::History { id, sensor, stretches } => {
-                let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches)).await.ok();
+            ArchiveRequest::History { id, sensor, stretches, share } => {
+                let found = tokio::time::timeout(HISTORY_WITHIN, self.history(&sensor, stretches, &share)).await.ok();
                 let recorded =
                     found.and_then(|it| it.map_err(|error| self.note_failure(&error, "read a history")).ok());
                 ArchiveReply::History { id, recorded }
@@ -185,16 +186,32 @@ impl Worker {
         Ok(archive)
     }
 
-    async fn history(&self, sensor: &str, mut stretches: Stretches) -> tiertrack_archive::Result<Recorded> {
+    async fn history(
+        &self,
+        sensor: &str,
+        mut stretches: Stretches,
+        share: &Share,
+    ) -> tiertrack_archive::Result<Recorded> {
         let selection =
             self.checked().await?.select(Wanted::Sensors([sensor.into()].into()), stretches.period()).await?;
         let selection = selection.with_later_losses().await;
-        let mut readings = pin!(selection.unsorted(sensor));
-        while let Some(points) = readings.try_next().await? {
-            points.into_iter().for_each(|point| stretches.add(point.time, point.value));
+        let mut has_unlabelled = false;
+        if share.others.is_empty() {
+            let mut readings = pin!(selection.unsorted(sensor));
+            while let Some(points) = readings.try_next().await? {
+                points.into_iter().for_each(|point| stretches.add(point.time, point.value));
+            }
+        } else {
+            let mut rows = pin!(selection.unsorted_rows(sensor));
+            while let Some(rows) = rows.try_next().await? {
+                has_unlabelled |= rows.iter().any(|row| row.fleet.is_none());
+                let own = rows.iter().filter(|row| row.fleet.is_some_and(|fleet| share.has(&row.depot, fleet)));
+                own.for_each(|row| stretches.add(row.point.time, row.point.value));
+            }
         }
         let (doubts, samples) = (selection.doubts(sensor), Vec::from_iter(stretches.samples()));
-        let lacks_some = !doubts.lost.union(&doubts.missing).is_empty()
+        let lacks_some = has_unlabelled
+            || !doubts.lost.union(&doubts.missing).is_empty()
             || doubts.may_lack_late_upload(&Vec::from_iter(samples.iter().map(|it| it.time)));
         Ok(Recorded { samples, lacks_some, reach: doubts.reach, depots: selection.last_depots(sensor) })
     }

@@ -1,5 +1,5 @@
 //! Who may do what. Tokens are checked against the last config, on the API's own thread and before the body is read,
-//! so a stranger never costs the depot's task anything.
+//! so a stranger never costs the depot's task anything. They are checked again once it has come, which can take minutes.
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -62,10 +62,14 @@ impl Visitor {
         self.listing.as_ref().ok_or_else(|| ApiError::unavailable(why))
     }
 
+    pub fn name(&self) -> &str {
+        self.token.name.as_deref().unwrap_or_default()
+    }
+
     /// The name that signs its notes.
     pub fn as_author(&self) -> Result<String, ApiError> {
         match self.token.role.may_acknowledge() {
-            true => self.listing().map(|_| self.token.name.clone().unwrap_or_default()),
+            true => self.listing().map(|_| self.name().to_owned()),
             false => Err(ApiError::forbidden("this token cannot acknowledge; sign in with one that may")),
         }
     }

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::Request;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_ENCODING;
 use flate2::read::MultiGzDecoder;
@@ -12,6 +12,7 @@ use futures_util::StreamExt;
 use ring::digest::{SHA256, digest};
 
 use super::Api;
+use super::access::MaySend;
 use super::budget::{Account, FREE};
 use crate::daemon::depot::parse::{BadBody, Batch, RequestKey, excerpt};
 use crate::http::ApiError;
@@ -40,7 +41,8 @@ pub async fn read_batch(
     let key = key_of(&request).map(|key| u128::from_le_bytes(hash(key)));
     let mut account = api.budget.open_account();
     let late = |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive");
-    let bytes = tokio::time::timeout(DEADLINE, receive(request.into_body(), &mut account)).await.map_err(late)??;
+    let (mut head, body) = request.into_parts();
+    let bytes = tokio::time::timeout(DEADLINE, receive(body, &mut account)).await.map_err(late)??;
 
     let quick = !zipped && bytes.len() <= FREE;
     let work = move || {
@@ -53,7 +55,9 @@ pub async fn read_batch(
         account.hold(parsed.as_ref().map_or(0, Batch::bytes))?;
         Ok::<_, ApiError>((parsed, account))
     };
-    match if quick { work() } else { api.task.background.run(work).await }? {
+    let outcome = if quick { work() } else { api.task.background.run(work).await };
+    MaySend::from_request_parts(&mut head, api).await?;
+    match outcome? {
         (Ok(batch), account) => check_key(api, &batch).await.map(|()| (batch, account)),
         (Err((BadBody::TooMany, _)), _) => Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, BadBody::TooMany)),
         (Err((bad, excerpt)), _) => {

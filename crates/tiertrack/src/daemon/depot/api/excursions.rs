@@ -1,18 +1,19 @@
 //! A depot's own excursions, and notes on them. The requests and replies are a root's.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use tiertrack_depot::NoteError;
 use tiertrack_protocol::notes::Acknowledgement;
 
 use super::Api;
 use super::access::Visitor;
-use crate::daemon::depot::listing::{describe, place, subject};
-use crate::daemon::excursions::{ExcursionCounts, ExcursionList, Filter, Note, NoteForMany};
+use crate::daemon::depot::listing::{describe_for, place, subject};
+use crate::daemon::excursions::{ExcursionCounts, ExcursionList, Filter, Note, NoteForMany, check_may_note};
 use crate::http::ApiError;
 
 /// A thousand ids and a note come to a tenth of this.
@@ -23,13 +24,13 @@ const LONGEST_BODY: usize = 1 << 20;
     responses((status = 200, body = ExcursionList)))]
 pub async fn list(visitor: Visitor, Query(filter): Query<Filter>) -> Result<Json<ExcursionList>, ApiError> {
     let listing = visitor.listing()?;
-    let named = |id: &String| {
-        let unknown = || ApiError::bad_request(NoteError::Unknown(id.clone()));
-        listing.excursions().find(|it| it.id == *id).ok_or_else(unknown)
+    let place_of = |(id, start): (&str, _)| {
+        let unknown = || ApiError::bad_request(NoteError::Unknown(id.into()));
+        listing.excursions().find(|it| it.id == id).map(|it| place(it, start)).ok_or_else(unknown)
     };
-    let after = filter.after.as_ref().map(named).transpose()?;
-    let found = describe(listing, |it| {
-        after.is_none_or(|after| place(it) < place(after))
+    let after = filter.after()?.map(place_of).transpose()?;
+    let found = describe_for(listing, visitor.name(), |it| {
+        after.as_ref().is_none_or(|after| place(it, it.extent.start) < *after)
             && filter.id.as_ref().is_none_or(|id| *id == it.id)
             && filter.admits(subject(listing, it))
     });
@@ -53,18 +54,25 @@ pub async fn acknowledge(
     State(api): State<Api>,
     visitor: Visitor,
     Path(id): Path<String>,
+    head: Parts,
     body: Body,
 ) -> Result<Json<Acknowledgement>, ApiError> {
-    let (by, Note { note }) = (visitor.as_author()?, read(body).await?);
-    save(&api, &visitor, NoteForMany { ids: vec![id], note }, by).await.map(Json)
+    visitor.as_author()?;
+    let Note { note } = read(body).await?;
+    save(&api, head, NoteForMany { ids: vec![id], note }).await.map(Json)
 }
 
 /// Acknowledge several with one note, or none of them
 #[utoipa::path(post, path = "/api/v1/excursions/acknowledge", operation_id = "acknowledge_excursions",
     request_body = NoteForMany, responses((status = 204)))]
-pub async fn acknowledge_many(State(api): State<Api>, visitor: Visitor, body: Body) -> Result<StatusCode, ApiError> {
-    let by = visitor.as_author()?;
-    save(&api, &visitor, read(body).await?, by).await.map(|_| StatusCode::NO_CONTENT)
+pub async fn acknowledge_many(
+    State(api): State<Api>,
+    visitor: Visitor,
+    head: Parts,
+    body: Body,
+) -> Result<StatusCode, ApiError> {
+    visitor.as_author()?;
+    save(&api, head, read(body).await?).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 async fn read<T: serde::de::DeserializeOwned>(body: Body) -> Result<T, ApiError> {
@@ -72,13 +80,15 @@ async fn read<T: serde::de::DeserializeOwned>(body: Body) -> Result<T, ApiError>
     serde_json::from_slice(&bytes).map_err(ApiError::bad_request)
 }
 
-async fn save(api: &Api, visitor: &Visitor, request: NoteForMany, by: String) -> Result<Acknowledgement, ApiError> {
-    let listing = visitor.listing()?;
+async fn save(api: &Api, mut head: Parts, request: NoteForMany) -> Result<Acknowledgement, ApiError> {
+    let visitor = Visitor::from_request_parts(&mut head, api).await?;
+    let (by, listing) = (visitor.as_author()?, visitor.listing()?);
     request.check()?;
     if !visitor.token.only.is_all() {
-        let own = HashSet::<&String>::from_iter(listing.excursions().map(|it| &it.id));
-        if let Some(id) = request.ids.iter().find(|id| !own.contains(id)) {
-            return Err(ApiError::not_found(NoteError::Unknown(id.clone())));
+        let own =
+            HashMap::<_, _>::from_iter(listing.excursions().filter_map(|it| Some((&it.id, listing.part_of(it)?))));
+        for id in &request.ids {
+            check_may_note(*own.get(id).ok_or_else(|| ApiError::not_found(NoteError::Unknown(id.clone())))?)?;
         }
     }
     let given = Acknowledgement { by, at: api.task.date(), note: request.note };

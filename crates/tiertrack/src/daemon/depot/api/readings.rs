@@ -5,9 +5,10 @@ use std::io;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{Query, Request, State};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use futures_util::stream;
 use serde::Serialize;
@@ -147,6 +148,7 @@ fn reply(receipt: Receipt, account: Account, is_repeatable: bool) -> Result<Byte
 pub async fn get(
     State(api): State<Api>,
     _: MayRead,
+    head: Parts,
     Query(selection): Query<Selection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let turn = tokio::time::timeout(EXPORT_WAIT, api.exports.clone().acquire_owned()).await;
@@ -157,11 +159,12 @@ pub async fn get(
         Err(error) => return Err(ApiError::internal(api.task.report_failure(error).await)),
     };
 
-    let pieces = stream::try_unfold((csv, api.task, turn), async |(mut csv, task, turn)| {
-        let (piece, csv) = task.background.run(move || (csv.next().transpose(), csv)).await;
+    let pieces = stream::try_unfold((csv, api, head, turn), async |(mut csv, api, mut head, turn)| {
+        MayRead::from_request_parts(&mut head, &api).await.map_err(|refusal| io::Error::other(refusal.message))?;
+        let (piece, csv) = api.task.background.run(move || (csv.next().transpose(), csv)).await;
         match piece {
-            Ok(piece) => io::Result::Ok(piece.map(|piece| (piece, (csv, task, turn)))),
-            Err(error) => Err(task.report_failure(error).await),
+            Ok(piece) => io::Result::Ok(piece.map(|piece| (piece, (csv, api, head, turn)))),
+            Err(error) => Err(api.task.report_failure(error).await),
         }
     });
     Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], Body::from_stream(pieces)))

@@ -76,6 +76,9 @@ pub struct Latest {
 pub async fn latest(State(api): State<Api>, visitor: Visitor) -> Result<Json<Latest>, ApiError> {
     let (listing, mut lasts) = (visitor.listing()?, api.task.last_readings().await);
     lasts.retain(|it| listing.shows(it.sensor));
+    for former in lasts.iter_mut().filter(|it| !listing.shows(it.logged_under)) {
+        (former.reading, former.is_silent) = (None, true);
+    }
     let name = |no| listing.name_of(no).to_owned();
     let unit = |it: &tiertrack_depot::LastReading| {
         let (depot, reading) = (listing.depot.to_string(), it.reading?);

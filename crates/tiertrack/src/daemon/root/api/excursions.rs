@@ -1,6 +1,7 @@
 //! Listing excursions, and acknowledging them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -8,10 +9,10 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use tiertrack_protocol::Selector;
 use tiertrack_query::Catalog;
-use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Outcome};
+use tiertrack_root::{Acknowledgement, Excursion, ExcursionId, ExcursionRecord, Excursions, Outcome};
 
 use super::{Refusal, Responder, ScopedViewer, parse};
-use crate::daemon::excursions::{ExcursionCounts, Filter, Note, NoteForMany, Subject};
+use crate::daemon::excursions::{ExcursionCounts, Filter, Note, NoteForMany, Subject, check_may_note};
 pub(crate) use crate::daemon::excursions::{ExcursionList, ListedExcursion};
 use crate::daemon::root::Root;
 use crate::daemon::root::vetting::Author;
@@ -20,11 +21,15 @@ use crate::http::ApiError;
 impl ListedExcursion {
     pub fn new(catalog: &Catalog, record: &ExcursionRecord, id: ExcursionId, it: &Excursion) -> ListedExcursion {
         ListedExcursion {
-            labels: catalog.labels(id.depot, id.sensor).map(|(name, text)| (name.into(), text.into())).collect(),
+            labels: labels(catalog, id),
             listed_at: it.listed_at,
             ..ListedExcursion::of(record.text_of(catalog, id), subject(catalog, record, id, it), it.limit, it.notes())
         }
     }
+}
+
+fn labels(catalog: &Catalog, id: ExcursionId) -> BTreeMap<String, String> {
+    catalog.labels(id.depot, id.sensor).map(|(name, text)| (name.into(), text.into())).collect()
 }
 
 fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionId, it: &Excursion) -> Subject<'a> {
@@ -39,15 +44,15 @@ fn subject<'a>(catalog: &'a Catalog, record: &'a ExcursionRecord, id: ExcursionI
     }
 }
 
-fn select(
-    catalog: &Catalog,
-    record: &ExcursionRecord,
-    only: &Selector,
-    filter: &Filter,
-) -> Result<ExcursionList, ApiError> {
-    let after = record.ids_of(catalog, filter.after.as_slice()).map_err(ApiError::bad_request)?;
+fn select(all: &Excursions, (only, reader): (&Selector, &str), filter: &Filter) -> Result<ExcursionList, ApiError> {
+    let Excursions { catalog, record, .. } = all;
+    let place_of = |(id, start): (&str, _)| {
+        let id = record.ids_of(catalog, &[id.into()]).map_err(ApiError::bad_request)?[0];
+        Ok::<_, ApiError>((ExcursionId { start, ..id }, id.start))
+    };
+    let after = filter.after()?.map(place_of).transpose()?;
     let to = filter.to.map(|to| ExcursionId { start: to.saturating_add(1), depot: 0, sensor: 0, rule: 0 });
-    let before = after.into_iter().map(|id| record.place_of(id)).chain(to.map(|id| (id, id.start))).min();
+    let before = after.into_iter().chain(to.map(|id| (id, id.start))).min();
     let is_before = |&id: &ExcursionId| before.is_none_or(|before| record.place_of(id) < before);
     let candidates: Box<dyn Iterator<Item = _>> = if filter.id.is_some() {
         let ids = record.ids_of(catalog, filter.id.as_slice()).unwrap_or_default().into_iter();
@@ -59,10 +64,13 @@ fn select(
     } else {
         Box::new(record.newest_first(before, (filter.acknowledged, filter.explained) == (Some(false), Some(false))))
     };
-    let is_own = catalog.having(&only.0);
-    let found =
-        candidates.filter(|&(id, it)| is_own(id.depot, id.sensor) && filter.admits(subject(catalog, record, id, it)));
-    Ok(filter.first_page(found.map(|(id, it)| ListedExcursion::new(catalog, record, id, it))))
+    let mut part_of = all.parts(only);
+    let found = candidates.filter(|&(id, it)| filter.admits(subject(catalog, record, id, it)));
+    Ok(filter.first_page(found.filter_map(|(id, it)| {
+        let part = part_of(id)?;
+        let labels = labels(catalog, ExcursionId { sensor: part.sensor, ..id });
+        Some(ListedExcursion { labels, ..ListedExcursion::new(catalog, record, id, it) }.narrowed(part, reader))
+    })))
 }
 
 /// The excursions that overlap a range of time.
@@ -73,9 +81,9 @@ pub(super) async fn list(
     ScopedViewer(viewer): ScopedViewer,
     Query(filter): Query<Filter>,
 ) -> Result<Json<ExcursionList>, ApiError> {
-    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-    let only = viewer.only.clone();
-    viewer.scan(&root, move || select(&catalog, &record, &only, &filter)).await?.map(Json)
+    let all = root.glance(|state| state.excursions_with_owners()).await;
+    let (only, reader) = (viewer.only.clone(), viewer.who.clone());
+    viewer.scan(&root, move || select(&all, (&only, &reader), &filter)).await?.map(Json)
 }
 
 /// How many excursions need attention.
@@ -85,16 +93,16 @@ pub(super) async fn counts(
     State(root): State<Root>,
     ScopedViewer(viewer): ScopedViewer,
 ) -> Result<Json<ExcursionCounts>, ApiError> {
-    let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
+    let all = root.glance(|state| state.excursions_with_owners()).await;
     let only = viewer.only.clone();
     let count = move || {
-        let admits = catalog.having(&only.0);
-        let is_own = |id: &ExcursionId| admits(id.depot, id.sensor);
+        let (Excursions { catalog, record, .. }, mut part_of) = (&all, all.parts(&only));
+        let mut is_own = |&id: &ExcursionId| part_of(id).is_some();
         let waiting = match only.is_all() {
             true => record.unacknowledged(),
             false => record.newest_first(None, true).filter(|it| is_own(&it.0)).count(),
         };
-        let open = record.open().filter(is_own).filter_map(|id| Some(subject(&catalog, &record, id, record.get(id)?)));
+        let open = record.open().filter(is_own).filter_map(|id| Some(subject(catalog, record, id, record.get(id)?)));
         let mut counts = ExcursionCounts::from_iter(open);
         counts.ended_unacknowledged = waiting - counts.open_unacknowledged;
         counts
@@ -139,13 +147,15 @@ async fn commit(
     note: String,
 ) -> Result<Acknowledgement, ApiError> {
     let look_up = async || {
-        let (catalog, record) = root.glance(|state| (state.shared_catalog(), state.excursions())).await;
-        let ids = record.ids_of(&catalog, ids);
-        let is_listed =
-            |&id: &ExcursionId| record.get(id).is_some() && only.admits_sensor(&catalog, id.depot, id.sensor);
-        match ids.as_ref().is_ok_and(|ids| ids.iter().all(is_listed)) {
-            false if !only.is_all() => (false, Err(format!("there is no such excursion of a sensor with {only}"))),
-            are_listed => (are_listed, ids),
+        let all = root.glance(|state| state.excursions_with_owners()).await;
+        let (ids, mut part_of) = (all.record.ids_of(&all.catalog, ids), all.parts(only));
+        let listed = |&id: &ExcursionId| all.record.get(id).and_then(|_| part_of(id));
+        let parts: Option<Vec<_>> = ids.as_ref().ok().and_then(|ids| ids.iter().map(listed).collect());
+        let ids = ids.map_err(ApiError::not_found);
+        match parts {
+            Some(parts) => (true, parts.into_iter().try_for_each(check_may_note).and(ids)),
+            None if only.is_all() => (false, ids),
+            None => (false, Err(ApiError::not_found(format!("there is no such excursion of a sensor with {only}")))),
         }
     };
     let (are_listed, mut ids) = look_up().await;
@@ -154,7 +164,7 @@ async fn commit(
         root.be_sure().await?;
         ids = look_up().await.1;
     }
-    let ids = ids.map_err(ApiError::not_found)?;
+    let ids = ids?;
     Acknowledgement::check_words(&note).map_err(ApiError::bad_request)?;
     match root.acknowledge(who, ids, note).await? {
         Outcome::Acknowledged(acknowledgement) => Ok(acknowledgement),

@@ -1,6 +1,6 @@
 //! Drill-down: a row's last day, and what is fetched on demand from the depots through the leader.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -89,17 +89,10 @@ pub(super) async fn latest(
     Query(OfDepot { depot }): Query<OfDepot>,
 ) -> Result<Response, ApiError> {
     let scope = viewer.scope(&root).await?;
-    let own = scope
-        .as_ref()
-        .map(|(catalog, it)| HashSet::<&str>::from_iter(it.sensors(catalog, |name| name == depot).map(|it| it.2)));
-    if own.as_ref().is_some_and(HashSet::is_empty) {
+    if scope.is_some_and(|(catalog, it)| it.sensors(&catalog, |name| name == depot).next().is_none()) {
         return Err(unknown("depot", &viewer));
     }
-    let mut findings = root.inquire(Inquiry::Latest { depot }, viewer.since).await?;
-    if let (InquiryResult::Units(found), Some(own)) = (&mut findings, own) {
-        found.units.retain(|it| own.contains(&*it.sensor));
-    }
-    Ok(respond(findings))
+    root.inquire(Inquiry::Latest { depot, only: viewer.only.clone() }, viewer.since).await.map(respond)
 }
 
 /// One sensor's readings, folded into equal stretches.
@@ -110,18 +103,15 @@ pub(super) async fn history(
     ScopedViewer(viewer): ScopedViewer,
     Query(stretch): Query<Stretch>,
 ) -> Result<Response, ApiError> {
-    let (mut from, to, points) = stretch.as_of(root.time());
+    let (from, to, points) = stretch.as_of(root.time());
     if let Some((catalog, scope)) = viewer.scope(&root).await? {
         let name = stretch.sensor.clone();
-        let since = viewer.scan(&root, move || scope.owns_since(&catalog, &name)).await?;
-        if let Some(version) = since.ok_or_else(|| unknown("sensor", &viewer))? {
-            from = from.max(root.glance(move |state| state.time_of_fleet(version)).await);
-            if from > to {
-                return Err(unknown("history", &viewer));
-            }
+        if !viewer.scan(&root, move || scope.sensors(&catalog, |_| true).any(|it| it.2 == name)).await? {
+            return Err(unknown("sensor", &viewer));
         }
     }
-    root.inquire(Inquiry::History { sensor: stretch.sensor, from, to, points }, viewer.since).await.map(respond)
+    let inquiry = Inquiry::History { sensor: stretch.sensor, from, to, points, only: viewer.only.clone() };
+    root.inquire(inquiry, viewer.since).await.map(respond)
 }
 
 /// What a depot has refused since it started, and the names that it has heard and does not know.

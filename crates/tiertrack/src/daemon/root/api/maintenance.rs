@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiertrack_protocol::Selector;
-use tiertrack_query::Millis;
+use tiertrack_query::{Catalog, Millis};
 use tiertrack_root::{Acknowledgement, Change, Maintenance, MaintenanceWindow};
 use utoipa::ToSchema;
 
@@ -38,10 +38,13 @@ pub(crate) struct AddedWindow {
     pub warnings: Vec<String>,
 }
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 pub(crate) struct WindowList {
     /// By their starts.
     pub maintenance: Vec<MaintenanceWindow>,
+    /// The ids of those whose labels no sensor has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unmatched: Vec<String>,
 }
 
 /// The maintenance windows that have not ended.
@@ -54,14 +57,28 @@ pub(super) async fn list(
     let (record, now) = (root.glance(|state| state.excursions()).await, root.time());
     let mut maintenance = Vec::from_iter(record.maintenance().iter().filter(|it| now < it.to).cloned());
     maintenance.sort_by_key(|it| it.from);
-    if let Some((catalog, scope)) = viewer.scope(&root).await? {
-        let is_own = move |window: &MaintenanceWindow| {
-            let holds = catalog.having(&window.labels.0);
-            scope.sensors(&catalog, |_| true).any(|(depot, no, _)| holds(depot, no))
-        };
-        maintenance = viewer.scan(&root, || maintenance.into_iter().filter(is_own).collect()).await?;
+    if maintenance.is_empty() {
+        return Ok(Json(WindowList::default()));
     }
-    Ok(Json(WindowList { maintenance }))
+    let (catalog, only) = (root.glance(|state| state.shared_catalog()).await, viewer.only.clone());
+    viewer.scan(&root, move || as_seen_with(&only, &catalog, maintenance)).await.map(Json)
+}
+
+/// A token sees the windows that hold any of its sensors, and the note of one that holds no other.
+fn as_seen_with(only: &Selector, catalog: &Catalog, windows: Vec<MaintenanceWindow>) -> WindowList {
+    let (is_own, mut list) = (catalog.having(&only.0), WindowList::default());
+    for mut window in windows {
+        let holds_any = |own| window.labels.sensors(catalog).any(|(depot, no)| is_own(depot, no) == own);
+        let (holds_own, holds_others) = (holds_any(true), !only.is_all() && holds_any(false));
+        if holds_others {
+            window.note.clear();
+        }
+        if holds_own || only.is_all() {
+            list.unmatched.extend((!holds_own).then(|| window.id.clone()));
+            list.maintenance.push(window);
+        }
+    }
+    list
 }
 
 /// Hold the pages of the sensors that have some labels.

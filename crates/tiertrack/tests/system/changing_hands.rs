@@ -1,0 +1,250 @@
+//! Sensors that pass from customer to customer. The fraction of each value says whose labels it was logged under.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tiertrack::client::Client;
+
+use crate::common::{Flow, Network, events, eventually, now, refusal, succeeded, until};
+use crate::on_site::await_excursion;
+
+const CUSTOMERS: [(&str, f64); 3] = [("acme", 0.125), ("bolt", 0.375), ("cask", 0.625)];
+const QUERIES: &str = r#"
+    [newest]
+    sql = "SELECT customer, max(value) FROM latest GROUP BY customer"
+    within = 0
+    alarm = { above = 8 }
+    [peak]
+    sql = "SELECT customer, max(value) FROM readings GROUP BY customer"
+    every = "1h"
+    within = 0
+"#;
+
+/// Sensor `sN` is at `d1`, and belongs to the customer at place N.
+fn write_fleet(folder: &Path, owners: &[usize]) {
+    let rows = owners.iter().enumerate().map(|(no, &owner)| format!("s{no},d1,{}\n", CUSTOMERS[owner].0));
+    let sensors = format!("sensor,depot,customer\n{}", String::from_iter(rows));
+    let rules = "[warm]\nwhen = 'value > 8'\nfor = '5s'";
+    fs::create_dir_all(folder).unwrap();
+    for (name, text) in [
+        ("depots.csv", "depot,hub\nd1,h1\n"),
+        ("sensors.csv", &sensors),
+        ("queries.toml", QUERIES),
+        ("rules.toml", rules),
+    ] {
+        fs::write(folder.join(name), text).unwrap();
+    }
+}
+
+struct Warehouse {
+    network: Network,
+    tokens: [String; 3],
+}
+
+impl Warehouse {
+    fn open(owners: &[usize]) -> Warehouse {
+        let network =
+            Network::start_with(|folder| write_fleet(folder, owners), &["--no-sensors", "--tune", "archive=2"]);
+        let tokens = CUSTOMERS.map(|(name, _)| {
+            let command = ["token", "create", name, "--role", "acknowledge", "--only", &format!("customer={name}")];
+            succeeded(network.cli("r1", &command)).trim().to_owned()
+        });
+        let warehouse = Warehouse { network, tokens };
+        until("the depot has the tokens", || warehouse.client("d1", 2).get("/api/v1/sensors").is_ok());
+        warehouse
+    }
+
+    fn client(&self, node: &str, customer: usize) -> Client {
+        Client::new(&self.network.node(node).http, &self.tokens[customer])
+    }
+
+    /// Waits until the depot has answered, if the question is for it.
+    fn get(&self, node: &str, customer: usize, path: &str) -> Value {
+        let client = self.client(node, customer);
+        eventually(path, || client.get(&format!("/api/v1/{path}")).ok().filter(|it| it["unreachable"][0].is_null()))
+    }
+
+    fn hand_over(&self, owners: &[usize]) {
+        let folder = self.network.path("changed");
+        write_fleet(&folder, owners);
+        succeeded(self.network.cli("r1", &["fleet", "apply", folder.to_str().unwrap(), "--yes"]));
+    }
+
+    fn await_heard(&self, owners: &[usize]) {
+        let is_new = |it: &Value| {
+            let no: usize = it["sensor"].as_str().unwrap()[1..].parse().unwrap();
+            it["labels"]["customer"] == CUSTOMERS[owners[no]].0
+        };
+        let depot = self.network.api("d1");
+        until("the depot has heard", || {
+            depot.get("/api/v1/sensors").is_ok_and(|it| it["sensors"].as_array().unwrap().iter().all(is_new))
+        });
+    }
+
+    /// Returns the log time.
+    fn send(&self, sensor: usize, readings: &[(i64, f64)]) -> i64 {
+        let batch =
+            readings.iter().map(|(time, value)| json!({"sensor": format!("s{sensor}"), "time": time, "value": value}));
+        let receipt = self.network.api("d1").post("/api/v1/readings", &Value::from_iter(batch)).unwrap();
+        receipt["through"].as_i64().unwrap()
+    }
+
+    fn await_source(&self, reach: &str, time: i64) {
+        self.network.await_source("d1", reach, |it| it[reach].as_i64() >= Some(time));
+    }
+}
+
+/// The customers whose values are in a reply.
+fn owners_in(reply: &Value) -> BTreeSet<usize> {
+    match reply {
+        Value::Array(items) => items.iter().flat_map(owners_in).collect(),
+        Value::Object(fields) => fields.values().flat_map(owners_in).collect(),
+        other => CUSTOMERS.iter().position(|it| other.as_f64().map(f64::fract) == Some(it.1)).into_iter().collect(),
+    }
+}
+
+/// Fails if a customer is shown another's value. Returns the routes that show any customer its own.
+fn look_around(warehouse: &mut Warehouse, nodes: &[&str]) -> BTreeSet<String> {
+    let mut served = BTreeSet::new();
+    for (customer, (name, _)) in CUSTOMERS.into_iter().enumerate() {
+        let row = format!("query=newest&group=%7B%22customer%22:%22{name}%22%7D");
+        let mut paths = Vec::from(["excursions", "latest?depot=d1", "answers", "alarms", "sensors"].map(String::from));
+        paths.extend([format!("units?{row}"), format!("trend?{row}")]);
+        paths.extend((3..5).map(|no| format!("history?sensor=s{no}")));
+        let mut replies = BTreeMap::new();
+        for (node, path) in nodes.iter().flat_map(|node| paths.iter().map(move |path| (node, path))) {
+            let reply = warehouse.client(node, customer).get(&format!("/api/v1/{path}"));
+            replies.extend(reply.ok().map(|it| (format!("{node} {path}"), it)));
+        }
+        let stream = warehouse.client("r1", customer).stream("/api/v1/answers/stream");
+        replies.extend(stream.ok().and_then(|it| events(it).next()).map(|it| ("r1 stream".into(), it.1)));
+        std::mem::swap(&mut warehouse.network.token, &mut warehouse.tokens[customer]);
+        let export = succeeded(warehouse.network.cli("r1", &["excursions", "export"]));
+        std::mem::swap(&mut warehouse.network.token, &mut warehouse.tokens[customer]);
+        replies.insert("export".into(), export.split(',').filter_map(|it| it.parse::<f64>().ok()).collect());
+        for (route, reply) in replies {
+            let owners = owners_in(&reply);
+            assert!(owners.iter().all(|&it| it == customer), "{route} shows {name} another's value: {reply}");
+            served.extend(owners.first().and(route.split('?').next()).map(String::from));
+        }
+    }
+    served
+}
+
+/// The first three sensors stay with their customers, and the other two change hands in each round.
+fn hand_round(seed: u64) {
+    let (mut rng, mut owners) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 0, 1]);
+    let mut warehouse = Warehouse::open(&owners);
+    let ([uplink], mut served, mut logged_at) = (warehouse.network.relay("d1", ["h1"]), BTreeSet::new(), 0);
+    let read = |warehouse: &Warehouse, rng: &mut fastrand::Rng, owners: [usize; 5]| {
+        let sent = owners.into_iter().enumerate().map(|(sensor, owner)| {
+            let (present, late) = (now(), rng.i64(10_000..600_000));
+            let mut value = || f64::from(rng.i32(4..30)) + CUSTOMERS[owner].1;
+            warehouse.send(sensor, &[late + 6000, late, 0].map(|ago| (present - ago, value())))
+        });
+        sent.max().unwrap()
+    };
+    for round in 0..4 {
+        read(&warehouse, &mut rng, owners);
+        let (before, is_cut_off) = (owners, round % 2 == 1);
+        if is_cut_off {
+            uplink.set(Flow::Cut);
+        }
+        owners[3..].iter_mut().for_each(|owner| *owner = (*owner + rng.usize(1..3)) % 3);
+        warehouse.hand_over(&owners);
+        if is_cut_off {
+            read(&warehouse, &mut rng, before);
+            look_around(&mut warehouse, &["d1"]);
+            uplink.set(Flow::Open);
+        }
+        warehouse.await_heard(&owners);
+        look_around(&mut warehouse, &["d1"]);
+        logged_at = read(&warehouse, &mut rng, owners);
+        warehouse.await_source("covered_to", logged_at);
+        served.extend(look_around(&mut warehouse, &["r1", "d1"]));
+    }
+    #[rustfmt::skip]
+    let routes = ["d1 excursions", "d1 latest", "export", "r1 answers", "r1 excursions", "r1 history", "r1 latest", "r1 stream", "r1 units"];
+    until("each route has shown some customer its own", || {
+        served.extend(look_around(&mut warehouse, &["r1", "d1"]));
+        routes.iter().all(|&it| served.contains(it))
+    });
+    warehouse.await_source("archived_to", logged_at);
+    warehouse.network.kill("d1");
+    until("the archive gives a history", || look_around(&mut warehouse, &["r1"]).contains("r1 history"));
+}
+
+#[test]
+fn no_route_stream_or_export_shows_anothers_value_while_sensors_are_handed_round() {
+    std::thread::scope(|threads| (1..=2).for_each(|seed| _ = threads.spawn(move || hand_round(seed))));
+}
+
+#[test]
+fn both_owners_see_a_run_that_spans_them_and_neither_its_values_nor_the_others_notes() {
+    let warehouse = Warehouse::open(&[0, 1, 2, 0]);
+    let (network, start) = (&warehouse.network, now() - 600_000);
+    let earlier = [(0, 9.125), (6000, 9.125), (7000, 4.125), (8000, 15.125), (14_000, 15.125)];
+    warehouse.send(3, &earlier.map(|(after, value)| (start + after, value)));
+    let id = ["d1", "r1"].map(|node| await_excursion(network, node, "open=true"))[1]["id"].take();
+    let note = |node, customer: usize| {
+        let request = json!({"ids": [id], "note": format!("{}'s stock", CUSTOMERS[customer].0)});
+        warehouse.client(node, customer).post("/api/v1/excursions/acknowledge", &request)
+    };
+    note("d1", 0).unwrap();
+    await_excursion(network, "r1", "acknowledged=true");
+    warehouse.hand_over(&[0, 1, 2, 1]);
+    warehouse.await_heard(&[0, 1, 2, 1]);
+    let latest = warehouse.get("d1", 1, "latest");
+    assert_eq!([&latest["units"], &latest["silent"]], [&json!([]), &json!(["s1", "s3"])]);
+
+    for (value, open) in [(77.375, 1), (4.375, 0)] {
+        warehouse.await_source("covered_to", warehouse.send(3, &[(now(), value)]));
+        for node in ["r1", "d1"] {
+            until("the new owner has its count", || warehouse.get(node, 1, "excursions/counts")["open"] == open);
+            let [acme, bolt, cask] = [0, 1, 2].map(|it| warehouse.get(node, it, "excursions")["excursions"].take());
+            assert_eq!(json!([acme[0]["id"], acme[0]["max"], acme[1]["max"]]), json!([id, null, 9.125]), "{node}");
+            assert_eq!(json!([bolt[0]["id"], bolt[0]["min"], bolt[1], cask]), json!([id, null, null, []]), "{node}");
+            assert!(acme.to_string().contains("acme's stock") && !bolt.to_string().contains("acme"), "{bolt}");
+            assert_eq!([0, 2].map(|it| refusal(note(node, it))), [403, 404]);
+            note(node, 1).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_customer_has_its_latest_readings_behind_five_hundred_of_anothers_and_no_count_of_those() {
+    let warehouse = Warehouse::open(&[[0; 500].as_slice(), &[1, 2]].concat());
+    let batch = (0..=500).map(|no| json!({"sensor": format!("s{no}"), "time": now(), "value": no}));
+    warehouse.network.api("d1").post("/api/v1/readings", &Value::from_iter(batch)).unwrap();
+    warehouse.network.await_source("d1", "all have counted", |it| it["readings"] == 501);
+    let latest = warehouse.get("r1", 1, "latest?depot=d1");
+    assert_eq!(
+        json!([latest["units"][0]["sensor"], latest["units"][1], latest["truncated"]]),
+        json!(["s500", null, false])
+    );
+    for path in ["answers?summary=true", "sources"] {
+        let text = warehouse.get("r1", 1, path).to_string();
+        assert!(text.contains("\"d1\"") && !text.contains("\"readings\""), "{text}");
+    }
+}
+
+#[test]
+fn renaming_the_column_gives_a_sensors_owner_none_of_its_past() {
+    let warehouse = Warehouse::open(&[0, 1, 2, 0]);
+    let (network, start) = (&warehouse.network, now() - 600_000);
+    warehouse.send(3, &[(start, 9.125), (start + 6000, 9.125), (start + 7000, 4.125)]);
+    await_excursion(network, "r1", "open=false");
+    warehouse.hand_over(&[0, 1, 2, 1]);
+    ["newest", "peak"]
+        .into_iter()
+        .for_each(|name| _ = network.api("r1").delete(&format!("/api/v1/queries/{name}")).unwrap());
+    let (folder, file) = (network.path("changed"), network.path("changed/sensors.csv"));
+    fs::write(folder.join("queries.toml"), "").unwrap();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("customer", "client")).unwrap();
+    succeeded(network.cli("r1", &["fleet", "apply", folder.to_str().unwrap(), "--yes"]));
+    let token = succeeded(network.cli("r1", &["token", "create", "new", "--role", "view", "--only", "client=bolt"]));
+    let listed = Client::new(&network.node("r1").http, token.trim()).get("/api/v1/excursions").unwrap();
+    assert_eq!(listed["excursions"], json!([]));
+}
