@@ -62,6 +62,8 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A zone's rules travel with the query](time-zones.md)
 
 **Depots**
+- [What a retired depot hands over](handing-over.md)
+- [Which series a sensor is](which-series-a-sensor-is.md)
 - [The log](depot-log.md)
 - [A log with damaged or trimmed readings](damaged-logs.md)
 - [Compressing the log](log-compression.md)
@@ -81,6 +83,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A depot's own list, notes and siren](a-depots-own-list.md)
 
 **Copies of the logs**
+- [One history for every reader](one-history-for-every-reader.md)
 - [One form for a depot's records](records.md)
 - [Hubs archive from their own copy](archive-from-the-copy.md)
 - [The archive keeps the log's order, without keeping the readings twice](archive-log-order.md)
@@ -94,6 +97,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [A log that can change its line](rebasing-a-log.md)
 
 **Roots and their disks**
+- [Upgrading a root's folder from 0.4.0](replaying-a-log-of-0.4.md)
 - [A root whose disk went back in time](old-disks.md)
 - [A root whose bytes are wrong](damaged-roots.md), on disk or in memory
 - [Elections on a slow disk](slow-disks-and-elections.md)
@@ -109,6 +113,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Rewriting a log that an earlier release had reset](rewriting-old-logs.md)
 
 **The control room**
+- [Which page is owed](which-page-is-owed.md)
 - [Serving answers to many screens](serving-answers.md)
 - [What readers can make a root hold](reply-memory.md)
 - [A page that cannot look current when it is not](control-room-page.md)
@@ -148,6 +153,7 @@ they were taken, and the current ones are in [BENCHMARKS.md](../BENCHMARKS.md).
 - [Founding a national fleet](founding-a-national-fleet.md)
 
 **Checking and tools**
+- [Keeping a failing seed as a plan](kept-plans.md)
 - [A checker that shares nothing with the system](checker.md)
 - [Making the protocol readable](readable-code.md)
 - [The generated workload](generated-workload.md)
@@ -293,6 +299,7 @@ These are records and not decisions. They include the runs that failed, and "now
 - [The outside check of 0.4](runs/outside-check-of-0.4.md)
 - [A newcomer's trial of the documents](runs/newcomer.md)
 - [Upgrading to release 0.4.0, and installing it](runs/release-0.4.0-trials.md)
+- [The first fixes for 0.5, and their second readings](runs/first-fixes-of-0.5.md)
 
 ## Terms
 
