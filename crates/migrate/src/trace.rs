@@ -1,13 +1,14 @@
 //! Finds the shapes of live types, to record them at a release.
 //!
 //! It poses as a deserializer, and notes what each type asks of it. One pass can take only one variant of each enum that it
-//! meets, so it makes passes with random choices until no variant is unknown. Types go by Rust's own full names, since
+//! meets, so it makes passes towards what is unknown until nothing is. Types go by Rust's own full names, since
 //! serde's names are not unique: `Key<Cell>` and `Key<u32>` are both `Key` to it.
 
 use std::any::type_name;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
@@ -28,6 +29,8 @@ pub struct Tracer {
     found: BTreeMap<&'static str, Shape>,
     /// The types that are being read, outermost first.
     open: Vec<&'static str>,
+    /// The types that had some unknown part, however deep, after the last pass.
+    unfinished: BTreeSet<&'static str>,
     aliases: Vec<(&'static str, Shape)>,
     random: SmallRng,
     /// Which of the numbers or texts each is given. A pass that fails draws again for the last type that it filled.
@@ -37,8 +40,8 @@ pub struct Tracer {
 
 impl Default for Tracer {
     fn default() -> Tracer {
-        let (found, open, aliases, choices, last) = Default::default();
-        Tracer { found, open, aliases, random: SmallRng::seed_from_u64(0), choices, last }
+        let (found, open, unfinished, aliases, choices, last) = Default::default();
+        Tracer { found, open, unfinished, aliases, random: SmallRng::seed_from_u64(0), choices, last }
     }
 }
 
@@ -49,6 +52,7 @@ impl Tracer {
         for _ in 0..MOST_PASSES {
             self.open.clear();
             let is_read = T::deserialize(Probe { tracer: self, shape: &mut shape }).is_ok();
+            self.note_unfinished();
             if !is_read {
                 let suspects = self.choices.iter_mut().filter(|(slot, _)| slot.0 == self.last.0);
                 suspects.for_each(|(_, choice)| *choice = self.random.random_range(0..NUMBERS.len()));
@@ -58,6 +62,18 @@ impl Tracer {
         }
         self.found.retain(|_, shape| names(shape).any(|it| *it == "?"));
         panic!("{name} has parts that no pass reached: {:?}", self.found);
+    }
+
+    fn note_unfinished(&mut self) {
+        let mut unfinished = BTreeSet::from(["?"]);
+        self.unfinished.clear();
+        while unfinished != self.unfinished {
+            self.unfinished.clone_from(&unfinished);
+            for (name, shape) in &mut self.found {
+                let is_unfinished = names(shape).any(|it| unfinished.contains(it));
+                unfinished.extend(is_unfinished.then_some(*name));
+            }
+        }
     }
 
     fn choose(&mut self, primitive: &'static str) -> usize {
@@ -289,7 +305,12 @@ impl<'de, 'a> de::EnumAccess<'de> for Parts<'a> {
     type Variant = Probe<'a>;
 
     fn variant_seed<T: DeserializeSeed<'de>>(mut self, seed: T) -> Result<(T::Value, Probe<'a>), Error> {
-        let chosen = self.tracer.random.random_range(0..self.shapes.len());
+        let may_steer = !self.tracer.is_recursing();
+        let Tracer { unfinished, random, .. } = &mut *self.tracer;
+        let shapes = self.shapes.as_mut_slice();
+        let wanted =
+            (0..shapes.len()).filter(|&place| may_steer && names(shapes[place]).any(|it| unfinished.contains(it)));
+        let chosen = wanted.choose(random).unwrap_or_else(|| random.random_range(0..shapes.len()));
         let variant = seed.deserialize(IntoDeserializer::<Error>::into_deserializer(chosen))?;
         Ok((variant, Probe { shape: self.shapes.nth(chosen).expect("it was in range"), tracer: self.tracer }))
     }
