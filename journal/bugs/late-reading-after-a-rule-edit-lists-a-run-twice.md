@@ -6,18 +6,16 @@
 
 **Cause.** A run that late readings show was merged only under its own rule's number. Under other rules of its name it was matched by its start, which is what late readings move.
 
-**Fix.** Once a depot has looked back for a rule, such a run widens the uncut excursion, under an earlier rule of the same name, that the same reading ended. The roots and the depot's own list both do so.
+**A fix that was undone.** Once a depot has looked back for a rule, such a run widens the uncut excursion, under an earlier rule of the same name, that the same reading ended. The roots and the depot's own list both do so.
 A 0.4.0 log is replayed as before, since it may acknowledge the second listing.
 
 | Match by | Outcome |
 |---|---|
 | The same `when`, and any overlap | Exact, but neither list keeps the condition of a rule that has gone |
 | Any overlap | A new, stricter rule's run would vanish into an old excursion, and page nobody |
-| The same end | Chosen |
+| The same end | Built |
 
-**Test.** `a_late_reading_after_an_edit_widens_its_excursion`. The simulator's judge took an excursion's start and extremes only from readings that its own rule saw. For one that has ended uncut, it now also takes them from the later rules of its name.
+[A review](../runs/review-of-rule-edits-and-scope.md) broke it twice. If the edit changed `when`, a frost vanished into an acknowledged warm excursion. And a former owner saw the new owner's late value as its maximum.
+A missed page and a leak are worse than the bug, so the fix went, with the easing of the judge that it had needed.
 
-**Cost.** If the edit also changed `when`, the old excursion is widened by the new condition.
-
-**What is left.** Late readings that give a run another end still [list that part again](../../docs/known-issues/wrong/late-readings-after-a-rule-edit-can-list-a-part-of-a-run-again.md).
-Those that come between a depot's hearing of the edit and the end of its look back are treated as before. That was not tested.
+**To try next.** Keep a digest of each rule's condition with its caption, and widen only under the same one. Note the number that the reading was logged under, so that scopes hold. It is [a known issue](../../docs/known-issues/wrong/a-late-reading-after-a-rule-edit-is-left-out-or-lists-its-run-again.md).

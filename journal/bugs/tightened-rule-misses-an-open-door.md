@@ -20,3 +20,6 @@ An older case demanded that a new rule with a `for` of 20 s list nothing for a d
 
 **Cost.** An edit pages again for a door that is still open, as it does for a freezer that goes on reading. A new rule also pages for a silent sensor with a `period` whose last value breaks it.
 By the code, a run that 0.4.0 missed, and that still stands at the upgrade, may stay unlisted: a depot that starts takes the roots to have each run that was due by its cursor. That was not tested.
+
+**What the fix broke.** [A review](../runs/review-of-rule-edits-and-scope.md) showed that a run which 0.4.0 had missed is not listed even at its next reading, if the upgrade comes between. It is due behind the cursor, so
+the depot takes it as told. The fix stays, since the old bug missed a page at any edit and this one only at the upgrade. It is [a known issue](../../docs/known-issues/wrong/a-door-that-0.4.0-had-missed-stays-unlisted-after-the-upgrade.md).

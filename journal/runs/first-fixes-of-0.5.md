@@ -14,14 +14,15 @@ Reading found nearly all of them. None tried certificates, replacing a root, or 
 
 ## Second readings
 
-Each batch of fixes was then given to someone who had not written it. They found six bugs that fixes had made, of which five are fixed.
-The sixth is that [a retired depot can raise an old alarm](../../docs/known-issues/wrong/a-retired-depot-that-turns-up-can-raise-an-old-alarm-again.md). Its fix stays, since the old bug lost readings.
+Each batch of fixes was then given to someone who had not written it. They found nine bugs that fixes had made. Five are fixed, and two went with a fix that was undone.
+One that is left is [a door that an upgrade leaves unlisted](../bugs/tightened-rule-misses-an-open-door.md). The other is that [a retired depot can raise an old alarm](../../docs/known-issues/wrong/a-retired-depot-that-turns-up-can-raise-an-old-alarm-again.md). Its fix stays, since the old bug lost readings.
 
 - [Gateways](review-of-gateways.md)
 - [Retirements and disk errors](review-of-retirements-and-disk-errors.md)
 - [Upgrades, and readers of the archive](review-of-upgrades-and-readers.md)
 - [Pages](review-of-pages.md)
 - [Saved totals](review-of-saved-totals.md)
+- [Rule edits, and limited tokens](review-of-rule-edits-and-scope.md)
 
 ## Runs
 
@@ -30,6 +31,7 @@ The sixth is that [a retired depot can raise an old alarm](../../docs/known-issu
 | fa14f96c | Every test, on a busy machine | 7 of 2,248 failed. Two were plans or seeds that had been drawn anew, two demanded that an impossible alarm is saved, and three were of documents |
 | fa14f96c | The 86 scripts of earlier releases' bugs | All pass but the reboot with one root down, which was never fixed |
 | e8c22d8d | Seeds 0 to 1,999 | Six failed that had not, and six passed that had failed |
+| 61d4ae56 | Every test | [The search for shapes](../bugs/the-search-for-shapes-was-blind.md) failed |
 
 Each of the six new ones was shrunk, and its plan was played on 0.4.0's state machines under 100 timings.
 

@@ -285,14 +285,11 @@ impl Excursions {
             }
             let twins =
                 Vec::from_iter((0..listed.len()).map(|no| self.twins(no, &listed, &scene.roster.depots[depot])));
-            let rules = Vec::from_iter(self.rulings.iter().map(|it| (it.name.clone(), it.rule.clone())));
             for (((ruling, listed), twins), id) in self.rulings.iter_mut().zip(listed).zip(&twins).zip(0..) {
                 ruling.trails.resize_with(depots.max(ruling.trails.len()), Trail::default);
-                let later = rules[id as usize + 1..].iter().filter(|it| it.0 == ruling.name);
-                let heirs = Vec::from_iter(later.map(|it| &it.1));
                 let outcome = ruling.place(id, depot, state, scene).and_then(|()| ruling.follow(depot, cursor, scene));
                 let outcome = outcome.and_then(|()| {
-                    ruling.judge(depot, (listed, twins), &heirs, scene, &mut self.tallies[depot], &mut self.gaps)
+                    ruling.judge(depot, (listed, twins), scene, &mut self.tallies[depot], &mut self.gaps)
                 });
                 outcome.with_context(|| {
                     format!("d{depot}, {:?} from {:?} to {:?}", ruling.rule.text(), ruling.since, ruling.until)

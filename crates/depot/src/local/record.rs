@@ -178,22 +178,9 @@ impl Record {
             for (key, extent) in keys.into_iter().zip(merged) {
                 self.0.entry(key).and_modify(|it| (it.extent, it.changed_at, it.is_interrupted) = (extent, at, false));
             }
-        } else if let Some(twin) = self.under_earlier_rule(depot, key, run).filter(|_| !is_of_new_rule) {
-            // Its `changed_at` stays, since its own rule would not find it again if the list were made afresh from then.
-            self.0.entry(twin).and_modify(|it| it.extent.widen(run));
         } else if let Some(new) = self.new_excursion((name, depot), key, run, at) {
             self.add(key, LocalExcursion { may_repeat: is_of_new_rule, ..new });
         }
-    }
-
-    /// The excursion that a replaced rule listed for a run which late readings have changed.
-    fn under_earlier_rule<L: Log>(&self, depot: &Depot<L>, (sensor, rule, _): Key, run: Extent) -> Option<Key> {
-        let name = &depot.numbering.layout.site.rule(rule)?.name;
-        let broke_at = depot.log.tip().facts.broke.map(|it| it.logged_at);
-        let is_twin = |(key, it): &(&Key, &LocalExcursion)| {
-            key.1 < rule && it.extent.ends_with(run) && it.rule.name == *name && it.broke_at == broke_at
-        };
-        self.of_stay(&depot.numbering, &sensor).filter(is_twin).map(|it| *it.0).max_by_key(|key| key.1)
     }
 
     fn new_excursion<L: Log>(

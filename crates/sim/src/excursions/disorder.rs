@@ -89,15 +89,7 @@ impl Runs<'_> {
     }
 
     /// `listed` are this stay's under this rule, of which `before` were there at the last check. `twins` are under other rules of its name.
-    /// `heirs` are the rules that have replaced it, whose runs may widen an excursion that has ended uncut.
-    pub fn check(
-        &self,
-        listed: &Listing,
-        before: &Listing,
-        twins: &[Shown],
-        heirs: &[Runs],
-        gaps: &mut Gaps,
-    ) -> Result<()> {
+    pub fn check(&self, listed: &Listing, before: &Listing, twins: &[Shown], gaps: &mut Gaps) -> Result<()> {
         let readings = Vec::from_iter(self.facts.iter().map(|it| it.1.logged.reading));
         let mut uncut = Vec::from_iter(listed.values().copied().filter(|it| !it.is_cut));
         uncut.sort_by_key(|it| it.start);
@@ -125,9 +117,8 @@ impl Runs<'_> {
             if before.get(id) == Some(shown) {
                 continue;
             }
-            let finders = || heirs.iter().filter(|_| shown.end.is_some() && !shown.is_cut).chain([self]);
-            let has_happened = finders().any(|it| it.has_ever(shown.start, true))
-                && (before.contains_key(id) || self.was_excursion_at(id.1));
+            let has_happened =
+                self.has_ever(shown.start, true) && (before.contains_key(id) || self.was_excursion_at(id.1));
             ensure!(has_happened, "an excursion is listed that did not happen: {id:?}, {shown:?}");
             let end = shown.end.filter(|_| !shown.is_cut);
             ensure!(end.is_none_or(|end| self.has_ever(end, false)), "an excursion ends wrongly: {id:?}, {shown:?}");
@@ -135,8 +126,7 @@ impl Runs<'_> {
             let in_order = self.facts.iter().filter(|it| it.1.next.is_none()).map(|it| it.1.logged.reading.time);
             let mut inside = in_order.filter(|&time| !shown.is_cut && shown.overlaps(time, time));
             ensure!(inside.all(|time| self.has_ever(time, true)), "two runs are listed as one: {id:?}, {shown:?}");
-            let seen = || finders().flat_map(|it| &it.facts).map(|it| it.1.logged.reading);
-            let within = || seen().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
+            let within = || readings.iter().filter(|it| (shown.start..=end.unwrap_or(Time::MAX)).contains(&it.time));
             let has_had = [shown.extremes.min, shown.extremes.max].map(|value| within().any(|it| it.value == value));
             ensure!(has_had == [true; 2], "an excursion's extremes are wrong: {id:?}, {shown:?}");
         }
@@ -226,7 +216,7 @@ mod tests {
         facts.sort_by_key(|it| it.1.logged.reading.time);
         let is_over = listed.values().any(|it| it.is_cut);
         let runs = Runs { rule: &rule, sensors: &roster.depots[0].sensors, facts, since: None, is_over };
-        let verdict = runs.check(&listed, &Listing::new(), &[], &[], &mut Gaps::new());
+        let verdict = runs.check(&listed, &Listing::new(), &[], &mut Gaps::new());
         verdict.err().map(|error| error.to_string().split(':').next().unwrap().to_owned())
     }
 

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tiertrack_query::Time;
 
 use super::disorder::{Listing, Runs};
-use super::{Rule, Ruling, Run, Scene, Twins, disorder};
+use super::{Ruling, Run, Scene, Twins, disorder};
 use crate::clock::DAY;
 use crate::gap::{Gap, Gaps};
 use crate::roster::Sensor;
@@ -15,7 +15,6 @@ impl Ruling {
         &mut self,
         depot: usize,
         (mut listed, twins): (Listing, &Twins),
-        heirs: &[&Rule],
         scene: &Scene,
         tally: &mut [u64; 4],
         gaps: &mut Gaps,
@@ -26,7 +25,7 @@ impl Ruling {
             return self.judge_preview(depot, (listed, twins), scene, gaps);
         }
         let all = listed.len();
-        let disordered = self.judge_disorder(depot, &mut listed, twins, heirs, scene, gaps)?;
+        let disordered = self.judge_disorder(depot, &mut listed, twins, scene, gaps)?;
         tally[3] += (all - listed.len()) as u64;
 
         let by_spell = |(sensor, start)| (self.spell_of(entry, sensor), start);
@@ -95,7 +94,6 @@ impl Ruling {
         depot: usize,
         listed: &mut Listing,
         twins: &Twins,
-        heirs: &[&Rule],
         scene: &Scene,
         gaps: &mut Gaps,
     ) -> Result<Vec<(usize, usize)>> {
@@ -125,14 +123,13 @@ impl Ruling {
                         self.until.is_none_or(|until| logged.logged_at <= until)
                             && !(trail.is_dropped && self.ended.is_some_and(|(ended, _)| logged.fleet > ended))
                     };
-                    let all = stay.by_time.iter().map(|&index| (index, &truth.facts[index]));
-                    let facts = all.clone().filter(|it| is_under_it(it.1)).collect();
+                    let facts =
+                        stay.by_time.iter().map(|&index| (index, &truth.facts[index])).filter(|it| is_under_it(it.1));
                     let since = if is_promised { self.since } else { Some(Time::MAX) };
-                    let runs = Runs { rule: &self.rule, sensors: &entry.sensors, facts, since, is_over };
-                    let heirs =
-                        Vec::from_iter(heirs.iter().map(|rule| Runs { rule, facts: all.clone().collect(), ..runs }));
+                    let runs =
+                        Runs { rule: &self.rule, sensors: &entry.sensors, facts: facts.collect(), since, is_over };
                     let twins = twins.range((stay.first_number, 0)..=(stay.first_number, Time::MAX));
-                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()), &heirs, gaps)?;
+                    runs.check(&own, before, &Vec::from_iter(twins.flat_map(|it| it.1).copied()), gaps)?;
                 }
             }
             *before = own;

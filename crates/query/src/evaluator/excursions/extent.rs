@@ -51,11 +51,6 @@ impl Extent {
         self.explained_until = news.explains(self.start, self.explained_until);
     }
 
-    /// Whether one reading has ended both.
-    pub fn ends_with(self, other: Extent) -> bool {
-        self.end.is_some() && self.end == other.end && !self.is_cut && !other.is_cut
-    }
-
     /// Takes in the start and the extremes of another.
     pub fn widen(&mut self, other: Extent) {
         self.extremes = self.extremes.merge(other.extremes);

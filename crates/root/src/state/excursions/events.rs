@@ -34,10 +34,6 @@ impl State {
         if was_over || !is_news && (has_ended || is_retired && !is_looked_back_to) {
             return;
         }
-        // A look back also tells of runs that came in order as found.
-        let is_late = matches!(stage, Stage::Found { .. }) && rule.terms.born <= before.looked_back();
-        // That release listed such a run again, and its commands may go on to acknowledge that listing.
-        let may_widen = is_late && !self.is_as_release_0_4;
         let found = match stage {
             Stage::Confirmed(start) => Some((start, RunEnd::Open)),
             Stage::Found { start, end: RunEnd::Open } if is_retired => {
@@ -81,7 +77,6 @@ impl State {
             self.excursions.cut_around(run, relabels.stay(&sensor));
             match (self.merge_run(run, &overlapped), run.end.ending()) {
                 (true, _) => {}
-                _ if may_widen && self.widen_under_earlier_rule(run, relabels.stay(&sensor)) => {}
                 (false, None) => self.list_or_hold(run.id, run.extremes),
                 (false, Some((end, is_cut))) => {
                     self.list_unless_repeat((run.id, Repeat::new(run.id.start, run.extremes), end, is_cut))

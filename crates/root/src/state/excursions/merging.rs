@@ -132,20 +132,6 @@ impl State {
         self.merge_run(run, &overlapped)
     }
 
-    /// A rule that has been replaced sees no late readings. So what they show under a later one widens the excursion that it listed for
-    /// that run. Returns whether there is one.
-    pub(super) fn widen_under_earlier_rule(&mut self, run: Run, stay: &[SensorNo]) -> bool {
-        let Some((rule, end)) = self.catalog.rules.get(run.id.rule).zip(run.end.time()) else { return false };
-        let (record, found) = (&self.excursions, Extent::of_run(run.id.start, run.end, run.extremes));
-        let near = |&sensor| record.around(ExcursionId { start: end - 1, sensor, ..run.id }, &rule.name, run.broke_at);
-        let listed = stay.iter().flat_map(near).filter_map(|id| Some((id, record.get(id)?.extent(id))));
-        let twin = listed.filter(|(id, it)| id.rule < run.id.rule && it.ends_with(found)).max_by_key(|it| it.0.rule);
-        let Some((id, mut extent)) = twin else { return false };
-        extent.widen(found);
-        self.excursions.reshape(id, extent);
-        true
-    }
-
     pub(in crate::state) fn list_repeat(&mut self, id: ExcursionId, run: Repeat) {
         self.list_excursion(id, run.extremes);
         if let Some(mut extent) = self.excursions.get(id).map(|it| it.extent(id)) {
