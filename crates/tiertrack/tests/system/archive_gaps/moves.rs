@@ -107,7 +107,10 @@ fn a_move_that_is_applied_again_before_restored_roots_have_a_hub_leaves_a_histor
     applied(&network, DEPOTS, &sensors);
     ["h1", "h2"].into_iter().for_each(|hub| network.restart(hub));
     await_past(&network, "d1", "archived_to", now());
-    assert_eq!(history(&network, "t3", first, last + 1)["incomplete"], Value::Null);
+    // The roots rightly doubt it until a hub has stored their moves. `d3` stays dead, so a doubt that rested on it would never end.
+    eventually("the history is whole", || {
+        history(&network, "t3", first, last + 1)["incomplete"].is_null().then_some(())
+    });
 }
 
 /// A gateway may fall back to it.
