@@ -56,6 +56,7 @@ use std::sync::Arc;
 use tiertrack_protocol::clock::LogClock;
 use tiertrack_protocol::io::Outbox;
 use tiertrack_protocol::message::{Need, ProcessId};
+use tiertrack_protocol::signing::{NoKey, Notary};
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::timing::{
     CLOCK_WAIT, FIRST_START_WAIT, REDIAL_EVERY, RESTART_WAIT, ROOT_TO_HUB_HEARTBEAT, SEAL_LEASE, STALE_AFTER,
@@ -127,6 +128,7 @@ pub struct Status {
 
 pub struct Depot<L> {
     log: L,
+    notary: Arc<dyn Notary>,
     boot: u64,
     /// The last few that this process has left behind.
     earlier_boots: [u64; 3],
@@ -217,6 +219,7 @@ impl<L: Log> Depot<L> {
         let mut parents = Parents::new(config.boot as ProcessId, config.hubs, fall_back_at);
         note.iter().for_each(|note| parents.recall_homes(&note.homes));
         let mut depot = Depot {
+            notary: Arc::new(NoKey),
             boot: config.boot,
             earlier_boots: [config.boot; 3],
             retention: config.retention,
@@ -278,6 +281,15 @@ impl<L: Log> Depot<L> {
             depot.offer_any_branches(now.mono);
         }
         Ok(depot)
+    }
+
+    /// Gives it its key.
+    pub fn with_notary(self, notary: impl Notary + 'static) -> Depot<L> {
+        Depot { notary: Arc::new(notary), ..self }
+    }
+
+    pub fn notary(&self) -> &Arc<dyn Notary> {
+        &self.notary
     }
 
     /// How long to wait after a start before taking readings, so that their log times are true. At most 2.5 s.

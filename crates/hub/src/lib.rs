@@ -28,7 +28,9 @@ mod watch;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use tiertrack_protocol::signing::{NoKey, Notary};
 use tiertrack_query::{DepotId, Time};
 
 use self::allowance::Allowances;
@@ -108,6 +110,7 @@ pub struct Hub {
     clock_shown_at: Option<Mono>,
     revoked: BTreeSet<u64>,
     kept: KeptHistory,
+    notary: Arc<dyn Notary>,
 
     uplink: Uplink,
     watch: Watch,
@@ -173,6 +176,7 @@ impl Hub {
             clock_shown_at: None,
             revoked: BTreeSet::new(),
             kept: KeptHistory::default(),
+            notary: Arc::new(NoKey),
             uplink: Uplink::new(config.roots, config.run, clock),
             watch: Watch::new(config.watched, clock),
             synced_on: None,
@@ -210,6 +214,15 @@ impl Hub {
             traffic: Traffic::default(),
             out: Outbox::default(),
         }
+    }
+
+    /// Gives it the means to know other nodes' signatures.
+    pub fn with_notary(self, notary: impl Notary + 'static) -> Hub {
+        Hub { notary: Arc::new(notary), ..self }
+    }
+
+    pub fn notary(&self) -> &Arc<dyn Notary> {
+        &self.notary
     }
 
     /// The bytes spent on dials that no root has counted yet. The driver must save them before it carries out a step's effects,

@@ -40,6 +40,7 @@ pub mod renumbering;
 pub mod retention;
 mod selector;
 pub mod share;
+pub mod signing;
 pub mod time;
 pub mod timing;
 pub mod tuning;

@@ -7,12 +7,12 @@
 mod shift;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::clock::DRIFT;
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
 use tiertrack_protocol::timing::ROOT_TO_LEADER_HEARTBEAT;
 use tiertrack_protocol::{Effects, Now};
@@ -24,7 +24,6 @@ use tiertrack_root::{
 
 use self::shift::Shift;
 use super::clock::{Clock, Instant, NEVER};
-use super::histories::RootKey;
 use super::net::Arrival;
 use super::oracle::Edit;
 use super::roster::Node;
@@ -139,7 +138,7 @@ impl ControlRoom {
         let keeper = Timekeeper::new(&Node::Root(number).to_string(), count, now, root.keeper.kept());
         *root = Root {
             keeper,
-            sessions: Some(Sessions::new(rng.u64(..), now).with_notary(Arc::new(RootKey))),
+            sessions: Some(Sessions::new(rng.u64(..), now).with_notary(PretendKey::root())),
             wake_at: at,
             ..Root::off(root.clock)
         };

@@ -5,27 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use tiertrack_protocol::history::{Hash, Head, History, Notary, Signature, head_of};
+use tiertrack_protocol::history::{Head, History, head_of};
 use tiertrack_query::{Catalog, DepotId, Version};
 use tiertrack_root::State;
 
 use super::world::World;
-
-/// Stands in for the roots' keys. No hub uses it.
-pub struct RootKey;
-
-impl Notary for RootKey {
-    /// It is as long as a real one, with its certificate.
-    fn sign(&self, hash: &Hash) -> Signature {
-        let mut rng = fastrand::Rng::with_seed(0);
-        let signer = (0..330).map(|_| rng.u8(..)).collect();
-        Signature { serial: u64::MAX, signer, bytes: hash.iter().chain(hash).map(|byte| byte ^ rng.u8(..)).collect() }
-    }
-
-    fn has_signed(&self, hash: &Hash, signature: &Signature) -> bool {
-        *signature == self.sign(hash)
-    }
-}
 
 #[derive(Default)]
 pub struct Histories {

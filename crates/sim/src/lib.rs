@@ -75,7 +75,6 @@ use serde_json::json;
 
 use self::families::Family;
 use self::gap::Gap;
-pub use self::histories::RootKey;
 use self::plan::Plan;
 use self::trial::{Counts, Summary, Violation};
 

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use fastrand::Rng;
 use tiertrack_depot::{Config, Depot, Pace};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::{Mark, Millis, Reading, Time};
 
 use super::clock::{Clock, Instant, NEVER};
@@ -16,6 +17,7 @@ use super::survivors::Holdings;
 
 pub struct Site {
     pub process: Option<Depot<Disk>>,
+    key: PretendKey,
     /// The disk, while no process has it.
     idle_disk: Disk,
     /// Which of its depot's disks that is, what it holds, and its mark when the judge last read it.
@@ -66,6 +68,7 @@ impl Site {
         }
         Site {
             process: None,
+            key: PretendKey::depot(&Node::Depot(number).name()),
             idle_disk: Disk::default(),
             disk_number: 0,
             holdings: Holdings::default(),
@@ -116,7 +119,8 @@ impl Site {
             longest_for: LONGEST_FOR,
             look_back: self.look_back,
         };
-        let mut depot = Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?;
+        let mut depot =
+            Depot::new(config, std::mem::take(&mut self.idle_disk), self.clock.now(at))?.with_notary(self.key.clone());
         // A cut of power is only noticed once the process has taken a step.
         let may_write = depot.log().fails_in_write.is_none();
         self.witness.take_if(|&mut time| may_write && depot.hear_witness(self.clock.now(at), time).is_ok());

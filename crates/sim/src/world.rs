@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tiertrack_hub::{self as hub, ArchiveReply, Hub};
 use tiertrack_protocol::answers::Answers;
 use tiertrack_protocol::message::{DepotReport, DepotToHub, HubToRoot};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::{Duration, Mono};
 use tiertrack_protocol::{Effect, Effects};
 use tiertrack_query::{Catalog, Millis};
@@ -242,6 +243,7 @@ impl World {
                 let config = hub::Config { roots, watched, run: self.rng.u64(..), has_archive: self.plan.has_archive };
                 let age = |at: Instant| Duration::from_millis(now - at);
                 let process = Hub::new(config, relay.clock.now(now)).with_store(&node.name());
+                let process = process.with_notary(PretendKey::hub(&node.name()));
                 // Any hub that a plan may add can come to watch it.
                 let process = process.with_watchers((0..64).map(|other| Node::Hub(other).name()));
                 let process = process.with_history(self.histories.at_hubs.entry(hub).or_default().clone());

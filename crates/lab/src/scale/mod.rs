@@ -245,7 +245,7 @@ impl Country {
         let traces = fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, Profile::Calm).depots);
         let depots = traces.map(|(depot, trace)| {
             let home = hubs[depot.hub.as_str()];
-            (home, pairs[home / 2].add_depot(home % 2, trace, tally.add_depot(&depot.name)))
+            (home, pairs[home / 2].add_depot(&depot.name, home % 2, trace, tally.add_depot(&depot.name)))
         });
         let depots = depots.collect();
         let gap = Duration::from_secs(args.stagger.into()) / pairs.len() as u32;

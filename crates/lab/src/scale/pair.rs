@@ -15,6 +15,7 @@ use tiertrack::pki::Role;
 use tiertrack::workload::sensors::DepotTrace;
 use tiertrack_depot::{self as depot, Depot, Incoming};
 use tiertrack_hub::{self as hub, Hub};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::{Conn, Effect, Effects, Peer, Route};
 use tiertrack_query::{MemoryLog, Millis};
 use tokio::sync::mpsc;
@@ -75,7 +76,7 @@ impl Pair {
     }
 
     /// Returns the depot's number.
-    pub fn add_depot(&mut self, home: usize, trace: DepotTrace, diary: Arc<Diary>) -> usize {
+    pub fn add_depot(&mut self, name: &str, home: usize, trace: DepotTrace, diary: Arc<Diary>) -> usize {
         let ring = self.hubs[home..].iter().chain(&self.hubs[..home]);
         let hubs = ring.map(|hub| hub.route.clone()).collect();
         let (config, now) = (
@@ -83,6 +84,8 @@ impl Pair {
             clock::now(),
         );
         let machine = Depot::new(config, MemoryLog::new(), now).expect("an empty log has no note to misread");
+        let identity = Arc::new(self.hubs[home].dialer.identity.clone());
+        let machine = machine.with_notary(PretendKey::depot(name).under_roots_of(identity));
         let read_at = now.mono.as_millis() + rand::random_range(0..PHASES) * 1000 / PHASES;
         self.depots.push(DepotSite { machine, trace, diary, wake_at: 0, read_at, is_cut: false });
         self.depots.len() - 1
@@ -130,8 +133,11 @@ impl Pair {
                     run: rand::random(),
                     has_archive: false,
                 };
+                let HubSite { route, dialer, .. } = &self.hubs[hub];
+                let key = PretendKey::hub(&route.name).under_roots_of(Arc::new(dialer.identity.clone()));
                 let links = Links::new(Some((self.hubs[hub].dialer.clone(), Role::Root)), None);
-                self.hubs[hub].running = Some((Hub::new(config, clock::now()), links));
+                let machine = Hub::new(config, clock::now()).with_notary(key);
+                self.hubs[hub].running = Some((machine, links));
             }
             Order::Cut(depot) => {
                 self.depots[depot].is_cut = true;

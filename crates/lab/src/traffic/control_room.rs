@@ -1,13 +1,11 @@
 //! Several roots around one state, whose commands commit at once while most of them are in touch.
 
-use std::sync::Arc;
-
 use tiertrack_protocol::answers::Answers;
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::timing::{ROOT_SILENCE, ROOT_TO_LEADER_HEARTBEAT};
 use tiertrack_protocol::{Conn, Effects, Event};
 use tiertrack_query::Millis;
 use tiertrack_root::{Applied, Command, Forward, Selection, Sequencer, Sessions, State};
-use tiertrack_sim::RootKey;
 
 use super::node::{START, now};
 
@@ -45,7 +43,7 @@ impl ControlRoom {
     fn new_root(&mut self, at: Millis) -> Root {
         self.serial += 1;
         Root {
-            sessions: Sessions::new(self.serial, now(at)).with_notary(Arc::new(RootKey)),
+            sessions: Sessions::new(self.serial, now(at)).with_notary(PretendKey::root()),
             unapplied: Vec::new(),
             away_until: at,
             heartbeat_at: at,

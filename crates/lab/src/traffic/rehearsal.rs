@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use tiertrack_check::faults::{Fault, Faults, Outage};
 use tiertrack_depot::{Depot, Incoming};
 use tiertrack_hub::{self as hub, Hub};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Duration;
 use tiertrack_query::{Catalog, MemoryLog, Millis};
 use tiertrack_root::{Change, Command, State};
@@ -98,12 +99,14 @@ impl World {
     fn new(workload: &'static Workload, state: State, roots: usize) -> Result<World> {
         let (fleet, mut rng, mut nodes) = (&workload.fleet, workload.plan.dice(Dice::Sample, 0), Vec::new());
         for (number, depot) in fleet.depots.iter().enumerate() {
-            let machine = Depot::new(depot_config(&fleet.hubs, depot.home, rng.random()), MemoryLog::new(), now(0))?;
+            let machine = Depot::new(depot_config(&fleet.hubs, depot.home, rng.random()), MemoryLog::new(), now(0))?
+                .with_notary(PretendKey::depot(&depot.name));
             let machine = Machine::Depot(machine.into(), feed(workload, number), workload.time_of(number, 0) - START);
             nodes.push(Node::new(&depot.name, machine, false));
         }
         for (number, name) in fleet.hubs.iter().enumerate() {
-            let machine = Hub::new(hub_config(&fleet.hubs, number, roots, rng.random()), now(0));
+            let machine = Hub::new(hub_config(&fleet.hubs, number, roots, rng.random()), now(0))
+                .with_notary(PretendKey::hub(name));
             nodes.push(Node::new(name, Machine::Hub(machine.into()), false));
         }
         let room = Arc::new(Mutex::new(ControlRoom::new(state, roots)));
@@ -186,12 +189,14 @@ impl World {
         match &mut self.nodes[node].machine {
             Machine::Depot(depot, _, read_at) => {
                 let config = depot_config(&fleet.hubs, fleet.depots[node].home, self.rng.random());
-                **depot = Depot::new(config, std::mem::take(depot.log_mut()), now(at))?;
+                **depot = Depot::new(config, std::mem::take(depot.log_mut()), now(at))?
+                    .with_notary(PretendKey::depot(&fleet.depots[node].name));
                 *read_at += (at + depot.warm_up(now(at)) - *read_at) / 1000 * 1000 + 1000;
             }
             Machine::Hub(hub) => {
                 let (minute, age) = hub.minute();
                 **hub = Hub::new(hub_config(&fleet.hubs, node - fleet.depots.len(), roots, self.rng.random()), now(at))
+                    .with_notary(PretendKey::hub(&hub.notary().name()))
                     .with_history(hub.history().clone())
                     .with_dial_debt(hub.dial_debt(), down_for)
                     .with_minute(Some((minute, age + down_for)));

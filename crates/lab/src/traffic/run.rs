@@ -10,6 +10,7 @@ use tiertrack::workload::sensors::Traces;
 use tiertrack_depot as depot;
 use tiertrack_hub as hub;
 use tiertrack_protocol::Tuning;
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::{Catalog, Fleet, FleetHub, MemoryLog, Millis, Queries, Within};
 use tiertrack_root::{Change, Command, Solo, State};
 
@@ -215,7 +216,9 @@ impl World {
         let (mut nodes, hubs) = (Vec::new(), Vec::from_iter(fleet.hubs.iter().map(|hub| hub.name.clone())));
         for (depot, trace) in fleet.depots.iter().zip(Traces::new(fleet, args.shape.seed, args.profile).depots) {
             let config = depot_config(&hubs, hubs.iter().position(|hub| *hub == depot.hub).unwrap_or(0), rng.random());
-            let machine = Box::new(depot::Depot::new(config, MemoryLog::new(), now(0))?);
+            let machine = Box::new(
+                depot::Depot::new(config, MemoryLog::new(), now(0))?.with_notary(PretendKey::depot(&depot.name)),
+            );
             nodes.push(Node::new(
                 &depot.name,
                 Machine::Depot(machine, feed_from(trace), rng.random_range(0..1000)),
@@ -226,7 +229,8 @@ impl World {
             let machine = hub::Hub::new(
                 hub::Config { roots: vec![route("root")], watched: Vec::new(), run: rng.random(), has_archive: false },
                 now(0),
-            );
+            )
+            .with_notary(PretendKey::hub(&hub.name));
             nodes.push(Node::new(&hub.name, Machine::Hub(Box::new(machine)), args.parts));
         }
         nodes.push(Node::new("root", Machine::Root(Box::new(Solo::new(1, now(0), &state)), state, tape), args.parts));

@@ -11,13 +11,15 @@ use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
 pub use self::entry::{Act, Beginning, Entry, Revocations, as_json};
+pub use crate::signing::Hash;
+use crate::signing::{Purpose, Signature};
 
 /// A seventh of what the least of hubs may send in a minute.
 pub const BLOCK_BYTES: usize = 4096;
 /// In one message to a root. Each block may be a change of its own, and reports wait while those are made.
 pub const BLOCKS_AT_ONCE: usize = 16;
-
-pub type Hash = [u8; 32];
+/// What a root signs of each block's hash.
+pub const BLOCK: Purpose = Purpose("history 1");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
@@ -28,21 +30,6 @@ pub struct Block {
     pub bytes: Arc<[u8]>,
     /// Of its hash, by the root that gave it to a hub. Roots keep none.
     pub signature: Option<Signature>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature {
-    /// The serial number of the root's certificate, and whatever else it takes to check this.
-    pub serial: u64,
-    pub signer: Arc<[u8]>,
-    pub bytes: Arc<[u8]>,
-}
-
-/// A root's key, and the means to know another root's signature.
-pub trait Notary: Send + Sync {
-    fn sign(&self, hash: &Hash) -> Signature;
-    /// Whether a root of this network signed it, with the certificate that it names.
-    fn has_signed(&self, hash: &Hash, signature: &Signature) -> bool;
 }
 
 impl Block {

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use tiertrack_protocol::Conn;
-use tiertrack_protocol::history::{BLOCK_BYTES, Block, Hash, Notary, Signature};
+use tiertrack_protocol::history::{BLOCK, BLOCK_BYTES, Block};
 use tiertrack_protocol::message::RootToHub;
 use tiertrack_protocol::packets::ack_bytes;
+use tiertrack_protocol::signing::{Author, Hash, Notary, Signature};
 use tiertrack_protocol::time::{Duration, Mono};
 
 use crate::State;
@@ -71,8 +72,9 @@ impl Signer {
     }
 
     fn sign(&mut self, block: &Block) -> Block {
-        let sign =
-            |notary: &Arc<dyn Notary>| self.signed.entry(block.hash()).or_insert_with_key(|it| notary.sign(it)).clone();
+        let sign = |notary: &Arc<dyn Notary>| {
+            self.signed.entry(block.hash()).or_insert_with_key(|it| notary.sign(BLOCK, it)).clone()
+        };
         Block { signature: self.notary.as_ref().map(sign), ..block.clone() }
     }
 
@@ -82,7 +84,7 @@ impl Signer {
             self.notary
                 .as_ref()
                 .zip(block.signature.as_ref())
-                .is_some_and(|(notary, it)| notary.has_signed(&block.hash(), it))
+                .is_some_and(|(notary, it)| notary.has_signed(Author::Root, BLOCK, &block.hash(), it))
         };
         blocks.truncate(blocks.iter().take_while(is_signed).count());
     }

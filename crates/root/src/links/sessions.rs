@@ -21,10 +21,10 @@ use crate::{Applied, Forward, LeaderClock, Receipt, State};
 use tiertrack_protocol::clock::PeerClock;
 use tiertrack_protocol::credit::{Credit, OVERDRAFT};
 use tiertrack_protocol::enrolment::{Reply, Request, RequestId};
-use tiertrack_protocol::history::Notary;
 use tiertrack_protocol::inquiry::{Inquiry, InquiryError, InquiryResult};
 use tiertrack_protocol::message::{HubToRoot, RootHeartbeat, RootToHub};
 use tiertrack_protocol::packets::{ACK_BYTES, HANDSHAKE_BYTES, ip_bytes};
+use tiertrack_protocol::signing::Notary;
 use tiertrack_protocol::time::{ClockOffset, Duration, Mono};
 use tiertrack_protocol::timing::{
     ANSWER, CLOCK_TOLERANCE, GATHER, INQUIRY_TIMEOUT, LEADERLESS, PROBE_SILENCE, REVISE_EVERY, ROOT_TO_HUB_HEARTBEAT,
@@ -163,8 +163,8 @@ impl Sessions {
         self
     }
 
-    pub fn with_notary(mut self, notary: Arc<dyn Notary>) -> Sessions {
-        self.signer.notary = Some(notary);
+    pub fn with_notary(mut self, notary: impl Notary + 'static) -> Sessions {
+        self.signer.notary = Some(Arc::new(notary));
         self
     }
 

@@ -116,7 +116,8 @@ fn take_block<'a>(bytes: &'a [u8], before: Option<&Block>) -> Option<(Block, &'a
 
 #[cfg(test)]
 mod tests {
-    use tiertrack_protocol::history::{Act, Entry, Signature};
+    use tiertrack_protocol::history::{Act, Entry};
+    use tiertrack_protocol::signing::Signature;
 
     use super::*;
 

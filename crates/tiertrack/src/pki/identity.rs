@@ -175,11 +175,11 @@ impl Identity {
         write_chain(&self.0.folder, pem, time)
     }
 
-    /// Whose certificate this is, if it was issued in this network. It may have ended.
-    pub fn recognise(&self, certificate: &CertificateDer<'_>) -> Result<Peer, Error> {
+    /// Whose certificate begins this chain, if it was issued in this network. It may have ended.
+    pub fn recognise(&self, chain: &[CertificateDer<'_>]) -> Result<Peer, Error> {
         let expect = self.expect(&self.current(), &[Role::Root, Role::Hub, Role::Depot], None, Leniency::Expired);
-        expect.check_chain(std::slice::from_ref(certificate), 0)?;
-        Peer::from_certificate(certificate).ok_or(Error::Unfit)
+        expect.check_chain(chain, 0)?;
+        Peer::from_certificate(&chain[0]).ok_or(Error::Unfit)
     }
 
     /// Whether a chain in PEM was issued in this network, for this role and name. Its end is not judged.

@@ -14,6 +14,7 @@ use tiertrack::node::block_on;
 use tiertrack::workload::sensors::Traces;
 use tiertrack_hub::{hubs_in_order, watchers_of};
 use tiertrack_protocol::Route;
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_query::Fleet;
 use tiertrack_store::Limits;
 use tokio::time::Instant;
@@ -75,6 +76,7 @@ impl Country {
         let mut at_home = HashMap::<_, usize>::new();
         fleet.depots.iter().for_each(|depot| *at_home.entry(&depot.hub).or_default() += 1);
         let mut shares = Vec::from_iter((0..threads).map(|_| Vec::new()));
+        let identity = Arc::new(roots.dialer(0)?.identity);
         let traces = Traces::new(fleet, args.shape.seed, args.national.profile).depots;
         for (number, (depot, trace)) in fleet.depots.iter().zip(traces).enumerate() {
             let home = routes.iter().position(|hub| hub.name == depot.hub).context("a depot has no home")?;
@@ -83,7 +85,8 @@ impl Country {
             let endpoint = Endpoint::new(network.clone(), Node::Depot(number), &depot.name, rng.fork());
             let order = hubs_in_order(&depot.name, home, at_home[&depot.hub], routes.len());
             let hubs = order.take(MOST_HUBS).map(|hub| routes[hub].clone()).collect();
-            let site = DepotSite::new(number, hubs, network.clone(), endpoint, gateway);
+            let key = PretendKey::depot(&depot.name).under_roots_of(identity.clone());
+            let site = DepotSite::new(number, key, hubs, network.clone(), endpoint, gateway);
             shares[number % threads].push(site);
             country.homes.push(home);
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tiertrack::clock;
 use tiertrack_depot::{Config, Depot};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Effects, Event, Route};
 use tiertrack_query::MemoryLog;
@@ -32,6 +33,7 @@ pub enum Input {
 
 pub struct DepotSite {
     number: usize,
+    key: PretendKey,
     hubs: Arc<[Route]>,
     network: Arc<Network>,
     endpoint: Endpoint,
@@ -54,8 +56,15 @@ pub async fn run(mut depots: Vec<DepotSite>, mut mailbox: Mailbox<(usize, Input)
 }
 
 impl DepotSite {
-    pub fn new(number: usize, hubs: Arc<[Route]>, network: Arc<Network>, endpoint: Endpoint, gateway: Gateway) -> Self {
-        DepotSite { number, hubs, network, endpoint, gateway, machine: None, image: None, wake_at: Mono::NEVER }
+    pub fn new(
+        number: usize,
+        key: PretendKey,
+        hubs: Arc<[Route]>,
+        network: Arc<Network>,
+        endpoint: Endpoint,
+        gateway: Gateway,
+    ) -> Self {
+        DepotSite { number, key, hubs, network, endpoint, gateway, machine: None, image: None, wake_at: Mono::NEVER }
     }
 
     fn take(&mut self, input: Input) {
@@ -86,7 +95,8 @@ impl DepotSite {
         let (hubs, look_back) = (self.hubs.to_vec(), Default::default());
         let config = Config { hubs, boot: rand::random(), retention: 86_400_000, longest_for: 0, look_back };
         let machine = Depot::new(config, self.image.take().unwrap_or_default(), clock::now())
-            .expect("a log in memory can be read");
+            .expect("a log in memory can be read")
+            .with_notary(self.key.clone());
         match self.machine.replace(machine) {
             Some(_) => self.gateway.send_all_again(),
             None => self.network.tell_depot(self.number, Instant::now(), Input::Read),

@@ -9,6 +9,7 @@ use tiertrack::daemon::hub::{Driver, Storage};
 use tiertrack::link::{Arrival, Dialer, Links};
 use tiertrack::pki::Role;
 use tiertrack_hub::{Config, Hub};
+use tiertrack_protocol::signing::PretendKey;
 use tiertrack_protocol::time::Mono;
 use tiertrack_protocol::{Effect, Effects, Route};
 use tokio::time::Instant;
@@ -68,7 +69,8 @@ impl HubSite {
     fn start(&self) -> Process {
         let (roots, watched, run) = (self.roots.clone(), self.watched.clone(), rand::random());
         let config = Config { roots, watched, run, has_archive: self.storage.archive.is_some() };
-        let hub = Hub::new(config, clock::now()).with_watchers(self.watchers.clone());
+        let key = PretendKey::hub(&self.name).under_roots_of(Arc::new(self.dialer.identity.clone()));
+        let hub = Hub::new(config, clock::now()).with_notary(key).with_watchers(self.watchers.clone());
         let driver = Driver::start(hub, &self.name, &self.storage, &mut Default::default());
         let uplinks = Links::new(Some((self.dialer.clone(), Role::Root)), None);
         let driver = driver.expect("the run's own folders work");

@@ -87,6 +87,7 @@ pub fn run(Args { node, hubs, retention, mqtt, siren }: Args) -> anyhow::Result<
     refuse_anothers_folder(&node.data, &node.name)?;
     let log = unreadable::outwait(|| predecessor::outwait(|| tiertrack_migrate::depot::open(&node.data)));
     let depot = log.and_then(|(log, _)| Depot::new(config, log, clock::now()));
+    let depot = depot.map(|depot| depot.with_notary(dialer.identity.clone()));
     let mut depot = depot.with_context(|| format!("cannot open the log in {}", node.data.display()))?;
     let witness = witness::Witness::consult(&node.tls, &node.data, &mut depot);
     if broker.is_some() {

@@ -110,7 +110,8 @@ pub fn run(
         let config = Config { roots, watched, run: rand::random(), has_archive: archive.is_some() };
         let (debt_file, debt) = DebtFile::open(&node.data, clock::now());
         let (minute_file, minute) = MinuteFile::open(&node.data, clock::now());
-        let hub = Hub::new(config, clock::now()).with_minute(minute).with_watchers(watchers);
+        let hub =
+            Hub::new(config, clock::now()).with_notary(identity.clone()).with_minute(minute).with_watchers(watchers);
         let hub = match debt {
             Some((bytes, age)) => hub.with_dial_debt(bytes, age),
             None => hub.with_unknown_debt(),

@@ -58,7 +58,7 @@ impl Hubs {
         let helpers = cores.saturating_sub(2).clamp(1, MOST_HELPERS);
         let mut sessions = Sessions::new(self.shared_status.id.load(Ordering::Relaxed), clock::now())
             .with_helpers(helpers)
-            .with_notary(Arc::new(self.root.registrar.identity.clone()));
+            .with_notary(self.root.registrar.identity.clone());
         let (mut in_flight, mut jobs) = (pin!(Fuse::terminated()), FuturesUnordered::new());
         let mut waiting: BTreeMap<u64, oneshot::Sender<_>> = BTreeMap::new();
         let mut enrolments = JoinSet::new();

@@ -128,7 +128,7 @@ impl Root {
 
     async fn renew(&self, certificate: Vec<u8>) -> Result<Issued, ApiError> {
         let (registrar, time, certificate) = (self.registrar.clone(), self.time(), certificate.into());
-        let known = registrar.identity.recognise(&certificate).ok().zip(public_key(&certificate));
+        let known = registrar.identity.recognise(std::slice::from_ref(&certificate)).ok().zip(public_key(&certificate));
         let (node, key) = known.ok_or_else(|| ApiError::forbidden("this network did not issue that certificate"))?;
         let is_root = self.group.status().members.iter().any(|member| member.name == node.name);
         let Peer { name, role, serial, .. } = node.clone();

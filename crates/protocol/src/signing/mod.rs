@@ -1,0 +1,69 @@
+//! Signatures, by which a word can pass through a hub, or rest there, and still be known for its author's.
+//!
+//! The state machines hold no keys. Each is given a [`Notary`]: a daemon's signs with the key of its certificate, and a simulated node has
+//! a [`PretendKey`].
+
+mod pretend;
+
+use std::sync::Arc;
+
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+
+pub use self::pretend::PretendKey;
+
+/// A SHA-256.
+pub type Hash = [u8; 32];
+
+/// What kind of word a signature is for, so that it cannot be passed off as another. Each is declared beside its word, and is one line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Purpose(pub &'static str);
+
+/// Whose signature is expected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author<'a> {
+    /// Any root of this network.
+    Root,
+    Depot(&'a str),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    /// Of the signer's certificate. It is for the reader to see that this is not revoked.
+    pub serial: u64,
+    /// That certificate, and then any issuer's, in DER.
+    pub signer: Arc<[u8]>,
+    pub bytes: Arc<[u8]>,
+}
+
+/// A node's own key, and the means to know other nodes' signatures.
+pub trait Notary: Send + Sync {
+    /// The node that it signs as.
+    fn name(&self) -> String;
+    fn sign(&self, purpose: Purpose, hash: &Hash) -> Signature;
+    /// Whether `author` signed it, with the certificate that it names. That may have ended since.
+    fn has_signed(&self, author: Author, purpose: Purpose, hash: &Hash, signature: &Signature) -> bool;
+}
+
+/// What a node has until it is given a key. Nobody takes its signature, and it takes nobody's.
+pub struct NoKey;
+
+impl Notary for NoKey {
+    fn name(&self) -> String {
+        String::new()
+    }
+
+    fn sign(&self, _: Purpose, _: &Hash) -> Signature {
+        Signature::default()
+    }
+
+    fn has_signed(&self, _: Author, _: Purpose, _: &Hash, _: &Signature) -> bool {
+        false
+    }
+}
+
+/// Of a value's bytes in postcard.
+pub fn hash_of(value: &impl Serialize) -> Hash {
+    let bytes = postcard::to_stdvec(value).expect("what is signed can be serialised");
+    digest(&SHA256, &bytes).as_ref().try_into().expect("it has 32 bytes")
+}
