@@ -1,13 +1,15 @@
 //! The record of what one depot was sent. It holds no values: the seed gives them again.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::client::Api;
 use super::gateway::{Gateway, Part};
 use super::workload::Workload;
 use tiertrack_check::corrections::Step;
+use tiertrack_check::fleet::Fleet;
 use tiertrack_check::losses::Damage;
 use tiertrack_check::record::Timeline;
 use tiertrack_check::sent::{Batch, Line, Loss, Reading, Sent};
@@ -77,6 +79,15 @@ impl Feed {
         !self.losses.is_empty() || self.was_cloned
     }
 
+    /// Whether the receipts may not say when each reading counts, and the depot's whole log has not been read.
+    pub fn lacks_log(&self, fleet: &Fleet, depot: usize) -> bool {
+        let is_needed = self.has_had_another_disk()
+            || self.damage.is_some()
+            || self.posts.iter().any(|post| post.has_pending)
+            || fleet.depots[depot].sensors.iter().any(|&sensor| fleet.is_moved(sensor));
+        is_needed && self.log.is_none()
+    }
+
     /// The record with its readings filled in again.
     pub fn replay(&self, workload: &Workload, depot: usize) -> Sent {
         let (mut trace, fleet) = (workload.trace(depot), &workload.fleet);
@@ -112,6 +123,14 @@ impl Feed {
     }
 }
 
+/// Without a log that it needs, the checker's own truth is cut short, and its verdict would mean nothing.
+pub fn demand_logs(feeds: &BTreeMap<usize, Feed>, fleet: &Fleet) -> Result<()> {
+    let lacking = feeds.iter().filter(|&(&depot, feed)| feed.lacks_log(fleet, depot));
+    let names = Vec::from_iter(lacking.map(|(&depot, _)| fleet.depots[depot].name.as_str()));
+    ensure!(names.is_empty(), "the record cannot be judged, since it lacks the logs of {}", names.join(", "));
+    Ok(())
+}
+
 /// Stands in for the record of a depot whose machine was lost. The seed gives its readings, and each second's are taken
 /// to have been logged just in time for the first count that included them, unless that was before they were read.
 pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
@@ -129,4 +148,27 @@ pub fn infer(workload: &Workload, depot: usize, shown: &Timeline) -> Sent {
         batches.push(Batch { logged_at, taken, ..Batch::default() });
     }
     Sent { batches, inferred: true, ..Sent::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiertrack::workload::generate::Shape;
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_lacks_the_log_of_a_wiped_depot_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        Shape::new(1, 1).write(dir.path()).unwrap();
+        let fleet = Fleet::load(dir.path()).unwrap();
+        let mut feeds = BTreeMap::from([0, 1].map(|depot| (depot, Feed::default())));
+        demand_logs(&feeds, &fleet).unwrap();
+
+        feeds.get_mut(&1).unwrap().disk_lost(5000);
+        let refusal = demand_logs(&feeds, &fleet).unwrap_err().to_string();
+        assert!(refusal.ends_with(&format!("lacks the logs of {}", fleet.depots[1].name)), "{refusal}");
+
+        feeds.get_mut(&1).unwrap().log = Some(Vec::new());
+        demand_logs(&feeds, &fleet).unwrap();
+    }
 }

@@ -45,18 +45,16 @@ pub struct Feeder {
 
 impl Feeder {
     pub async fn run(self) -> Feeder {
-        self.note(self.send_all().await).await;
+        if let Err(error) = self.send_all().await {
+            self.feed.lock().await.violations.add(Kind::Progress, now(), || format!("{}: {error:#}", self.name()));
+        }
         self
     }
 
     /// Call once no reading is pending anywhere, since one may be passed on to this depot.
     pub async fn close(self) {
-        self.note(self.keep_log().await).await;
-    }
-
-    async fn note(&self, outcome: Result<()>) {
-        if let Err(error) = outcome {
-            self.feed.lock().await.violations.add(Kind::Progress, now(), || format!("{}: {error:#}", self.name()));
+        if let Err(error) = self.keep_log().await {
+            eprintln!("cannot read the log of {}: {error:#}", self.name());
         }
     }
 
@@ -124,7 +122,7 @@ impl Feeder {
         let receipt = loop {
             match self.attempt(&readings, in_doubt, feed).await {
                 Ok(receipt) => break receipt,
-                Err(error) => self.pause_after(error).await?,
+                Err(error) => self.pause_after(error, self.workload.plan.length()).await?,
             }
             in_doubt = true;
         };
@@ -158,9 +156,10 @@ impl Feeder {
         Ok(())
     }
 
-    async fn pause_after(&self, error: anyhow::Error) -> Result<()> {
+    /// Gives up once [`PATIENCE`] has passed from the time `since`.
+    async fn pause_after(&self, error: anyhow::Error, since: Ms) -> Result<()> {
         tokio::time::sleep(RETRY).await;
-        if self.clock.elapsed() > self.workload.plan.length() + PATIENCE { Err(error) } else { Ok(()) }
+        if self.clock.elapsed() > since + PATIENCE { Err(error) } else { Ok(()) }
     }
 
     /// The receipt, with the `logged_at` of an earlier attempt if that one was logged.
@@ -217,17 +216,14 @@ impl Feeder {
     /// Reads the depot's whole log, if its receipts may not say when each reading counts.
     async fn keep_log(&self) -> Result<()> {
         let (mut feed, fleet) = (self.feed.lock().await, &self.workload.fleet);
-        let is_needed = feed.has_had_another_disk()
-            || feed.damage.is_some()
-            || feed.posts.iter().any(|post| post.has_pending)
-            || fleet.depots[self.depot].sensors.iter().any(|&sensor| fleet.is_moved(sensor));
-        while is_needed && feed.log.is_none() {
+        let began = self.clock.elapsed();
+        while feed.lacks_log(fleet, self.depot) {
             match self.log("").await {
                 Ok(log) => {
                     feed.last_logged_at = feed.last_logged_at.max(log.last().map(|line| line.logged_at));
                     feed.log = Some(log);
                 }
-                Err(error) => self.pause_after(error).await?,
+                Err(error) => self.pause_after(error, began).await?,
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::{StreamExt, stream};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 
@@ -27,6 +28,9 @@ const USAGE_EVERY: Ms = 5;
 
 /// How long after the load a moved sensor's readings are waited for. The contract sets no time.
 const PASSED_ON_WITHIN: Duration = Duration::from_secs(60);
+
+/// One task reads and parses the depots' logs, so each request's timeout also runs while the others are parsed.
+const LOGS_AT_ONCE: usize = 4;
 
 pub struct Load {
     pub workload: Arc<Workload>,
@@ -64,7 +68,7 @@ impl Load {
         if !workload.fleet.corrections.is_empty() {
             let _ = tokio::time::timeout(PASSED_ON_WITHIN, await_none_pending(&network.nodes)).await;
         }
-        futures_util::future::join_all(feeders.into_iter().map(Feeder::close)).await;
+        stream::iter(feeders).for_each_concurrent(LOGS_AT_ONCE, Feeder::close).await;
 
         let mut evidence = Evidence::new(workload.plan.clone(), workload.start);
         for (depot, feed) in feeds {

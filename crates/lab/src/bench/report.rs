@@ -168,6 +168,7 @@ pub fn conclude(
         anyhow::ensure!(allow_lost, "no record of what {node} was sent was given");
         outages.push(Outage { node, fault: Fault::Drop, from: start, to: Ms::MAX / 2 });
     }
+    feed::demand_logs(&feeds, &fleet)?;
     let workload = Workload::new(fleet_dir, fleet.clone(), plan, start)?;
     let faults = Faults::new(&fleet, &roots, start, outages)?;
     let open = |seen| archive::Reader::open(seen, &fleet, watched.end, &mut violations);

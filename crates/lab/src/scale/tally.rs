@@ -24,8 +24,6 @@ pub struct Diary {
     batches: Mutex<Vec<(Time, u64)>>,
     /// From the loss of its disk until all has been sent again. Coverage that ends in this time may lack readings.
     doubt: Mutex<Range<Time>>,
-    /// When it last logged a reading that was over an hour old. It may be stale until that is covered, if the budget is short.
-    history_at: Mutex<Time>,
 }
 
 impl Diary {
@@ -33,10 +31,6 @@ impl Diary {
         let mut batches = lock(&self.batches);
         let before = batches.last().map_or(0, |last| last.1);
         batches.push((logged_at, before + readings));
-    }
-
-    pub fn note_history(&self, logged_at: Time) {
-        *lock(&self.history_at) = logged_at;
     }
 
     pub fn begin_doubt(&self, at: Time) {
@@ -279,8 +273,7 @@ impl Tally {
         let mut slowest: Vec<Time> = self.depots.iter().map(|depot| depot.covered_to).collect();
         self.behind.values().flatten().for_each(|&(depot, time)| slowest[depot] = slowest[depot].min(time));
         for (depot, &covered_to) in self.depots.iter_mut().zip(&slowest) {
-            let is_promised = depot.path_since.is_some_and(|since| at - since > FRESH_WITHIN + depot.leeway)
-                && *lock(&depot.diary.history_at) <= depot.covered_to.max(0);
+            let is_promised = depot.path_since.is_some_and(|since| at - since > FRESH_WITHIN + depot.leeway);
             depot.has_had_no_excuse |= depot.stale && is_promised && !frame.throttled.contains(&depot.hub);
             let batches = lock(&depot.diary.batches);
             for &(logged_at, total) in batches[depot.seen..].iter().take_while(|batch| batch.0 <= covered_to) {

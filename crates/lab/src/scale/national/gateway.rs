@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex};
 use tiertrack::clock;
 use tiertrack::workload::sensors::{DepotTrace, Sample};
 use tiertrack_depot::{Depot, Incoming, Receipt};
-use tiertrack_protocol::timing::LONG_BACKLOG;
 use tiertrack_query::{MemoryLog, Time};
 
 use crate::scale::tally::{Diary, lock};
@@ -114,9 +113,6 @@ impl Gateway {
         if !new.is_empty() {
             let logged_at = receipt.logged_at.unwrap_or(receipt.through);
             self.diary.note(logged_at, new.len() as u64);
-            if new.iter().any(|it| it.time < logged_at - LONG_BACKLOG) {
-                self.diary.note_history(logged_at);
-            }
             lock(&self.ledger).push((logged_at, new));
         }
     }

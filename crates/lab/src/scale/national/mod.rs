@@ -133,7 +133,9 @@ async fn run(args: &Args, dir: &Path, results: &mut Value) -> Result<bool> {
         "wrong_receipts": wrong_receipts, "counts": tally.counts_checked, "wrong_counts": tally.wrong_counts,
         "snapshots": values.snapshots(), "rows": rows, "wrong_rows": violations.counts(), "took_ms": began.elapsed().as_millis(),
     });
-    let wrong = wrong_receipts + tally.wrong_counts + violations.total();
+    let phases = results["phases"].as_array().expect("it is a list").iter();
+    let stale: u64 = phases.map(|phase| phase["stale_without_excuse"].as_u64().expect("each phase has it")).sum();
+    let wrong = wrong_receipts + tally.wrong_counts + violations.total() + stale;
     results["violations"] = wrong.into();
     outcome.map(|()| wrong == 0)
 }
