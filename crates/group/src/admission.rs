@@ -74,7 +74,6 @@ pub(crate) async fn admit<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store,
 
 /// Only data that cannot be opened is read a second time, to see whether an earlier release wrote it.
 async fn open_or_convert<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>), Error> {
-    conversion::finish(&shared.config.data)?;
     let error = match open(shared).await {
         Err(error @ (Error::Version { .. } | Error::Io { .. })) => error,
         opened => return opened,
@@ -93,6 +92,7 @@ async fn open<M: Machine>(shared: &Arc<Shared<M>>) -> Result<(Store, Replica<M>)
     let opened = spawn_blocking(move || {
         let (room, health) = (&shared.room, &shared.health);
         let _occupant = room.enter().map_err(Error::stopped)?;
+        room.wait_for(|| conversion::finish(&shared.config.data))?;
         room.wait_for(|| fs::create_dir_all(&folder).map_err(Error::at(&folder)))?;
         let replica = Replica::open(folder.join(SNAPSHOT), shared.machine.clone(), room.clone(), health.clone())?;
         let proven = Arc::new(AtomicBool::new(false));

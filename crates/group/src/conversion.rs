@@ -44,7 +44,7 @@ pub fn convert(data: &Path, make: impl FnOnce(Older) -> io::Result<Vec<u8>>) -> 
     if finish(data)? {
         return Ok(true);
     }
-    if !folder.join(LOG).exists() {
+    if !folder.join(LOG).try_exists().map_err(Error::at(&folder))? {
         return Ok(false);
     }
     let (_lock, old) = match log::load(&folder.join(LOG), 0) {
@@ -73,11 +73,11 @@ pub fn convert(data: &Path, make: impl FnOnce(Older) -> io::Result<Vec<u8>>) -> 
 /// Puts data that has been converted in its place, and says whether there was any.
 pub(crate) fn finish(data: &Path) -> Result<bool, Error> {
     let (folder, converted, older) = (data.join(FOLDER), data.join(CONVERTED), data.join(OLDER));
-    if !converted.exists() {
+    if !converted.try_exists().map_err(Error::at(&converted))? {
         return Ok(false);
     }
     let swap = || {
-        if folder.exists() {
+        if folder.try_exists()? {
             remove(&older)?;
             fs::rename(&folder, &older)?;
         }
@@ -93,7 +93,7 @@ fn unconvertible(folder: &Path, why: impl ToString) -> Error {
 }
 
 fn remove(folder: &Path) -> io::Result<()> {
-    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+    if folder.try_exists()? { fs::remove_dir_all(folder) } else { Ok(()) }
 }
 
 fn converted(

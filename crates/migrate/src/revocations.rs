@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::{fs, io};
 
 use ring::digest::{SHA256, digest};
 use tiertrack_protocol::history::Revocations;
@@ -16,8 +17,16 @@ const HEADING: &[u8] = b"tiertrack revocations 1\n";
 
 /// What the record in a `--tls` folder revokes of the state in a backup, and whether it has followed that network. `None` if it is
 /// missing or damaged.
-pub fn recorded(tls: &Path, state: &State, snapshot: &[u8]) -> Option<(Revocations, bool)> {
-    let bytes = std::fs::read(tls.join("revocations")).ok()?;
+pub fn recorded(tls: &Path, state: &State, snapshot: &[u8]) -> io::Result<Option<(Revocations, bool)>> {
+    let path = tls.join("revocations");
+    match fs::read(&path) {
+        Ok(bytes) => Ok(decode(&bytes, state, snapshot)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))),
+    }
+}
+
+fn decode(bytes: &[u8], state: &State, snapshot: &[u8]) -> Option<(Revocations, bool)> {
     let (checksum, rest) = bytes.strip_prefix(HEADING)?.split_first_chunk::<32>()?;
     let (tokens, certificates, joins, names, foundings): (_, _, _, BTreeSet<(String, Time)>, BTreeSet<Time>) =
         postcard::from_bytes(rest).ok().filter(|_| digest(&SHA256, rest).as_ref() == checksum)?;
@@ -40,6 +49,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_record_that_cannot_be_read_is_not_taken_for_missing() {
+        let tls = tempfile::tempdir().unwrap();
+        assert!(recorded(tls.path(), &State::default(), &[]).unwrap().is_none());
+        // Reading this gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", tls.path().join("revocations")).unwrap();
+        assert!(recorded(tls.path(), &State::default(), &[]).is_err());
+    }
+
+    #[test]
     fn a_backup_of_an_earlier_release_revives_no_token_that_is_known_only_by_name_to_be_revoked() {
         let fleet = Fleet {
             hubs: vec![FleetHub { name: "h".into(), address: None }],
@@ -57,7 +75,7 @@ mod tests {
         let rest = postcard::to_stdvec(&([0_u8; 3], names, vec![0_i64])).unwrap();
         std::fs::write(tls.path().join("revocations"), [HEADING, digest(&SHA256, &rest).as_ref(), &rest].concat())
             .unwrap();
-        let (revoked, is_of_network) = recorded(tls.path(), &backup, &[12]).unwrap();
+        let (revoked, is_of_network) = recorded(tls.path(), &backup, &[12]).unwrap().unwrap();
         assert_eq!((revoked.tokens, is_of_network), ([[1; 32]].into(), true));
     }
 }

@@ -7,6 +7,7 @@ mod toml_tables;
 
 use std::fmt::Display;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use foldhash::HashSet;
@@ -136,7 +137,7 @@ impl WrittenFleet {
         let sensors = Table::read(dir.join("sensors.csv"), ["sensor", "depot"], problems, sensor);
         let hub = |name, address: String, _| FleetHub { name, address: Some(address).filter(|text| !text.is_empty()) };
         let (hub_table, _, mut hubs) = match dir.join("hubs.csv") {
-            path if path.exists() => Table::read(path, ["hub", "address"], problems, hub)?,
+            path if is_given(&path) => Table::read(path, ["hub", "address"], problems, hub)?,
             _ => Default::default(),
         };
         let ((depot_table, depot_labels, depots), (sensor_table, sensor_labels, sensors)) = (depots?, sensors?);
@@ -147,7 +148,7 @@ impl WrittenFleet {
         hubs.extend(homes.map(|depot| FleetHub { name: depot.hub.clone(), address: None }));
 
         let path = dir.join("mappings.toml");
-        let mappings = if path.exists() { read_text(&path) } else { Ok(String::new()) };
+        let mappings = if is_given(&path) { read_text(&path) } else { Ok(String::new()) };
         let mappings = mappings.map_err(|problem| problems.push(problem)).ok()?;
         let fleet = Fleet { hubs, depot_labels, depots, sensor_labels, sensors, mappings, always_labels: Vec::new() };
         let places = Places { hubs: hub_table, depots: depot_table, sensors: sensor_table, mappings: path };
@@ -248,7 +249,12 @@ fn read_queries(dir: &Path, problems: &mut Vec<String>) -> Tables<QueryText> {
 fn read_rules(dir: &Path, problems: &mut Vec<String>) -> Option<Tables<RuleText>> {
     let (path, shape) =
         (dir.join("rules.toml"), "a rule is a table with `when`, `for`, and perhaps `unit`, `severity` and `unless`");
-    path.exists().then(|| Tables::read(path, "rule", shape, problems))
+    is_given(&path).then(|| Tables::read(path, "rule", shape, problems))
+}
+
+/// Whether a folder has an optional file. A link that leads nowhere, or a failure to look, is left for reading it to report.
+fn is_given(path: &Path) -> bool {
+    !path.symlink_metadata().is_err_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
 }
 
 /// UTF-8, or what a byte order mark says. Nothing says which of the older code pages a file is in, so those are refused.

@@ -86,3 +86,14 @@ fn problems_in_rules_name_their_lines() {
     let expected = [(3, "from \"5s\" to"), (5, "does not parse"), (8, "no column `knd`"), (10, "missing field `for`")];
     assert_problems("rules.toml", rules, &expected);
 }
+
+#[test]
+fn an_optional_file_that_cannot_be_reached_is_not_taken_for_absent() {
+    for name in ["hubs.csv", "mappings.toml", "rules.toml"] {
+        let dir = tempfile::tempdir().unwrap();
+        SOUND.iter().for_each(|(file, text)| fs::write(dir.path().join(file), text).unwrap());
+        std::os::unix::fs::symlink(dir.path().join("unmounted").join(name), dir.path().join(name)).unwrap();
+        let problems = load(dir.path()).expect_err(name).0;
+        assert!(problems.iter().any(|problem| problem.contains(&format!("{name}: No such file"))), "{problems:?}");
+    }
+}

@@ -100,7 +100,7 @@ impl DepotTask {
     ) -> io::Result<(DepotTask, Handle)> {
         let mut folder = Folder(data.into());
         let excursions = LocalExcursions::open(name, &mut folder)?;
-        let unreported = Unreported::find(data);
+        let unreported = Unreported::find(data)?;
         depot.inherit_rejections(unreported.reasons);
         let (sender, calls) = mpsc::channel(QUEUE);
         let shown = Arc::<Shown>::default();

@@ -71,7 +71,7 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let mut state = open(&backup).with_context(unusable)?;
     state.branch(rand::random());
     let snapshot = &backup[HEADING.len() + 32..];
-    let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls);
+    let (revoked, has_record) = roll_forward(&mut state, snapshot, &args.tls)?;
     let needs_record = tiertrack_migrate::root::recorded_revocations(snapshot);
     let (admin, notes) = keep_revoked(&mut state, &args, revoked, (has_record, needs_record))?;
     let (version, state) = (state.version(), state.snapshot());
@@ -124,15 +124,15 @@ pub(crate) fn give_to_owner_of(keys: &Path, paths: impl Iterator<Item = PathBuf>
 
 /// Makes again the changes in the root's own history. Returns all that is known there to be revoked, and whether that is of this network:
 /// a new machine that has been started once has a history too, but of the network that it founded.
-fn roll_forward(state: &mut State, snapshot: &[u8], tls: &Path) -> (Revocations, bool) {
+fn roll_forward(state: &mut State, snapshot: &[u8], tls: &Path) -> io::Result<(Revocations, bool)> {
     let own = HistoryFile::open(tls).1;
     if let Some(from) = state.lacks(head_of(own.whole())) {
         state.apply(Command::History(own.whole()[from..].to_vec()));
     }
     let [founded_at, of_backup] =
         [&own, state.history()].map(|it| it.entries().next().flatten().map(|first| first.time));
-    let (earlier, has_earlier) = tiertrack_migrate::revocations::recorded(tls, state, snapshot).unwrap_or_default();
-    (own.revocations().with(earlier), has_earlier || founded_at == of_backup)
+    let (earlier, has_earlier) = tiertrack_migrate::revocations::recorded(tls, state, snapshot)?.unwrap_or_default();
+    Ok((own.revocations().with(earlier), has_earlier || founded_at == of_backup))
 }
 
 /// Ends what has been revoked or used since the backup, or may have been. Gives the new token if any, and what to tell the operator.
